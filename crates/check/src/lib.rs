@@ -1,0 +1,1 @@
+//! Reference checks that score a candidate policy.

@@ -1,0 +1,1 @@
+//! The ledger, replicated with Raft.

@@ -1,0 +1,1 @@
+//! The coordinator replica: blob store, round driver and HTTP API.

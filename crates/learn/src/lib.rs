@@ -1,0 +1,1 @@
+//! The site learner and the ensemble merge.

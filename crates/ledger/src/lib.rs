@@ -1,0 +1,1 @@
+//! The pure state machine that enforces the five promises.

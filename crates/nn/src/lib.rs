@@ -1,0 +1,1 @@
+//! Dense networks on SIMD kernels, with Adam, safetensors and ONNX.

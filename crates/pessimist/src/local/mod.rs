@@ -1,0 +1,8 @@
+//! Commands that run a whole cluster on one machine.
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {}
+}

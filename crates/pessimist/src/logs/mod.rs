@@ -1,0 +1,8 @@
+//! Commands that read a plant's log.
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {}
+}

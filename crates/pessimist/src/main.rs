@@ -1,0 +1,93 @@
+//! The `pessimist` command line.
+
+mod agent;
+mod dashboard;
+mod fleet;
+mod local;
+mod logs;
+mod operator;
+mod recovery;
+mod replica;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
+use tracing_subscriber::EnvFilter;
+
+/// Federated offline reinforcement learning: sites learn one policy together, and no raw log leaves a site.
+#[derive(Parser)]
+#[command(name = "pessimist", version)]
+struct Arguments {
+    /// Format of the log on standard error; RUST_LOG sets the level
+    #[arg(long, global = true, value_enum, default_value = "text", env = "PESSIMIST_LOG_FORMAT")]
+    log_format: LogFormat,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Local(local::Command),
+    #[command(flatten)]
+    Fleet(fleet::Command),
+    #[command(flatten)]
+    Logs(logs::Command),
+    #[command(flatten)]
+    Agent(agent::Command),
+    #[command(flatten)]
+    Replica(replica::Command),
+    #[command(flatten)]
+    Operator(operator::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
+    #[command(flatten)]
+    Dashboard(dashboard::Command),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn initialize_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().init(),
+    }
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Local(command) => local::run_command(command),
+        Command::Fleet(command) => fleet::run_command(command),
+        Command::Logs(command) => logs::run_command(command),
+        Command::Agent(command) => agent::run_command(command),
+        Command::Replica(command) => replica::run_command(command),
+        Command::Operator(command) => operator::run_command(command),
+        Command::Recovery(command) => recovery::run_command(command),
+        Command::Dashboard(command) => dashboard::run_command(command),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Arguments::command(), "pessimist", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    initialize_logging(arguments.log_format);
+    match run_command(arguments.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

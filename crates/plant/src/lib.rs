@@ -1,0 +1,1 @@
+//! The district heating simulator, its logging policies and its evaluation.

@@ -1,0 +1,1 @@
+//! Task files, log import and transitions.
