@@ -1,0 +1,149 @@
+//! One site's transitions, stored as rows so that no observation is held twice.
+
+use std::ops::Range;
+
+use crate::Task;
+
+/// Rows of one series that are exactly one step apart. It holds at least one transition.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Segment {
+    /// Index into [`Log::series_names`].
+    pub series_index: usize,
+    /// Unix time of the first row.
+    pub start_microseconds: i64,
+    pub start_row: usize,
+    /// One past the last row.
+    pub end_row: usize,
+    /// If true, the last row is a transition without a successor. If false, the last row is only the successor of
+    /// the row before it, and its action and reward, though finite, may be copies of that row's.
+    pub is_terminal: bool,
+}
+
+impl Segment {
+    pub fn get_rows(&self) -> Range<usize> {
+        self.start_row..self.end_row
+    }
+
+    /// Returns the rows at which a transition starts.
+    pub fn get_transition_rows(&self) -> Range<usize> {
+        self.start_row..self.end_row - usize::from(!self.is_terminal)
+    }
+}
+
+/// Rows grouped by series and sorted by time, in raw units and task order. The segments cover all rows, in order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Log {
+    pub observation_count: usize,
+    pub action_count: usize,
+    /// Row-major, `[rows, observation_count]`.
+    pub observations: Vec<f32>,
+    /// Row-major, `[rows, action_count]`.
+    pub actions: Vec<f32>,
+    /// The reward for the action in the same row.
+    pub rewards: Vec<f32>,
+    pub segments: Vec<Segment>,
+    pub series_names: Vec<String>,
+}
+
+impl Log {
+    pub fn count_rows(&self) -> usize {
+        self.rewards.len()
+    }
+
+    pub fn count_transitions(&self) -> usize {
+        self.segments.iter().map(|segment| segment.get_transition_rows().len()).sum()
+    }
+
+    #[inline]
+    pub fn get_observation(&self, row: usize) -> &[f32] {
+        &self.observations[row * self.observation_count..][..self.observation_count]
+    }
+
+    #[inline]
+    pub fn get_action(&self, row: usize) -> &[f32] {
+        &self.actions[row * self.action_count..][..self.action_count]
+    }
+
+    /// Returns the segment that contains `row`, by binary search.
+    pub fn find_segment(&self, row: usize) -> &Segment {
+        &self.segments[self.segments.partition_point(|segment| segment.end_row <= row)]
+    }
+}
+
+/// Builds a [`Log`] from rows that are already in order, such as a simulator's.
+pub struct LogBuilder {
+    log: Log,
+    step_microseconds: f64,
+    /// The segment being appended to; it is not yet in `log.segments`.
+    open_segment: Segment,
+}
+
+impl LogBuilder {
+    pub fn new(task: &Task) -> Self {
+        Self::with_capacity(task, 0)
+    }
+
+    pub fn with_capacity(task: &Task, row_count: usize) -> Self {
+        let (observation_count, action_count) = (task.observations.len(), task.actions.len());
+        let log = Log {
+            observation_count,
+            action_count,
+            observations: Vec::with_capacity(row_count * observation_count),
+            actions: Vec::with_capacity(row_count * action_count),
+            rewards: Vec::with_capacity(row_count),
+            segments: Vec::new(),
+            series_names: Vec::new(),
+        };
+        let open_segment =
+            Segment { series_index: 0, start_microseconds: 0, start_row: 0, end_row: 0, is_terminal: false };
+        Self { log, step_microseconds: task.step_seconds * 1e6, open_segment }
+    }
+
+    /// Starts a new series, or with the current `series_name` continues it after a gap. Call it before any row.
+    pub fn start_segment(&mut self, series_name: &str, start_unix_seconds: i64) {
+        self.close_segment();
+        if self.log.series_names.last().is_none_or(|name| name != series_name) {
+            self.log.series_names.push(series_name.into());
+        }
+        self.open_segment.series_index = self.log.series_names.len() - 1;
+        self.open_segment.start_microseconds = start_unix_seconds * 1_000_000;
+    }
+
+    /// Appends the row that is one step after the previous one. A terminal row ends its segment.
+    pub fn push_row(&mut self, observation: &[f32], action: &[f32], reward: f32, is_terminal: bool) {
+        assert!(!self.log.series_names.is_empty(), "start_segment must precede push_row");
+        assert_eq!((observation.len(), action.len()), (self.log.observation_count, self.log.action_count));
+        self.log.observations.extend_from_slice(observation);
+        self.log.actions.extend_from_slice(action);
+        self.log.rewards.push(reward);
+        self.open_segment.end_row += 1;
+        if is_terminal {
+            self.open_segment.is_terminal = true;
+            self.close_segment();
+        }
+    }
+
+    pub fn build_log(mut self) -> Log {
+        self.close_segment();
+        self.log
+    }
+
+    fn close_segment(&mut self) {
+        let (log, segment) = (&mut self.log, self.open_segment);
+        let row_count = segment.get_rows().len();
+        if row_count > 1 || segment.is_terminal {
+            log.segments.push(segment);
+        } else {
+            log.observations.truncate(segment.start_row * log.observation_count);
+            log.actions.truncate(segment.start_row * log.action_count);
+            log.rewards.truncate(segment.start_row);
+        }
+        self.open_segment = Segment {
+            series_index: segment.series_index,
+            start_microseconds: segment.start_microseconds + (row_count as f64 * self.step_microseconds).round() as i64,
+            start_row: log.count_rows(),
+            end_row: log.count_rows(),
+            is_terminal: false,
+        };
+    }
+}

@@ -1,0 +1,128 @@
+//! The task file: the learning problem that all sites share.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// Why a task file was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum TaskError {
+    #[error("cannot read task file {}", path.display())]
+    Read { path: PathBuf, source: std::io::Error },
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// The contents of `task.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Task {
+    pub name: String,
+    pub step_seconds: f64,
+    pub discount: f64,
+    #[serde(default)]
+    pub columns: Columns,
+    pub observations: Vec<Variable>,
+    pub actions: Vec<Variable>,
+    #[serde(default)]
+    pub reference: Reference,
+}
+
+/// Names of the log columns that are neither observations nor actions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Columns {
+    pub timestamp: String,
+    pub series: Option<String>,
+    pub reward: String,
+    pub terminal: Option<String>,
+}
+
+impl Default for Columns {
+    fn default() -> Self {
+        Self { timestamp: "timestamp".into(), series: None, reward: "reward".into(), terminal: None }
+    }
+}
+
+/// An observation or an action, with its valid range in raw units.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Variable {
+    pub name: String,
+    pub min: f32,
+    pub max: f32,
+    pub role: Option<Role>,
+    /// The unit that sites convert their values to.
+    pub unit: Option<String>,
+    /// Computes an observation from other columns instead of reading it from the log.
+    pub expression: Option<String>,
+}
+
+impl Variable {
+    pub fn new(name: &str, min: f32, max: f32) -> Self {
+        Self { name: name.into(), min, max, ..Self::default() }
+    }
+}
+
+/// Whether the actions influence an observation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Disturbance,
+    Controlled,
+}
+
+/// The public reference log and the reference check. Paths are relative to the task directory.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reference {
+    pub log: Option<PathBuf>,
+    pub command: Option<Vec<String>>,
+    pub builtin: Option<String>,
+    pub timeout_seconds: Option<f64>,
+}
+
+impl Task {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, TaskError> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path).map_err(|source| TaskError::Read { path: path.into(), source })?;
+        Self::parse(&text).map_err(|error| TaskError::Invalid(format!("{}: {error}", path.display())))
+    }
+
+    pub fn parse(text: &str) -> Result<Self, TaskError> {
+        let task: Self = toml::from_str(text).map_err(|error| TaskError::Invalid(error.to_string()))?;
+        task.validate().map_err(TaskError::Invalid)?;
+        Ok(task)
+    }
+
+    /// Returns the BLAKE3 hash, in hexadecimal, of what defines the learning problem.
+    ///
+    /// Formatting, column names and the reference section do not affect it.
+    pub fn compute_hash(&self) -> String {
+        let definition = (&self.name, self.step_seconds, self.discount, &self.observations, &self.actions);
+        blake3::hash(&serde_json::to_vec(&definition).expect("plain data serializes")).to_hex().to_string()
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        if !(1e-5..=1e8).contains(&self.step_seconds) {
+            return Err(format!("step_seconds must be between 0.00001 and 1e8, not {}", self.step_seconds));
+        }
+        if !(0.0..1.0).contains(&self.discount) {
+            return Err(format!("discount must be at least 0 and below 1, not {}", self.discount));
+        }
+        if self.observations.is_empty() || self.actions.is_empty() {
+            return Err("a task needs at least one [[observations]] and one [[actions]] entry".into());
+        }
+        let mut names = HashSet::new();
+        for Variable { name, min, max, .. } in self.observations.iter().chain(&self.actions) {
+            if !(min.is_finite() && max.is_finite() && min < max) {
+                return Err(format!("{name:?} needs finite bounds with min < max, not min = {min} and max = {max}"));
+            }
+            if !names.insert(name) {
+                return Err(format!("the name {name:?} is used twice"));
+            }
+        }
+        Ok(())
+    }
+}
