@@ -1,0 +1,128 @@
+//! The configuration file of `pessimist coordinator`.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+
+/// Settings of one coordinator node. Relative paths are resolved against the directory of the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// The node's name, which must equal the name in its certificate.
+    pub name: String,
+    /// Holds the Raft log, the ledger and the blobs.
+    pub data_directory: PathBuf,
+    /// Holds the CA certificate, the node's certificate and key, and the issuing key.
+    pub credentials_directory: PathBuf,
+    /// Holds the reference log, and is the working directory of the reference command.
+    pub task_directory: PathBuf,
+    /// Local socket of the HTTP API.
+    pub api_listen_address: SocketAddr,
+    /// Local socket of the Raft transport.
+    pub raft_listen_address: SocketAddr,
+    /// Threads that score uploads. The default is the number of available cores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scoring_thread_count: Option<std::num::NonZeroUsize>,
+    #[serde(default)]
+    pub storage: StorageConfig,
+    /// The initial membership for `--bootstrap`. On other starts, the nodes to contact, this one included.
+    pub nodes: Vec<NodeConfig>,
+}
+
+/// How other nodes and sites reach one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    /// `host:port` of the HTTP API.
+    pub api_address: String,
+    /// `host:port` of the Raft transport.
+    pub raft_address: String,
+    /// A worker stores and scores uploads, but never votes or leads.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub worker: bool,
+}
+
+/// Disk limits of the blob store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Resolved uploads are deleted after this time.
+    pub upload_retention_hours: u32,
+    /// Resolved uploads are deleted, oldest round first, while they occupy more than this.
+    pub upload_retention_bytes: u64,
+    /// Uploads are refused when they would leave less free disk space than this, so that Raft can still commit.
+    pub reserved_bytes: u64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self { upload_retention_hours: 48, upload_retention_bytes: 1 << 30, reserved_bytes: 256 << 20 }
+    }
+}
+
+impl CoordinatorConfig {
+    /// Reads and validates the TOML file at `path`.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let base_directory = std::path::absolute(path)?.parent().map(Path::to_path_buf).unwrap_or_default();
+        Self::parse(&text, &base_directory).with_context(|| format!("invalid configuration in {}", path.display()))
+    }
+
+    fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
+        let mut config: Self = toml::from_str(text)?;
+        for directory in [&mut config.data_directory, &mut config.credentials_directory, &mut config.task_directory] {
+            *directory = base_directory.join(&*directory);
+        }
+        config.get_own_node()?;
+        for (index, node) in config.nodes.iter().enumerate() {
+            if config.nodes[..index].iter().any(|earlier| earlier.name == node.name) {
+                bail!("`nodes` lists the name {:?} twice", node.name);
+            }
+        }
+        Ok(config)
+    }
+
+    /// Returns the entry of `nodes` that describes this node.
+    pub fn get_own_node(&self) -> anyhow::Result<&NodeConfig> {
+        let own_node = self.nodes.iter().find(|node| node.name == self.name);
+        own_node.with_context(|| format!("`nodes` has no entry for this node's name {:?}", self.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: &str = r#"
+        name = "a"
+        data_directory = "data"
+        credentials_directory = "/etc/credentials"
+        task_directory = "task"
+        api_listen_address = "0.0.0.0:7400"
+        raft_listen_address = "0.0.0.0:7401"
+    "#;
+
+    fn parse_with_nodes(names: &[&str]) -> anyhow::Result<CoordinatorConfig> {
+        let format_node = |name| format!("[[nodes]]\nname = '{name}'\napi_address = 'h:1'\nraft_address = 'h:2'\n");
+        let nodes: String = names.iter().map(format_node).collect();
+        CoordinatorConfig::parse(&format!("{HEADER}\n{nodes}"), Path::new("/base"))
+    }
+
+    #[test]
+    fn relative_paths_are_resolved_and_serialization_round_trips() {
+        let config = parse_with_nodes(&["a", "b"]).unwrap();
+        assert_eq!(config.data_directory, Path::new("/base/data"));
+        assert_eq!(config.credentials_directory, Path::new("/etc/credentials"));
+        let text = toml::to_string(&config).unwrap();
+        assert_eq!(CoordinatorConfig::parse(&text, Path::new("/other")).unwrap(), config);
+    }
+
+    #[test]
+    fn invalid_node_lists_are_refused() {
+        assert!(parse_with_nodes(&["b"]).unwrap_err().to_string().contains("no entry for this node's name \"a\""));
+        assert!(parse_with_nodes(&["a", "a"]).unwrap_err().to_string().contains("\"a\" twice"));
+    }
+}
