@@ -1,0 +1,237 @@
+//! The ledger's inputs and outputs. A repeated command either changes nothing or is refused.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    Baselines, Blob, EnrolmentToken, Evidence, Hash, Node, NodeId, RefusalReason, Rejection, Release, Round,
+    RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, Site, SiteCertificate, SiteHistory, SiteId, SiteStatus,
+    Upload, UploadHeader, Version,
+};
+
+/// One entry of the replicated log. Add variants only at the end (see `encode`).
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Replaces the voters and learners. The consensus layer applies this for every membership entry.
+    SetReplicas {
+        replicas: Vec<Node>,
+    },
+    /// Adds a worker, or replaces the one with the same name.
+    RegisterWorker {
+        id: NodeId,
+        name: String,
+        address: String,
+    },
+    RemoveWorker {
+        name: String,
+    },
+    /// Records repaired and lost copies of a live blob. Does nothing if the blob is no longer live.
+    UpdateHolders {
+        hash: Hash,
+        added: Vec<NodeId>,
+        removed: Vec<NodeId>,
+    },
+
+    /// Adds active sites whose certificates were issued outside the ledger. Known sites are unchanged.
+    RegisterSites {
+        sites: Vec<SiteId>,
+    },
+    /// Creates the site if necessary and replaces its enrolment token. Returns `Site`.
+    InviteSite {
+        site: SiteId,
+        token: EnrolmentToken,
+    },
+    /// Consumes the token. Only a retry with the same key succeeds again. Returns `Site`.
+    EnrolSite {
+        site: SiteId,
+        token_hash: Hash,
+        certificate: SiteCertificate,
+        now_ms: u64,
+    },
+    /// `presented_key_hash` is the key that authenticated the request. Returns `Site`.
+    RenewCertificate {
+        site: SiteId,
+        presented_key_hash: Hash,
+        certificate: SiteCertificate,
+    },
+    /// Suspends, resumes (`Active`) or revokes a site. Returns `Site`.
+    SetSiteStatus {
+        site: SiteId,
+        status: SiteStatus,
+    },
+
+    /// Check the schedule with `Schedule::validate` first: `apply` must not depend on a time zone database.
+    SetSchedule {
+        schedule: Option<Schedule>,
+    },
+    /// Returns `Run`, which is the existing one if the trigger was used before.
+    StartRun {
+        trigger: RunTrigger,
+        spec: RunSpec,
+        finish_by_ms: Option<u64>,
+        now_ms: u64,
+    },
+    /// Publishes the untrained model of a new policy. Returns `Version`.
+    PublishInitialVersion {
+        run: u64,
+        model: Blob,
+        check_id: String,
+        score: f64,
+        now_ms: u64,
+    },
+    /// Records fresh scores of the latest version, which `version` must name, and of the best one. Returns `Run`.
+    RecordBaselines {
+        run: u64,
+        version: u64,
+        baselines: Baselines,
+    },
+    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best. Returns `Run`.
+    FinishRun {
+        run: u64,
+        status: RunStatus,
+        detail: Option<String>,
+        now_ms: u64,
+    },
+
+    /// `round` must be the next round number. Returns `Round`.
+    OpenRound {
+        run: u64,
+        round: u64,
+        now_ms: u64,
+    },
+    /// With a `defect` found by validation, the upload is recorded as rejected and needs no holders. Returns `Upload`.
+    RecordUpload {
+        header: UploadHeader,
+        blob: Blob,
+        defect: Option<Rejection>,
+        now_ms: u64,
+    },
+    /// Returns `Round`.
+    SealRound {
+        round: u64,
+        now_ms: u64,
+    },
+    /// Returns `Version`.
+    Publish(Publication),
+    /// Refuses a round that still has the status `expected_status`. An open round keeps its uploads pending. A sealed
+    /// round rejects them, with `round_refused` unless `rejected` gives another reason. Returns `Round`.
+    RefuseRound {
+        round: u64,
+        expected_status: RoundStatus,
+        reason: RefusalReason,
+        detail: Option<String>,
+        candidate_score: Option<f64>,
+        rejected: Vec<(SiteId, Rejection)>,
+        now_ms: u64,
+    },
+
+    SetReleaseHold {
+        held: bool,
+    },
+    /// Releases any version, even during a hold. `release` must be the next release number. Returns `Release`.
+    ReleaseVersion {
+        release: u64,
+        version: u64,
+        now_ms: u64,
+    },
+
+    /// Begins a restore and cancels the active run. Use Unix seconds as `epoch`, so that two restores of one backup differ.
+    StartEpoch {
+        epoch: u64,
+        now_ms: u64,
+    },
+    /// During a restore, records what a site has seen.
+    ReportHistory {
+        site: SiteId,
+        history: SiteHistory,
+    },
+    /// During a restore, appends a manifest (its exact bytes) whose parent is the latest version, or supplies the model
+    /// of a known one. Returns `Version`.
+    AdoptVersion {
+        manifest: Vec<u8>,
+        model: Option<Blob>,
+    },
+    /// Ends a restore. Without `force`, every site must have reported and every reported version must be adopted. With
+    /// it, an incomplete restore skips all numbers that the lost history can have used.
+    FinishRestore {
+        force: bool,
+        now_ms: u64,
+    },
+}
+
+/// A candidate that passed the gate. `used` and `rejected` must partition the sealed uploads.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    pub round: u64,
+    pub parent_hash: Hash,
+    pub model: Blob,
+    pub merge_state: Option<Blob>,
+    pub check_id: String,
+    pub score: f64,
+    pub used: Vec<(SiteId, Evidence)>,
+    pub rejected: Vec<(SiteId, Rejection)>,
+    pub now_ms: u64,
+}
+
+/// The result of a command.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Site(Site),
+    Run(Run),
+    Round(Round),
+    Upload(Upload),
+    Version(Version),
+    Release(Release),
+    /// The command changed nothing.
+    Error(CommandError),
+}
+
+impl Response {
+    pub fn into_result(self) -> Result<Self, CommandError> {
+        match self {
+            Self::Error(error) => Err(error),
+            response => Ok(response),
+        }
+    }
+}
+
+/// Why a command was refused. Every replica reaches the same one.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum CommandError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The command was based on a state that has since changed. Read the ledger again.
+    #[error("{0}")]
+    Outdated(String),
+    #[error("site {0} is not enrolled")]
+    UnknownSite(SiteId),
+    #[error("site {0} is revoked or has a newer key; enrol it again with a new token")]
+    SiteRevoked(SiteId),
+    #[error("the enrolment token was already used or was replaced; ask the operator for a new one")]
+    TokenInvalid,
+    #[error("the enrolment token has expired; ask the operator for a new one")]
+    TokenExpired,
+    #[error("run {0} does not exist")]
+    UnknownRun(u64),
+    #[error("run {0} is still active; wait for it or cancel it")]
+    RunActive(u64),
+    #[error("round {0} has not been opened")]
+    UnknownRound(u64),
+    #[error("version {0} does not exist or its model was lost")]
+    UnknownVersion(u64),
+    /// Final. Holds the existing upload.
+    #[error("site {} already has an upload with hash {} for round {}", .0.receipt.site, .0.receipt.hash, .0.receipt.round)]
+    UploadConflict(Box<Upload>),
+    #[error("the blob is on {actual} current nodes, but {required} are required")]
+    TooFewCopies { actual: u32, required: u32 },
+    #[error("{actual} sites have a usable upload, but the quorum is {required}")]
+    NoQuorum { actual: u32, required: u32 },
+    #[error("the candidate does not pass the gate: {0:?}")]
+    GateFailed(RefusalReason),
+    #[error("a restore is in progress; finish it first")]
+    Restoring,
+    #[error("the restore is incomplete: {0}")]
+    RestoreIncomplete(String),
+}

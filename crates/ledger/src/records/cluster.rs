@@ -1,0 +1,103 @@
+//! Cluster-wide state: counters, nodes, blob holders and restores.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Hash, NodeId, SiteId};
+
+/// The ledger's counters and pointers. It has constant size.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerState {
+    /// 0 until the first restore or override.
+    pub epoch: u64,
+    /// Set from `StartEpoch` to `FinishRestore`. No run starts in between.
+    pub restore: Option<Restore>,
+    /// The highest run number used, or 0. The same holds for `last_round` and `last_release`.
+    pub last_run: u64,
+    pub last_round: u64,
+    pub last_release: u64,
+    pub active_run: Option<u64>,
+    /// The round that is open or sealed.
+    pub active_round: Option<u64>,
+    pub latest_version: Option<u64>,
+    /// The best-scoring version of the current policy.
+    pub best_version: Option<u64>,
+    /// The merge state that belongs to the latest version.
+    pub merge_state: Option<Hash>,
+    /// The number of active sites.
+    pub roster_size: u32,
+    /// While true, a finished run releases nothing.
+    pub release_held: bool,
+    /// The local date (YYYY-MM-DD) of the last scheduled run.
+    pub last_scheduled_date: Option<String>,
+    /// When a round number or a version number was last allocated.
+    pub last_allocated_at_ms: u64,
+}
+
+/// The progress of a restore.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Restore {
+    pub started_at_ms: u64,
+    /// The maximum over the sites' reports.
+    pub highest_seen: SiteHistory,
+    /// The enrolled sites that have not reported.
+    pub awaited_sites: Vec<SiteId>,
+    /// Upper bounds on the numbers that the lost history can have used.
+    pub version_bound: u64,
+    pub round_bound: u64,
+}
+
+/// The highest numbers that a site has seen.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteHistory {
+    pub version: Option<u64>,
+    pub round: u64,
+    /// The release number, or 0.
+    pub release: u64,
+    /// The version that `release` names.
+    pub released_version: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Voter,
+    /// A replica that is catching up.
+    Learner,
+    /// Stores and scores uploads, and never votes.
+    Worker,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    #[schema(value_type = u64)]
+    pub id: NodeId,
+    pub name: String,
+    pub address: String,
+    pub role: NodeRole,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BlobKind {
+    /// Live until the upload is resolved.
+    Upload,
+    /// Live until the next version is published.
+    MergeState,
+    /// Live forever.
+    Model,
+}
+
+/// A file and the nodes that have fsynced it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Blob {
+    pub hash: Hash,
+    pub size_bytes: u64,
+    #[schema(value_type = Vec<u64>)]
+    pub holders: Vec<NodeId>,
+}
+
+/// Returns how many nodes must hold a blob: f+1 for an odd number of voters, and a majority in general.
+pub fn count_required_copies(nodes: &[Node]) -> usize {
+    nodes.iter().filter(|node| node.role == NodeRole::Voter).count() / 2 + 1
+}

@@ -1,0 +1,15 @@
+//! What the ledger stores. The same types appear as JSON in the HTTP API.
+
+mod cluster;
+mod round;
+mod run;
+mod site;
+mod upload;
+mod version;
+
+pub use cluster::*;
+pub use round::*;
+pub use run::*;
+pub use site::*;
+pub use upload::*;
+pub use version::*;

@@ -1,0 +1,58 @@
+//! Rounds.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Hash;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundStatus {
+    Open,
+    Sealed,
+    Published,
+    Refused,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// Fewer than 60% of the roster had a usable upload.
+    NoQuorum,
+    /// The candidate scored more than 2% below the previous version.
+    BelowPrevious,
+    /// The candidate scored more than 2% below the best version.
+    BelowBest,
+    /// The reference check failed, timed out or gave a non-finite score.
+    CheckFailed,
+    MergeFailed,
+    /// The run ended first.
+    RunFinished,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Round {
+    pub round: u64,
+    pub run: u64,
+    /// Counts from 0.
+    pub index_in_run: u32,
+    pub status: RoundStatus,
+    /// The latest version when the round opened. Sites train from it, and it is the candidate's parent.
+    pub base_version: u64,
+    /// The hash of that version's manifest.
+    pub base_hash: Hash,
+    pub roster_size: u32,
+    pub quorum_size: u32,
+    /// The number of distinct sites with an eligible upload.
+    pub reported_count: u32,
+    pub step_scale: f64,
+    pub opened_at_ms: u64,
+    pub quorum_at_ms: Option<u64>,
+    pub sealed_at_ms: Option<u64>,
+    pub closed_at_ms: Option<u64>,
+    /// The version that the round published.
+    pub version: Option<u64>,
+    pub candidate_score: Option<f64>,
+    pub reason: Option<RefusalReason>,
+    pub detail: Option<String>,
+}

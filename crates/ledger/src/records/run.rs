@@ -1,0 +1,131 @@
+//! Runs and their schedule.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Hash;
+
+/// What a run trains, and how.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RunSpec {
+    /// The text of task.toml.
+    pub task_text: String,
+    pub task_hash: Hash,
+    /// The learner's settings as JSON text. The ledger does not read them.
+    pub learner_settings: String,
+    /// Describes the model's shape. A change to it or to `task_hash` starts a new policy.
+    pub model_signature: String,
+    /// Refused rounds count too.
+    pub round_count: u32,
+    pub timing: RoundTiming,
+}
+
+/// The parameters of the straggler policy.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct RoundTiming {
+    /// A round without a quorum is refused this long after it opened.
+    pub quorum_timeout_ms: u64,
+    /// A round is sealed at most this long after it reached its quorum.
+    pub straggler_cap_ms: u64,
+    /// How far a round may be extended for sites that are about to report, as a percentage of its target duration.
+    pub grace_percent: u32,
+    /// A round may always be extended this long past its quorum for such sites.
+    pub min_grace_ms: u64,
+    /// A site that has sent no heartbeat for this long is not waited for.
+    pub liveness_timeout_ms: u64,
+    /// A site stops training after this long and uploads what it has.
+    pub training_timeout_ms: u64,
+}
+
+impl Default for RoundTiming {
+    fn default() -> Self {
+        Self {
+            quorum_timeout_ms: 900_000,
+            straggler_cap_ms: 120_000,
+            grace_percent: 20,
+            min_grace_ms: 500,
+            liveness_timeout_ms: 10_000,
+            training_timeout_ms: 600_000,
+        }
+    }
+}
+
+/// Why a run started. The ledger starts at most one run for each value.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RunTrigger {
+    /// `request_id` is chosen by the client, which repeats it in retries.
+    Manual { request_id: String },
+    /// `date` is the local date, YYYY-MM-DD.
+    Scheduled { date: String },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RunStatus {
+    Running,
+    /// Ran all its rounds.
+    Completed,
+    /// Stopped at its finish-by time.
+    DeadlineReached,
+    Cancelled,
+    Failed,
+}
+
+/// The scores that the gate compares a candidate with.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Baselines {
+    pub check_id: String,
+    /// The score of the latest version.
+    pub previous_score: f64,
+    pub best_score: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ScoredVersion {
+    pub version: u64,
+    pub score: f64,
+}
+
+/// A run's progress. Its `RunSpec` is stored separately.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    pub run: u64,
+    pub trigger: RunTrigger,
+    pub status: RunStatus,
+    /// Why the run failed or was cancelled.
+    pub detail: Option<String>,
+    pub task_hash: Hash,
+    pub model_signature: String,
+    pub round_count: u32,
+    pub timing: RoundTiming,
+    pub started_at_ms: u64,
+    pub finish_by_ms: Option<u64>,
+    pub finished_at_ms: Option<u64>,
+    /// The run's rounds are numbered consecutively from here.
+    pub first_round: u64,
+    pub published_count: u32,
+    pub refused_count: u32,
+    /// Absent until the previous and best versions have been scored for this run.
+    pub baselines: Option<Baselines>,
+    /// The factor on the merge's step, at most 1.
+    pub step_scale: f64,
+    /// The best version that this run published.
+    pub best: Option<ScoredVersion>,
+    pub released_version: Option<u64>,
+}
+
+/// A nightly run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Schedule {
+    /// Local time, HH:MM.
+    pub start_time: String,
+    /// Local time, HH:MM. The first such time after the start applies.
+    pub finish_by_time: Option<String>,
+    /// An IANA name, such as Europe/Helsinki.
+    pub time_zone: String,
+    /// Start times before this instant are ignored.
+    pub effective_from_ms: u64,
+    pub spec: RunSpec,
+}

@@ -1,0 +1,81 @@
+//! Versions, their manifests, and releases.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Hash, SiteId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionKind {
+    /// The untrained starting point of a policy: version 0, or the first version of a changed task.
+    Initial,
+    Merged,
+    /// Repeats an earlier model after a restore that could not recover the whole history.
+    Restored,
+}
+
+/// A version's header, of constant size. The version's hash is the BLAKE3 hash of its stored JSON bytes.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Manifest {
+    pub format_version: u32,
+    pub version: u64,
+    pub kind: VersionKind,
+    pub epoch: u64,
+    pub parent_version: Option<u64>,
+    pub parent_hash: Option<Hash>,
+    pub run: u64,
+    pub round: Option<u64>,
+    pub task_hash: Hash,
+    pub model_signature: String,
+    pub model_hash: Hash,
+    pub model_size_bytes: u64,
+    pub check_id: String,
+    pub score: f64,
+    /// The scores that the gate compared `score` with.
+    pub parent_score: Option<f64>,
+    pub best_score: Option<f64>,
+    pub roster_size: u32,
+    pub upload_count: u32,
+    /// The hash of the stored JSON array of `MergedUpload`, which is sorted by site.
+    pub upload_list_hash: Hash,
+    pub published_at_ms: u64,
+}
+
+/// A manifest with its hash.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Version {
+    pub hash: Hash,
+    pub manifest: Manifest,
+}
+
+/// How the merge treated one site.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Evidence {
+    pub weight: f32,
+    /// How often the site disagreed with the ensemble.
+    pub disagreement: f32,
+    pub flagged: bool,
+}
+
+/// An entry of a version's upload list.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MergedUpload {
+    pub site: SiteId,
+    pub round: u64,
+    pub hash: Hash,
+    pub base_version: u64,
+    pub evidence: Evidence,
+}
+
+/// A decision that plants should use a version. Release numbers increase, even when the version is older.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Release {
+    pub release: u64,
+    pub version: u64,
+    /// The hash of the version's manifest.
+    pub hash: Hash,
+    /// The run that made the release, unless an operator or a restore did.
+    pub run: Option<u64>,
+    pub released_at_ms: u64,
+}

@@ -1,0 +1,35 @@
+//! The numeric rules behind the promises: staleness, quorum, the gate and the step scale.
+
+use crate::{Baselines, RefusalReason};
+
+/// How many versions an upload's base may be behind the candidate's parent (P2).
+pub const MAX_STALENESS: u64 = 2;
+
+/// The largest permitted relative drop of the score (P5).
+const GATE_TOLERANCE: f64 = 0.02;
+
+/// Returns 60% of `roster_size`, rounded up, and at least 1 (P5).
+pub fn compute_quorum_size(roster_size: u32) -> u32 {
+    ((u64::from(roster_size) * 3).div_ceil(5) as u32).max(1)
+}
+
+/// Decides whether a candidate with `score` may be published (P5).
+///
+/// The comparison with the best version stops permitted drops from compounding.
+pub fn check_gate(score: f64, baselines: &Baselines) -> Result<(), RefusalReason> {
+    let is_within_tolerance = |baseline: f64| score >= baseline - GATE_TOLERANCE * baseline.abs();
+    if !score.is_finite() {
+        Err(RefusalReason::CheckFailed)
+    } else if !is_within_tolerance(baselines.previous_score) {
+        Err(RefusalReason::BelowPrevious)
+    } else if !is_within_tolerance(baselines.best_score) {
+        Err(RefusalReason::BelowBest)
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the step scale after a merged round: halved by a refusal, down to 1/16, and regrown by a publication.
+pub fn update_step_scale(step_scale: f64, published: bool) -> f64 {
+    (step_scale * if published { 1.5 } else { 0.5 }).clamp(1.0 / 16.0, 1.0)
+}

@@ -1,0 +1,70 @@
+//! The ordered key-value storage that the ledger runs over.
+
+use std::collections::BTreeMap;
+
+/// A local failure. The replica must stop, because other replicas may have applied the same command.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("ledger storage failed: {0}")]
+    Backend(String),
+    #[error("ledger data is corrupt: {0}")]
+    Corrupt(String),
+    #[error("ledger data has format version {found}, but this build reads up to {supported}; upgrade this replica")]
+    NewerFormat { found: u8, supported: u8 },
+}
+
+pub type StoreResult<T> = Result<T, StoreError>;
+
+/// A key and its value.
+pub type Entry = (Vec<u8>, Vec<u8>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    Ascending,
+    Descending,
+}
+
+/// A consistent view of the ledger's keys, in bytewise order.
+pub trait ReadStore {
+    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>>;
+
+    /// Returns the first `limit` entries, in `order`, with `start <= key < end`. Callers ensure `start <= end`.
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>>;
+}
+
+/// A write transaction. Reads must see earlier writes, and the writes of one `apply` must commit atomically.
+pub trait Store: ReadStore {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()>;
+
+    fn delete(&mut self, key: &[u8]) -> StoreResult<()>;
+}
+
+/// An in-memory store for tests, simulations and in-process experiments.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MemoryStore(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl ReadStore for MemoryStore {
+    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
+        let entries = self.0.range(start.to_vec()..end.to_vec()).map(|(key, value)| (key.clone(), value.clone()));
+        Ok(match order {
+            Order::Ascending => entries.take(limit).collect(),
+            Order::Descending => entries.rev().take(limit).collect(),
+        })
+    }
+}
+
+impl Store for MemoryStore {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
+        self.0.insert(key.to_vec(), value.to_vec());
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &[u8]) -> StoreResult<()> {
+        self.0.remove(key);
+        Ok(())
+    }
+}
