@@ -1,0 +1,127 @@
+//! The shape of a network and the layout of its flat parameter vector.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const MAX_WIDTH: usize = 1 << 16;
+const MAX_HIDDEN_LAYER_COUNT: usize = 64;
+pub(crate) const LAYER_NORM_EPSILON: f32 = 1e-5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Activation {
+    Identity,
+    Relu,
+    Tanh,
+}
+
+/// The shape of a multilayer perceptron.
+///
+/// The flat parameter vector holds, for each layer in order: the weights as a row-major `[input, output]` matrix,
+/// the biases, and, for a hidden layer with `layer_norm`, the gains and then the shifts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Architecture {
+    pub input_width: usize,
+    pub hidden_widths: Vec<usize>,
+    pub output_width: usize,
+    pub hidden_activation: Activation,
+    pub output_activation: Activation,
+    /// Applies layer normalization before each hidden activation.
+    pub layer_norm: bool,
+}
+
+/// One layer's shape and its position in the flat parameter vector.
+#[derive(Clone, Copy, Debug)]
+pub struct Layer {
+    pub input_width: usize,
+    pub output_width: usize,
+    pub activation: Activation,
+    pub layer_norm: bool,
+    offset: usize,
+}
+
+impl Layer {
+    pub fn weight_range(&self) -> Range<usize> {
+        self.offset..self.offset + self.input_width * self.output_width
+    }
+
+    pub fn bias_range(&self) -> Range<usize> {
+        let start = self.weight_range().end;
+        start..start + self.output_width
+    }
+
+    /// Empty without `layer_norm`.
+    pub fn gain_range(&self) -> Range<usize> {
+        let start = self.bias_range().end;
+        start..start + if self.layer_norm { self.output_width } else { 0 }
+    }
+
+    /// Empty without `layer_norm`.
+    pub fn shift_range(&self) -> Range<usize> {
+        let gains = self.gain_range();
+        gains.end..gains.end + gains.len()
+    }
+}
+
+impl Architecture {
+    /// ReLU hidden layers and a linear output, without layer normalization.
+    pub fn new(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Self {
+        Self {
+            input_width,
+            hidden_widths: hidden_widths.to_vec(),
+            output_width,
+            hidden_activation: Activation::Relu,
+            output_activation: Activation::Identity,
+            layer_norm: false,
+        }
+    }
+
+    pub fn with_hidden_activation(self, hidden_activation: Activation) -> Self {
+        Self { hidden_activation, ..self }
+    }
+
+    pub fn with_output_activation(self, output_activation: Activation) -> Self {
+        Self { output_activation, ..self }
+    }
+
+    pub fn with_layer_norm(self, layer_norm: bool) -> Self {
+        Self { layer_norm, ..self }
+    }
+
+    /// Checks the limits on depth and width. `input_width` may be 0, which gives a learned constant.
+    pub fn validate(&self) -> Result<(), Error> {
+        let refuse = |message| Err(Error::InvalidNetwork(message));
+        let depth = self.hidden_widths.len();
+        if depth > MAX_HIDDEN_LAYER_COUNT {
+            return refuse(format!("{depth} hidden layers exceed the limit of {MAX_HIDDEN_LAYER_COUNT}"));
+        }
+        if self.input_width > MAX_WIDTH {
+            return refuse(format!("input_width {} exceeds the limit of {MAX_WIDTH}", self.input_width));
+        }
+        match self.hidden_widths.iter().chain([&self.output_width]).find(|width| !(1..=MAX_WIDTH).contains(width)) {
+            Some(width) => refuse(format!("layer width {width} is outside 1..={MAX_WIDTH}")),
+            None => Ok(()),
+        }
+    }
+
+    pub fn count_parameters(&self) -> usize {
+        self.layers().last().map_or(0, |layer| layer.shift_range().end)
+    }
+
+    /// The hidden layers, then the output layer.
+    pub fn layers(&self) -> impl Iterator<Item = Layer> {
+        let (mut input_width, mut offset) = (self.input_width, 0);
+        (0..=self.hidden_widths.len()).map(move |index| {
+            let (output_width, activation, layer_norm) = match self.hidden_widths.get(index) {
+                Some(&width) => (width, self.hidden_activation, self.layer_norm),
+                None => (self.output_width, self.output_activation, false),
+            };
+            let layer = Layer { input_width, output_width, activation, layer_norm, offset };
+            (input_width, offset) = (output_width, layer.shift_range().end);
+            layer
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! A batch of rows.
+
+use std::ops::{Index, IndexMut};
+
+/// A contiguous row-major `f32` matrix. A row is one sample.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Matrix {
+    row_count: usize,
+    column_count: usize,
+    values: Vec<f32>,
+}
+
+impl Matrix {
+    pub fn zeros(row_count: usize, column_count: usize) -> Self {
+        Self::from_vec(row_count, column_count, vec![0.0; row_count * column_count])
+    }
+
+    pub fn from_vec(row_count: usize, column_count: usize, values: Vec<f32>) -> Self {
+        assert_eq!(values.len(), row_count * column_count, "value count of a {row_count} x {column_count} matrix");
+        Self { row_count, column_count, values }
+    }
+
+    pub fn from_slice(row_count: usize, column_count: usize, values: &[f32]) -> Self {
+        Self::from_vec(row_count, column_count, values.to_vec())
+    }
+
+    /// Calls `get_value(row, column)` in row-major order.
+    pub fn from_fn(row_count: usize, column_count: usize, mut get_value: impl FnMut(usize, usize) -> f32) -> Self {
+        let mut values = Vec::with_capacity(row_count * column_count);
+        for row in 0..row_count {
+            values.extend((0..column_count).map(|column| get_value(row, column)));
+        }
+        Self { row_count, column_count, values }
+    }
+
+    /// Changes the shape and reuses the allocation. The values are unspecified afterwards.
+    pub fn resize(&mut self, row_count: usize, column_count: usize) {
+        self.values.resize(row_count * column_count, 0.0);
+        (self.row_count, self.column_count) = (row_count, column_count);
+    }
+
+    #[inline]
+    pub fn row_count(&self) -> usize {
+        self.row_count
+    }
+
+    #[inline]
+    pub fn column_count(&self) -> usize {
+        self.column_count
+    }
+
+    #[inline]
+    pub fn as_slice(&self) -> &[f32] {
+        &self.values
+    }
+
+    #[inline]
+    pub fn as_mut_slice(&mut self) -> &mut [f32] {
+        &mut self.values
+    }
+
+    #[inline]
+    pub fn row(&self, row: usize) -> &[f32] {
+        &self.values[row * self.column_count..][..self.column_count]
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
+        &mut self.values[row * self.column_count..][..self.column_count]
+    }
+
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &[f32]> {
+        (0..self.row_count).map(|row| self.row(row))
+    }
+
+    /// Yields nothing if `column_count` is 0.
+    pub fn rows_mut(&mut self) -> impl ExactSizeIterator<Item = &mut [f32]> {
+        self.values.chunks_exact_mut(self.column_count.max(1))
+    }
+}
+
+impl Index<(usize, usize)> for Matrix {
+    type Output = f32;
+
+    #[inline]
+    fn index(&self, (row, column): (usize, usize)) -> &f32 {
+        &self.row(row)[column]
+    }
+}
+
+impl IndexMut<(usize, usize)> for Matrix {
+    #[inline]
+    fn index_mut(&mut self, (row, column): (usize, usize)) -> &mut f32 {
+        &mut self.row_mut(row)[column]
+    }
+}

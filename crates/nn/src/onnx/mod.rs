@@ -1,0 +1,140 @@
+//! ONNX export and import of a [`Policy`].
+
+mod schema;
+
+use prost::Message;
+
+use crate::policy::compute_center_and_half_range;
+use crate::tensors::decode_floats;
+use crate::{Activation, Architecture, Error, Mlp, Policy};
+
+/// Opset 17 is the first with `LayerNormalization`, and IR version 8 was released with it.
+const OPSET_VERSION: i64 = 17;
+const IR_VERSION: i64 = 8;
+/// The version of the graph's structure, stored as `model_version`.
+const FORMAT_VERSION: i64 = 1;
+const ARCHITECTURE_KEY: &str = "pessimist.architecture";
+const INPUT_NAME: &str = "observation";
+const OUTPUT_NAME: &str = "action";
+
+/// A named graph initializer: its name, shape and values.
+type Constant<'a> = (&'a str, &'a [usize], &'a [f32]);
+
+impl Policy {
+    /// Serializes the policy with input `observation` `[N, observations]` and output `action` `[N, actions]`.
+    /// Equal policies give equal bytes.
+    pub fn to_onnx(&self) -> Vec<u8> {
+        let architecture = serde_json::json!(self.network().architecture()).to_string();
+        schema::Model {
+            ir_version: IR_VERSION,
+            producer_name: "pessimist".into(),
+            model_version: FORMAT_VERSION,
+            graph: Some(build_graph(self)),
+            opset_import: vec![schema::OperatorSet { domain: Some(String::new()), version: OPSET_VERSION }],
+            metadata_props: vec![schema::MetadataEntry { key: ARCHITECTURE_KEY.into(), value: architecture }],
+        }
+        .encode_to_vec()
+    }
+
+    /// Parses untrusted bytes. Only the graphs that [`Self::to_onnx`] writes are accepted.
+    pub fn from_onnx(bytes: &[u8]) -> Result<Self, Error> {
+        let model = schema::Model::decode(bytes).map_err(|error| Error::InvalidOnnx(error.to_string()))?;
+        let entry = model.metadata_props.iter().find(|entry| entry.key == ARCHITECTURE_KEY);
+        let entry = entry.ok_or_else(|| Error::InvalidOnnx(format!("metadata key {ARCHITECTURE_KEY:?} is missing")))?;
+        if model.model_version != FORMAT_VERSION {
+            return Err(Error::InvalidOnnx(format!(
+                "model_version is {}, expected {FORMAT_VERSION}",
+                model.model_version
+            )));
+        }
+        let architecture: Architecture = serde_json::from_str(&entry.value)
+            .map_err(|error| Error::InvalidOnnx(format!("{ARCHITECTURE_KEY}: {error}")))?;
+        let graph = model.graph.unwrap_or_default();
+        let read_values = |prefix: &str| -> Vec<f32> {
+            let tensors = graph.initializer.iter().filter(|tensor| tensor.name.starts_with(prefix));
+            tensors.flat_map(|tensor| decode_floats(&tensor.raw_data)).collect()
+        };
+        let policy = Self::new(
+            Mlp::from_parameters(architecture, read_values("layer"))?,
+            read_values("observation_offset"),
+            read_values("observation_scale"),
+            read_values("action_min"),
+            read_values("action_max"),
+        )?;
+        if build_graph(&policy) != graph {
+            return Err(Error::InvalidOnnx("the graph was modified after export".into()));
+        }
+        Ok(policy)
+    }
+}
+
+fn build_graph(policy: &Policy) -> schema::Graph {
+    let mut graph = schema::Graph {
+        name: "policy".into(),
+        input: vec![describe_batch(INPUT_NAME, policy.observation_count())],
+        output: vec![describe_batch(OUTPUT_NAME, policy.action_count())],
+        ..Default::default()
+    };
+    let shape = [policy.observation_count()];
+    append_node(&mut graph, "Sub", &[("observation_offset", &shape, policy.observation_offset())]);
+    append_node(&mut graph, "Mul", &[("observation_scale", &shape, policy.observation_scale())]);
+
+    let parameters = policy.network().parameters();
+    for (index, layer) in policy.network().architecture().layers().enumerate() {
+        let [weight, bias, gain, shift] =
+            ["weight", "bias", "gain", "shift"].map(|name| format!("layer{index}.{name}"));
+        let shape = [layer.output_width];
+        let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &parameters[layer.weight_range()]);
+        append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.bias_range()])]);
+        if layer.layer_norm {
+            // The operator's defaults are the last axis and an epsilon equal to `LAYER_NORM_EPSILON`.
+            let gains: Constant = (&gain, &shape, &parameters[layer.gain_range()]);
+            append_node(&mut graph, "LayerNormalization", &[gains, (&shift, &shape, &parameters[layer.shift_range()])]);
+        }
+        match layer.activation {
+            Activation::Identity => {}
+            Activation::Relu => append_node(&mut graph, "Relu", &[]),
+            Activation::Tanh => append_node(&mut graph, "Tanh", &[]),
+        }
+    }
+
+    let limits = policy.action_min().iter().zip(policy.action_max());
+    let (centers, half_ranges): (Vec<_>, Vec<_>) =
+        limits.map(|(&min, &max)| compute_center_and_half_range(min, max)).unzip();
+    let shape = [policy.action_count()];
+    append_node(&mut graph, "Mul", &[("action_half_range", &shape, &half_ranges)]);
+    append_node(&mut graph, "Add", &[("action_center", &shape, &centers)]);
+    // `Clip` takes only scalar limits.
+    append_node(&mut graph, "Max", &[("action_min", &shape, policy.action_min())]);
+    append_node(&mut graph, "Min", &[("action_max", &shape, policy.action_max())]);
+    graph.node.last_mut().expect("nodes were appended").output = vec![OUTPUT_NAME.into()];
+    graph
+}
+
+/// Appends a node whose inputs are the previous node's output and `constants`.
+fn append_node(graph: &mut schema::Graph, operator: &str, constants: &[Constant]) {
+    let mut input = vec![graph.node.last().map_or(INPUT_NAME, |node| &node.output[0]).to_owned()];
+    for &(name, shape, values) in constants {
+        input.push(name.into());
+        graph.initializer.push(schema::Tensor {
+            dims: shape.iter().map(|&length| length as i64).collect(),
+            data_type: schema::DATA_TYPE_FLOAT,
+            name: name.into(),
+            raw_data: bytemuck::cast_slice(values).to_vec(),
+        });
+    }
+    graph.node.push(schema::Node {
+        input,
+        output: vec![format!("value{}", graph.node.len())],
+        op_type: operator.into(),
+    });
+}
+
+fn describe_batch(name: &str, width: usize) -> schema::ValueInfo {
+    let dim = vec![
+        schema::Dimension { dim_value: None, dim_param: Some("N".into()) },
+        schema::Dimension { dim_value: Some(width as i64), dim_param: None },
+    ];
+    let tensor_type = schema::TensorType { elem_type: schema::DATA_TYPE_FLOAT, shape: Some(schema::Shape { dim }) };
+    schema::ValueInfo { name: name.into(), value_type: Some(schema::ValueType { tensor_type: Some(tensor_type) }) }
+}

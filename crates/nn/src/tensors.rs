@@ -1,0 +1,153 @@
+//! Named `f32` tensors in the safetensors format.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use safetensors::{Dtype, SafeTensors};
+use serde_json::json;
+
+use crate::{Architecture, Error, Mlp, MlpView};
+
+const _: () = assert!(cfg!(target_endian = "little"), "tensor bytes are reinterpreted as little-endian f32");
+
+/// Parsing a header allocates several times its size, and the `safetensors` crate accepts 100 MB.
+const MAX_HEADER_BYTES: u64 = 1 << 20;
+const METADATA_KEY: &str = "__metadata__";
+
+/// A row-major tensor whose values are owned or borrowed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tensor<'a> {
+    shape: Vec<usize>,
+    values: Cow<'a, [f32]>,
+}
+
+impl Tensor<'_> {
+    pub fn shape(&self) -> &[usize] {
+        &self.shape
+    }
+
+    pub fn values(&self) -> &[f32] {
+        &self.values
+    }
+}
+
+/// The contents of a safetensors file. `TensorMap<'static>` owns its values.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TensorMap<'a> {
+    pub metadata: BTreeMap<String, String>,
+    tensors: BTreeMap<String, Tensor<'a>>,
+}
+
+impl<'a> TensorMap<'a> {
+    /// Adds or replaces a tensor. `values` is a `Vec<f32>` or a `&[f32]`.
+    pub fn insert(&mut self, name: impl Into<String>, shape: &[usize], values: impl Into<Cow<'a, [f32]>>) {
+        let (name, values) = (name.into(), values.into());
+        assert_ne!(name, METADATA_KEY, "reserved tensor name");
+        assert_eq!(values.len(), shape.iter().product::<usize>(), "value count of tensor {name:?}, shape {shape:?}");
+        self.tensors.insert(name, Tensor { shape: shape.to_vec(), values });
+    }
+
+    /// Adds or replaces a tensor of rank 1, such as a network's flat parameters.
+    pub fn insert_vector(&mut self, name: impl Into<String>, values: impl Into<Cow<'a, [f32]>>) {
+        let values = values.into();
+        self.insert(name, &[values.len()], values);
+    }
+
+    /// The tensors, sorted by name.
+    pub fn tensors(&self) -> &BTreeMap<String, Tensor<'a>> {
+        &self.tensors
+    }
+
+    pub fn get_tensor(&self, name: &str) -> Result<&Tensor<'a>, Error> {
+        self.tensors.get(name).ok_or_else(|| Error::InvalidTensors(format!("tensor {name:?} is missing")))
+    }
+
+    /// Returns the values of tensor `name`, which must have `expected_shape`.
+    pub fn get_values(&self, name: &str, expected_shape: &[usize]) -> Result<&[f32], Error> {
+        let Tensor { shape, values } = self.get_tensor(name)?;
+        if shape != expected_shape {
+            return Err(Error::InvalidTensors(format!(
+                "tensor {name:?} has shape {shape:?}, expected {expected_shape:?}"
+            )));
+        }
+        Ok(values)
+    }
+
+    /// Borrows tensor `name` as the flat parameters of a network.
+    pub fn get_network(&self, name: &str, architecture: &Architecture) -> Result<MlpView<'_>, Error> {
+        architecture.validate()?;
+        Mlp::from_parameters(architecture.clone(), self.get_values(name, &[architecture.count_parameters()])?)
+    }
+
+    pub fn get_metadata(&self, key: &str) -> Result<&str, Error> {
+        let value = self.metadata.get(key).map(String::as_str);
+        value.ok_or_else(|| Error::InvalidTensors(format!("metadata key {key:?} is missing")))
+    }
+
+    /// Returns the name of the first tensor that holds a NaN or an infinity.
+    pub fn find_non_finite(&self) -> Option<&str> {
+        self.tensors.iter().find(|(_, tensor)| !are_all_finite(&tensor.values)).map(|(name, _)| name.as_str())
+    }
+
+    pub fn into_owned(self) -> TensorMap<'static> {
+        let tensors = self.tensors.into_iter();
+        let tensors = tensors
+            .map(|(name, Tensor { shape, values })| (name, Tensor { shape, values: values.into_owned().into() }));
+        TensorMap { metadata: self.metadata, tensors: tensors.collect() }
+    }
+
+    /// Serializes equal maps to equal bytes. `safetensors::serialize` does not, since it writes the metadata in
+    /// `HashMap` order.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut header = BTreeMap::from([(METADATA_KEY, json!(self.metadata))]);
+        let mut data_length = 0;
+        for (name, tensor) in &self.tensors {
+            let offsets = [data_length, data_length + size_of_val(tensor.values())];
+            header.insert(name, json!({"data_offsets": offsets, "dtype": "F32", "shape": tensor.shape}));
+            data_length = offsets[1];
+        }
+        let mut header = json!(header).to_string().into_bytes();
+        header.resize(header.len().next_multiple_of(8), b' ');
+        let mut bytes = Vec::with_capacity(8 + header.len() + data_length);
+        bytes.extend((header.len() as u64).to_le_bytes());
+        bytes.extend(header);
+        for tensor in self.tensors.values() {
+            bytes.extend_from_slice(bytemuck::cast_slice(&tensor.values));
+        }
+        bytes
+    }
+
+    /// Parses untrusted bytes with a header of at most 1 MiB. Tensors that are 4-byte aligned in memory are
+    /// borrowed, and the others are copied. Values are not checked: see [`Self::find_non_finite`].
+    pub fn from_bytes(bytes: &'a [u8]) -> Result<Self, Error> {
+        let declared_length = bytes.first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix));
+        if declared_length > MAX_HEADER_BYTES {
+            return Err(Error::InvalidTensors(format!(
+                "header length {declared_length} exceeds the limit of {MAX_HEADER_BYTES} bytes"
+            )));
+        }
+        let (header_length, header) =
+            SafeTensors::read_metadata(bytes).map_err(|error| Error::InvalidTensors(error.to_string()))?;
+        // `read_metadata` has checked that the offsets match the shapes and cover exactly these bytes.
+        let data = &bytes[8 + header_length..];
+        let mut map = Self { metadata: header.metadata().clone().into_iter().flatten().collect(), ..Self::default() };
+        for (name, info) in header.tensors() {
+            if info.dtype != Dtype::F32 {
+                return Err(Error::InvalidTensors(format!("tensor {name:?} has dtype {}, expected F32", info.dtype)));
+            }
+            let data = &data[info.data_offsets.0..info.data_offsets.1];
+            let values = bytemuck::try_cast_slice(data).map_or_else(|_| decode_floats(data).into(), Cow::Borrowed);
+            map.tensors.insert(name, Tensor { shape: info.shape.clone(), values });
+        }
+        Ok(map)
+    }
+}
+
+pub(crate) fn decode_floats(bytes: &[u8]) -> Vec<f32> {
+    bytes.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)).collect()
+}
+
+pub fn are_all_finite(values: &[f32]) -> bool {
+    // No early exit, so that the loop vectorizes.
+    values.iter().fold(true, |result, value| result & value.is_finite())
+}
