@@ -1,0 +1,156 @@
+//! The certificate authority.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
+};
+use time::OffsetDateTime;
+
+use super::identity::CLOCK_SKEW_ALLOWANCE;
+use super::{CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, load_or_create_key, read_text};
+use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+pub const DEFAULT_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(365);
+const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
+pub(super) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+
+/// A PKCS #10 request with a verified signature. Only its public key is used: the authority chooses the subject.
+pub struct SigningRequest(rcgen::PublicKey);
+
+impl SigningRequest {
+    pub fn create_pem(key_pem: &str) -> Result<String, PkiError> {
+        Ok(CertificateParams::default().serialize_request(&KeyPair::from_pem(key_pem)?)?.pem()?)
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Self, PkiError> {
+        let request = CertificateSigningRequestParams::from_pem(pem);
+        Ok(Self(request.map_err(|error| PkiError::from_cause("certificate signing request", error))?.public_key))
+    }
+
+    /// Equals [`CertificateInfo::key_hash`] of the certificate that is issued for this request.
+    pub fn compute_key_hash(&self) -> [u8; 32] {
+        *blake3::hash(&self.0.subject_public_key_info()).as_bytes()
+    }
+}
+
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Creates the authority of a new cluster.
+    pub fn generate() -> Result<Self, PkiError> {
+        let key = KeyPair::generate()?;
+        let mut parameters = create_parameters(Vec::new(), AUTHORITY_LIFETIME)?;
+        // A unique name makes another cluster's certificate fail as "unknown issuer" instead of "bad signature".
+        parameters.distinguished_name.push(DnType::CommonName, format!("Pessimist {:016x}", rand::random::<u64>()));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), issuer: Issuer::new(parameters, key) })
+    }
+
+    /// Loads `ca.pem` and `ca-key.pem`.
+    pub fn load(directory: &Path) -> Result<Self, PkiError> {
+        let certificate_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
+        let key_pem = read_text(directory.join(AUTHORITY_KEY_FILE))?;
+        let issuer = KeyPair::from_pem(&key_pem)
+            .and_then(|key| Issuer::from_ca_cert_pem(&certificate_pem, key))
+            .map_err(|error| PkiError::from_cause(format!("authority in {}", directory.display()), error))?;
+        Ok(Self { certificate_pem, issuer })
+    }
+
+    /// Writes `ca.pem` and `ca-key.pem`. A replica's credentials directory needs both in order to enrol and renew.
+    pub fn save(&self, directory: &Path) -> Result<(), PkiError> {
+        std::fs::create_dir_all(directory)?;
+        let key_pem = self.issuer.key().serialize_pem();
+        write_atomically(&directory.join(AUTHORITY_KEY_FILE), key_pem.as_bytes(), PRIVATE_MODE)?;
+        Ok(write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), self.certificate_pem.as_bytes(), PUBLIC_MODE)?)
+    }
+
+    pub fn get_certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Writes a complete credentials directory, keeping a key that is already there.
+    ///
+    /// A node's certificate also names the hosts of `replica_addresses`, so that ordinary HTTPS clients can verify it.
+    pub fn issue_credentials(
+        &self,
+        directory: &Path,
+        identity: &Identity,
+        replica_addresses: &[String],
+        lifetime: Duration,
+    ) -> Result<Credentials, PkiError> {
+        let key = KeyPair::from_pem(&load_or_create_key(directory)?)?;
+        let hosts = replica_addresses.iter().map(|address| get_host(address).to_owned()).collect();
+        let certificate_pem = self.sign_key(identity, &key, hosts, lifetime)?;
+        Credentials::create(directory, &self.certificate_pem, &certificate_pem, replica_addresses)
+    }
+
+    /// Returns a PEM certificate for the key of `request`.
+    pub fn sign_request(
+        &self,
+        identity: &Identity,
+        request: &SigningRequest,
+        lifetime: Duration,
+    ) -> Result<String, PkiError> {
+        self.sign_key(identity, &request.0, Vec::new(), lifetime)
+    }
+
+    /// Returns a PEM certificate with the subject, key and lifetime of `certificate`, which the caller has verified.
+    pub fn renew_certificate(&self, certificate: &CertificateInfo) -> Result<String, PkiError> {
+        let key = SubjectPublicKeyInfo::from_der(&certificate.public_key_der)?;
+        self.sign_key(&certificate.identity, &key, certificate.hosts.clone(), certificate.get_lifetime())
+    }
+
+    pub(super) fn sign_key(
+        &self,
+        identity: &Identity,
+        key: &impl PublicKeyData,
+        mut hosts: Vec<String>,
+        lifetime: Duration,
+    ) -> Result<String, PkiError> {
+        let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if identity.role == Role::Node {
+            purposes.push(ExtendedKeyUsagePurpose::ServerAuth);
+            hosts.push(NODE_SERVER_NAME.to_owned());
+            hosts.sort();
+            hosts.dedup();
+        } else {
+            hosts.clear();
+        }
+        let mut parameters = create_parameters(hosts, lifetime)?;
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, identity.role.as_str());
+        parameters.distinguished_name.push(DnType::CommonName, identity.name.as_str());
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = purposes;
+        parameters.use_authority_key_identifier_extension = true;
+        Ok(parameters.signed_by(key, &self.issuer)?.pem())
+    }
+}
+
+fn create_parameters(hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, PkiError> {
+    if lifetime.is_zero() || lifetime > AUTHORITY_LIFETIME {
+        return Err(PkiError::from_cause("certificate lifetime", format!("{lifetime:?} is zero or above 30 years")));
+    }
+    let now = OffsetDateTime::now_utc();
+    let mut parameters = CertificateParams::new(hosts)?;
+    parameters.distinguished_name = DistinguishedName::new();
+    // rcgen derives the default serial number from the key, which a renewal would repeat.
+    parameters.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
+    parameters.not_before = now - CLOCK_SKEW_ALLOWANCE.unsigned_abs();
+    parameters.not_after = now + lifetime;
+    Ok(parameters)
+}
+
+/// The host of `host:port` or `[ipv6]:port`.
+fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}

@@ -1,0 +1,174 @@
+//! A credentials directory: `ca.pem`, `certificate.pem`, `key.pem` and `replicas.toml`.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock};
+
+use rustls::RootCertStore;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
+
+use super::authority::AUTHORITY_CERTIFICATE_FILE;
+use super::identity::decode_certificate;
+use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, read_text};
+use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+
+const CERTIFICATE_FILE: &str = "certificate.pem";
+const KEY_FILE: &str = "key.pem";
+const REPLICAS_FILE: &str = "replicas.toml";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct ReplicaList {
+    format_version: u32,
+    addresses: Vec<String>,
+}
+
+/// One holder's key and certificate. Clones share the certificate, so a renewal reaches every TLS configuration.
+#[derive(Clone)]
+pub struct Credentials(Arc<SharedCredentials>);
+
+struct SharedCredentials {
+    /// `None` for an enrolment token, which is never stored.
+    directory: Option<PathBuf>,
+    roots: Arc<RootCertStore>,
+    key_pem: String,
+    certificate: RwLock<(Arc<CertifiedKey>, CertificateInfo)>,
+    replica_addresses: RwLock<Vec<String>>,
+}
+
+/// Returns the PEM private key of `directory`, and creates both if they are missing.
+pub fn load_or_create_key(directory: &Path) -> Result<String, PkiError> {
+    let path = directory.join(KEY_FILE);
+    if !path.exists() {
+        std::fs::create_dir_all(directory).map_err(|error| PkiError::from_cause(directory.display(), error))?;
+        write_atomically(&path, rcgen::KeyPair::generate()?.serialize_pem().as_bytes(), PRIVATE_MODE)?;
+    }
+    read_text(path)
+}
+
+impl Credentials {
+    /// Completes a directory that already holds the key of `certificate_pem`.
+    pub fn create(
+        directory: &Path,
+        authority_pem: &str,
+        certificate_pem: &str,
+        replica_addresses: &[String],
+    ) -> Result<Self, PkiError> {
+        write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), authority_pem.as_bytes(), PUBLIC_MODE)?;
+        write_replica_list(directory, replica_addresses)?;
+        write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
+        Self::load(directory)
+    }
+
+    pub fn load(directory: &Path) -> Result<Self, PkiError> {
+        let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
+        let authority_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
+        let key_pem = read_text(directory.join(KEY_FILE))?;
+        let addresses = read_replica_list(directory)?;
+        Self::from_parts(Some(directory.to_owned()), &authority_pem, &certificate_pem, key_pem, addresses)
+            .map_err(|error| PkiError::from_cause(format!("credentials in {}", directory.display()), error))
+    }
+
+    pub fn from_token(token: &EnrolmentToken) -> Result<Self, PkiError> {
+        let addresses = token.replica_addresses.clone();
+        Self::from_parts(None, &token.authority_pem, &token.certificate_pem, token.key_pem.clone(), addresses)
+    }
+
+    fn from_parts(
+        directory: Option<PathBuf>,
+        authority_pem: &str,
+        certificate_pem: &str,
+        key_pem: String,
+        replica_addresses: Vec<String>,
+    ) -> Result<Self, PkiError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(decode_certificate(authority_pem)?).map_err(|error| PkiError::from_cause("CA certificate", error))?;
+        Ok(Self(Arc::new(SharedCredentials {
+            directory,
+            roots: Arc::new(roots),
+            certificate: RwLock::new(pair_certificate_with_key(certificate_pem, &key_pem)?),
+            key_pem,
+            replica_addresses: RwLock::new(replica_addresses),
+        })))
+    }
+
+    pub fn get_certificate_info(&self) -> CertificateInfo {
+        self.0.certificate.read().expect("lock is not poisoned").1.clone()
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.get_certificate_info().identity
+    }
+
+    /// The replicas' API addresses, as `host:port`.
+    pub fn get_replica_addresses(&self) -> Vec<String> {
+        self.0.replica_addresses.read().expect("lock is not poisoned").clone()
+    }
+
+    /// Stores `addresses` if they differ, so that the holder still finds the cluster after replicas were replaced.
+    pub fn set_replica_addresses(&self, addresses: &[String]) -> Result<(), PkiError> {
+        if self.get_replica_addresses() != addresses {
+            addresses.clone_into(&mut self.0.replica_addresses.write().expect("lock is not poisoned"));
+            if let Some(directory) = &self.0.directory {
+                write_replica_list(directory, addresses)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores a renewed certificate. Every later handshake presents it.
+    pub fn install_certificate(&self, certificate_pem: &str) -> Result<(), PkiError> {
+        let certificate = pair_certificate_with_key(certificate_pem, &self.0.key_pem)?;
+        if let Some(directory) = &self.0.directory {
+            write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
+        }
+        *self.0.certificate.write().expect("lock is not poisoned") = certificate;
+        Ok(())
+    }
+
+    pub(crate) fn get_certified_key(&self) -> Arc<CertifiedKey> {
+        self.0.certificate.read().expect("lock is not poisoned").0.clone()
+    }
+
+    pub(crate) fn get_roots(&self) -> Arc<RootCertStore> {
+        self.0.roots.clone()
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Credentials({})", self.get_identity())
+    }
+}
+
+fn pair_certificate_with_key(
+    certificate_pem: &str,
+    key_pem: &str,
+) -> Result<(Arc<CertifiedKey>, CertificateInfo), PkiError> {
+    let certificate = decode_certificate(certificate_pem)?;
+    let info = CertificateInfo::from_der(&certificate)?;
+    let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(|error| PkiError::from_cause("key", error))?;
+    let certified_key = CertifiedKey::from_der(vec![certificate], key, &crate::tls::create_provider())
+        .map_err(|error| PkiError::from_cause("pair of key and certificate", error))?;
+    Ok((Arc::new(certified_key), info))
+}
+
+fn read_replica_list(directory: &Path) -> Result<Vec<String>, PkiError> {
+    let path = directory.join(REPLICAS_FILE);
+    let list: ReplicaList =
+        toml::from_str(&read_text(path.clone())?).map_err(|error| PkiError::from_cause(path.display(), error))?;
+    if list.format_version != FORMAT_VERSION {
+        let cause = format!("format_version is {}, expected {FORMAT_VERSION}", list.format_version);
+        return Err(PkiError::from_cause(path.display(), cause));
+    }
+    Ok(list.addresses)
+}
+
+fn write_replica_list(directory: &Path, addresses: &[String]) -> Result<(), PkiError> {
+    let list = ReplicaList { format_version: FORMAT_VERSION, addresses: addresses.to_vec() };
+    let text = toml::to_string(&list).expect("a list of strings serializes");
+    Ok(write_atomically(&directory.join(REPLICAS_FILE), text.as_bytes(), PUBLIC_MODE)?)
+}

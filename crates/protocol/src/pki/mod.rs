@@ -1,0 +1,41 @@
+//! The cluster's certificates.
+//!
+//! One authority signs a certificate for every site, operator and node. The subject carries the role (OU) and the name
+//! (CN). Renewal signs the same key again, so a key never moves and its hash identifies one enrolment.
+
+mod authority;
+mod credentials;
+mod identity;
+mod token;
+
+use std::path::PathBuf;
+
+pub use authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, SigningRequest};
+pub use credentials::{Credentials, load_or_create_key};
+pub use identity::{CertificateInfo, Identity, Role};
+pub use token::EnrolmentToken;
+
+/// The DNS name in every node certificate, and in no other. Clients verify it instead of the host that they dialled.
+pub const NODE_SERVER_NAME: &str = "node.pessimist.invalid";
+
+#[derive(Debug, thiserror::Error)]
+pub enum PkiError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: std::io::Error },
+    #[error(transparent)]
+    Write(#[from] std::io::Error),
+    #[error("invalid {subject}: {cause}")]
+    Invalid { subject: String, cause: String },
+    #[error("cannot create a key or certificate: {0}")]
+    Signing(#[from] rcgen::Error),
+}
+
+impl PkiError {
+    fn from_cause(subject: impl ToString, cause: impl ToString) -> Self {
+        Self::Invalid { subject: subject.to_string(), cause: cause.to_string() }
+    }
+}
+
+fn read_text(path: PathBuf) -> Result<String, PkiError> {
+    std::fs::read_to_string(&path).map_err(|cause| PkiError::Read { path, cause })
+}
