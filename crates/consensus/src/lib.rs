@@ -1,1 +1,3 @@
 //! The ledger, replicated with Raft.
+
+pub mod rules;

@@ -1,0 +1,118 @@
+//! The decision rules of restart recovery, as pure functions that the model checker also calls.
+//!
+//! A node cannot tell whether its disk was rolled back, so after every start it may have forgotten votes and
+//! acknowledgements that a candidate or a leader still counts. It ignores Raft messages until it has a [`Fence`]
+//! that is at least as strict as everything it could have forgotten. There are two sources for one:
+//!
+//! - A *barrier*: the leader commits a blank entry that was proposed after this start, and thus without this node.
+//!   See [`decide_after_barrier`].
+//! - *Reports* from all voters, when no leader can commit. See [`decide_from_reports`].
+//!
+//! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
+//! node's forgotten reply and completes its quorum later. See `journal/restart-recovery.md`.
+//!
+//! `V` is a vote, ordered by (term, candidate). `L` is a last log ID, ordered by (term, index).
+
+/// The lower bounds that a restarted node enforces in place of the state that it may have lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Fence<V, L> {
+    /// Persisted before the node handles any Raft message, unless its own vote is higher.
+    pub vote: V,
+    /// The argument of [`may_vote_for`] until the node has caught up with a current leader.
+    pub last_log_id: L,
+}
+
+/// What a node reports about its own storage, whether or not it has recovered. An empty disk reports the minimum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Report<V, L> {
+    /// Differs after every start of the reporting node.
+    pub incarnation: u64,
+    pub vote: V,
+    pub last_log_id: L,
+}
+
+/// Returns the fence if every voter, this node included, answered two consecutive polls in the same incarnation.
+///
+/// Each slice has one element per voter, in the same order. One poll is not sufficient, because its answers are not
+/// simultaneous: each holder of an entry could be read during a different rollback.
+pub fn decide_from_reports<V: Ord + Copy, L: Ord + Copy>(
+    first_poll: &[Option<Report<V, L>>],
+    second_poll: &[Option<Report<V, L>>],
+) -> Option<Fence<V, L>> {
+    let stable_reports = first_poll
+        .iter()
+        .zip(second_poll)
+        .map(|(first, second)| {
+            second.filter(|second| first.is_some_and(|first| first.incarnation == second.incarnation))
+        })
+        .collect::<Option<Vec<_>>>()?;
+    Some(Fence {
+        vote: stable_reports.iter().map(|report| report.vote).max()?,
+        last_log_id: stable_reports.iter().map(|report| report.last_log_id).max()?,
+    })
+}
+
+/// The leader's reply after it has committed a barrier entry for a restarted node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Barrier<V, L> {
+    /// The vote of the leader that proposed the entry.
+    pub vote: V,
+    pub log_id: L,
+    /// The last entry that the node acknowledged to this leader. `None` if the node's ID is not a member.
+    pub matched_log_id: Option<L>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum BarrierDecision<V, L> {
+    Resume(Fence<V, L>),
+    /// Discard the log and the node ID, and join as a learner.
+    Rejoin,
+}
+
+/// Decides how a node whose log ends at `last_log_id` continues after `barrier`.
+pub fn decide_after_barrier<V, L: Ord>(last_log_id: L, barrier: Barrier<V, L>) -> BarrierDecision<V, L> {
+    match barrier.matched_log_id {
+        Some(matched_log_id) if matched_log_id <= last_log_id => {
+            BarrierDecision::Resume(Fence { vote: barrier.vote, last_log_id: barrier.log_id })
+        }
+        _ => BarrierDecision::Rejoin,
+    }
+}
+
+/// Whether a fenced node may vote for a candidate, which can be the node itself. Raft's own conditions also apply.
+pub fn may_vote_for<L: Ord>(candidate_last_log_id: L, fence_last_log_id: L) -> bool {
+    candidate_last_log_id >= fence_last_log_id
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_report(incarnation: u64, vote: u32, last_log_id: u32) -> Option<Report<u32, u32>> {
+        Some(Report { incarnation, vote, last_log_id })
+    }
+
+    #[test]
+    fn fence_takes_the_maximum_of_each_field() {
+        let poll = [create_report(1, 7, 2), create_report(2, 3, 9), create_report(3, 0, 0)];
+        assert_eq!(decide_from_reports(&poll, &poll), Some(Fence { vote: 7, last_log_id: 9 }));
+    }
+
+    #[test]
+    fn silent_or_restarted_voter_prevents_a_fence() {
+        let complete = [create_report(1, 1, 1), create_report(2, 1, 1)];
+        for other in [None, create_report(3, 1, 1)] {
+            let incomplete = [complete[0], other];
+            assert_eq!(decide_from_reports(&complete, &incomplete), None);
+            assert_eq!(decide_from_reports(&incomplete, &complete), None);
+        }
+    }
+
+    #[test]
+    fn short_log_or_removed_id_rejoins() {
+        let decide = |matched_log_id| decide_after_barrier(5, Barrier { vote: 2, log_id: 8, matched_log_id });
+        assert_eq!(decide(Some(5)), BarrierDecision::Resume(Fence { vote: 2, last_log_id: 8 }));
+        assert_eq!(decide(Some(6)), BarrierDecision::Rejoin);
+        assert_eq!(decide(None), BarrierDecision::Rejoin);
+    }
+}
