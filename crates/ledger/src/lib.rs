@@ -1,15 +1,38 @@
-//! The pure state machine that enforces the five promises.
+//! The pure state machine that enforces the five promises of docs/guarantees.md.
+//!
+//! [`apply`] turns a [`Command`] into writes to a [`Store`], [`Queries`] reads the result, and [`Planner`] chooses the
+//! round driver's next command. Nothing here uses a clock, a socket or a disk: times arrive inside commands, and
+//! tensors appear only as hashes.
+//!
+//! ```text
+//! run:    StartRun -> (PublishInitialVersion) -> RecordBaselines -> rounds -> FinishRun -> release
+//! round:  OpenRound -> RecordUpload ... -> SealRound -> Publish or RefuseRound
+//! upload: pending -> merged or rejected
+//! ```
 
+mod apply;
 mod codec;
 mod command;
+mod export;
 mod ids;
+mod manifest;
+mod planner;
+mod queries;
 mod records;
 mod rules;
+mod schedule;
 mod store;
+mod tables;
 
+pub use apply::{apply, describe_restore_gap};
 pub use codec::{FORMAT_VERSION, decode, encode};
 pub use command::*;
+pub use export::export_ledger;
 pub use ids::*;
+pub use manifest::ManifestError;
+pub use planner::*;
+pub use queries::Queries;
 pub use records::*;
 pub use rules::*;
+pub use schedule::ScheduledStart;
 pub use store::*;

@@ -8,6 +8,11 @@ pub const MAX_STALENESS: u64 = 2;
 /// The largest permitted relative drop of the score (P5).
 const GATE_TOLERANCE: f64 = 0.02;
 
+/// Tells whether work trained from `base_version` can no longer be merged into a child of `latest_version` (P2).
+pub fn is_stale(base_version: u64, latest_version: u64) -> bool {
+    latest_version.saturating_sub(base_version) > MAX_STALENESS
+}
+
 /// Returns 60% of `roster_size`, rounded up, and at least 1 (P5).
 pub fn compute_quorum_size(roster_size: u32) -> u32 {
     ((u64::from(roster_size) * 3).div_ceil(5) as u32).max(1)

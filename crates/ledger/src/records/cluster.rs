@@ -20,6 +20,10 @@ pub struct LedgerState {
     /// The round that is open or sealed.
     pub active_round: Option<u64>,
     pub latest_version: Option<u64>,
+    /// One more than `latest_version`, except after a restore that skipped numbers.
+    pub next_version: u64,
+    /// The earliest version that uploads may be trained from: the last one that was not a merge.
+    pub first_policy_version: u64,
     /// The best-scoring version of the current policy.
     pub best_version: Option<u64>,
     /// The merge state that belongs to the latest version.
@@ -28,8 +32,6 @@ pub struct LedgerState {
     pub roster_size: u32,
     /// While true, a finished run releases nothing.
     pub release_held: bool,
-    /// The local date (YYYY-MM-DD) of the last scheduled run.
-    pub last_scheduled_date: Option<String>,
     /// When a round number or a version number was last allocated.
     pub last_allocated_at_ms: u64,
 }

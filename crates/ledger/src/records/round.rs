@@ -56,3 +56,16 @@ pub struct Round {
     pub reason: Option<RefusalReason>,
     pub detail: Option<String>,
 }
+
+impl Round {
+    pub fn has_quorum(&self) -> bool {
+        self.reported_count >= self.quorum_size
+    }
+
+    pub(crate) fn set_reported_count(&mut self, reported_count: u32, now_ms: u64) {
+        self.reported_count = reported_count;
+        if self.has_quorum() {
+            self.quorum_at_ms.get_or_insert(now_ms);
+        }
+    }
+}

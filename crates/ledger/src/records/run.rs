@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Hash;
+use crate::{CommandError, Hash};
 
 /// What a run trains, and how.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +18,29 @@ pub struct RunSpec {
     /// Refused rounds count too.
     pub round_count: u32,
     pub timing: RoundTiming,
+}
+
+impl RunSpec {
+    /// The limit on the total length of the texts, which travel in one log entry.
+    pub const MAX_TEXT_BYTES: usize = 1 << 20;
+    /// The limit on `model_signature` and on a check ID, which every manifest repeats.
+    pub const MAX_LABEL_BYTES: usize = 4096;
+
+    pub fn validate(&self) -> Result<(), CommandError> {
+        let text_bytes = self.task_text.len() + self.learner_settings.len();
+        let message = if self.round_count == 0 {
+            "round_count must be at least 1".to_owned()
+        } else if self.timing.quorum_timeout_ms == 0 {
+            "quorum_timeout_ms must be at least 1".to_owned()
+        } else if self.model_signature.len() > Self::MAX_LABEL_BYTES {
+            format!("model_signature must have at most {} bytes", Self::MAX_LABEL_BYTES)
+        } else if text_bytes > Self::MAX_TEXT_BYTES {
+            format!("the task and settings have {text_bytes} bytes, but the limit is {}", Self::MAX_TEXT_BYTES)
+        } else {
+            return Ok(());
+        };
+        Err(CommandError::InvalidArgument(message))
+    }
 }
 
 /// The parameters of the straggler policy.
@@ -44,7 +67,7 @@ impl Default for RoundTiming {
             quorum_timeout_ms: 900_000,
             straggler_cap_ms: 120_000,
             grace_percent: 20,
-            min_grace_ms: 500,
+            min_grace_ms: 200,
             liveness_timeout_ms: 10_000,
             training_timeout_ms: 600_000,
         }
@@ -57,8 +80,8 @@ impl Default for RoundTiming {
 pub enum RunTrigger {
     /// `request_id` is chosen by the client, which repeats it in retries.
     Manual { request_id: String },
-    /// `date` is the local date, YYYY-MM-DD.
-    Scheduled { date: String },
+    /// `local_time` is the scheduled start, YYYY-MM-DDTHH:MM.
+    Scheduled { local_time: String },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -114,6 +137,12 @@ pub struct Run {
     /// The best version that this run published.
     pub best: Option<ScoredVersion>,
     pub released_version: Option<u64>,
+}
+
+impl Run {
+    pub fn count_closed_rounds(&self) -> u32 {
+        self.published_count + self.refused_count
+    }
 }
 
 /// A nightly run.

@@ -62,6 +62,12 @@ pub struct Rejection {
     pub detail: Option<String>,
 }
 
+impl From<RejectionReason> for Rejection {
+    fn from(reason: RejectionReason) -> Self {
+        Self { reason, detail: None }
+    }
+}
+
 /// A receipt and its outcome. The status changes once, from `pending`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Upload {

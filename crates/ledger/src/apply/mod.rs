@@ -1,0 +1,120 @@
+//! The state transition function. Every promise is a check here, so a faulty or deposed driver cannot break one.
+//!
+//! Each handler finishes its checks before its first write, which is why a refused command changes nothing.
+
+mod nodes;
+mod restore;
+mod roster;
+mod rounds;
+mod runs;
+mod uploads;
+mod versions;
+
+pub use restore::describe_restore_gap;
+
+use crate::{Command, CommandError, LedgerState, Queries, Response, Store, StoreError, StoreResult, tables};
+
+/// Applies one command. The result depends only on the store's contents and the command.
+///
+/// After `Err`, discard the transaction and stop the replica. A refusal is `Ok(Response::Error(..))`.
+pub fn apply(store: &mut impl Store, command: Command) -> StoreResult<Response> {
+    let previous_state = store.get_state()?;
+    let mut ledger = Ledger { store, state: previous_state.clone() };
+    match ledger.dispatch_command(command) {
+        Ok(response) => {
+            if ledger.state != previous_state {
+                tables::STATE.put(ledger.store, &(), &ledger.state)?;
+            }
+            Ok(response)
+        }
+        Err(Failure::Command(error)) => Ok(Response::Error(error)),
+        Err(Failure::Store(error)) => Err(error),
+    }
+}
+
+struct Ledger<'a> {
+    store: &'a mut dyn Store,
+    /// Written back when the command succeeds.
+    state: LedgerState,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+type Outcome<T> = Result<T, Failure>;
+
+/// Refuses the command with `CommandError::$kind` and a formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $kind:ident, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::CommandError::$kind(format!($($message)+)).into());
+        }
+    };
+}
+use require;
+
+/// Bounds free text, such as the output of a failed reference command, which is stored forever.
+fn truncate_detail(detail: Option<String>) -> Option<String> {
+    detail.map(|text| text.chars().take(2000).collect())
+}
+
+impl Ledger<'_> {
+    fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
+        match command {
+            Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
+            Command::RegisterWorker { id, name, address } => self.register_worker(id, name, address)?,
+            Command::RemoveWorker { name } => self.remove_worker(&name)?,
+            Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
+            Command::RegisterSites { sites } => self.register_sites(sites)?,
+            Command::InviteSite { site, token } => return self.invite_site(site, token).map(Response::Site),
+            Command::EnrolSite { site, token_hash, certificate, now_ms } => {
+                return self.enrol_site(&site, token_hash, certificate, now_ms).map(Response::Site);
+            }
+            Command::RenewCertificate { site, presented_key_hash, certificate } => {
+                return self.renew_certificate(&site, presented_key_hash, certificate).map(Response::Site);
+            }
+            Command::SetSiteStatus { site, status } => return self.set_site_status(&site, status).map(Response::Site),
+            Command::SetSchedule { schedule } => self.set_schedule(schedule)?,
+            Command::StartRun { trigger, spec, finish_by_ms, now_ms } => {
+                return self.start_run(trigger, spec, finish_by_ms, now_ms).map(Response::Run);
+            }
+            Command::PublishInitialVersion { run, model, check_id, score, now_ms } => {
+                return self.publish_initial_version(run, model, check_id, score, now_ms).map(Response::Version);
+            }
+            Command::RecordBaselines { run, version, baselines } => {
+                return self.record_baselines(run, version, baselines).map(Response::Run);
+            }
+            Command::FinishRun { run, status, detail, now_ms } => {
+                return self.finish_run(run, status, detail, now_ms).map(Response::Run);
+            }
+            Command::OpenRound { run, round, now_ms } => {
+                return self.open_round(run, round, now_ms).map(Response::Round);
+            }
+            Command::RecordUpload { header, blob, defect, now_ms } => {
+                return self.record_upload(header, blob, defect, now_ms).map(Response::Upload);
+            }
+            Command::SealRound { round, now_ms } => return self.seal_round(round, now_ms).map(Response::Round),
+            Command::Publish(publication) => return self.publish_version(publication).map(Response::Version),
+            Command::RefuseRound { round, expected_status, reason, detail, candidate_score, rejected, now_ms } => {
+                let refusal = rounds::Refusal { reason, detail, candidate_score, rejected };
+                return self.refuse_round(round, expected_status, refusal, now_ms).map(Response::Round);
+            }
+            Command::SetReleaseHold { held } => self.state.release_held = held,
+            Command::ReleaseVersion { release, version, now_ms } => {
+                return self.release_version(release, version, now_ms).map(Response::Release);
+            }
+            Command::StartEpoch { epoch, now_ms } => self.start_epoch(epoch, now_ms)?,
+            Command::ReportHistory { site, history } => self.report_history(&site, history)?,
+            Command::AdoptVersion { manifest, model } => {
+                return self.adopt_version(manifest, model).map(Response::Version);
+            }
+            Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
+        }
+        Ok(Response::Done)
+    }
+}

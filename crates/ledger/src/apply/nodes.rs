@@ -1,0 +1,66 @@
+//! Nodes and the copies that they hold.
+
+use super::{Ledger, Outcome, require};
+use crate::tables::{BLOB_KINDS, NODES, get_blob_table};
+use crate::{Blob, BlobKind, CommandError, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
+
+impl Ledger<'_> {
+    pub(super) fn set_replicas(&mut self, replicas: Vec<Node>) -> Outcome<()> {
+        require!(
+            replicas.iter().all(|node| node.role != NodeRole::Worker),
+            InvalidArgument,
+            "a worker is not a replica"
+        );
+        let mut workers = self.store.list_nodes()?;
+        workers.retain(|node| node.role == NodeRole::Worker && replicas.iter().all(|replica| replica.id != node.id));
+        self.save_nodes([replicas, workers].concat())
+    }
+
+    pub(super) fn register_worker(&mut self, id: NodeId, name: String, address: String) -> Outcome<()> {
+        let mut nodes = self.store.list_nodes()?;
+        nodes.retain(|node| node.role != NodeRole::Worker || node.name != name);
+        let is_unique = nodes.iter().all(|node| node.id != id && node.name != name);
+        require!(is_unique, InvalidArgument, "another node has the ID {id} or the name {name:?}");
+        nodes.push(Node { id, name, address, role: NodeRole::Worker });
+        self.save_nodes(nodes)
+    }
+
+    pub(super) fn remove_worker(&mut self, name: &str) -> Outcome<()> {
+        let mut nodes = self.store.list_nodes()?;
+        nodes.retain(|node| node.role != NodeRole::Worker || node.name != name);
+        self.save_nodes(nodes)
+    }
+
+    fn save_nodes(&mut self, mut nodes: Vec<Node>) -> Outcome<()> {
+        nodes.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
+        Ok(NODES.put(self.store, &(), &nodes)?)
+    }
+
+    pub(super) fn update_holders(&mut self, hash: Hash, added: &[NodeId], removed: &[NodeId]) -> Outcome<()> {
+        for kind in BLOB_KINDS {
+            if let Some(mut blob) = get_blob_table(kind).get(self.store, &hash)? {
+                blob.holders.extend(added);
+                blob.holders.retain(|id| !removed.contains(id));
+                self.save_blob(kind, blob)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that `blob` survives the loss of a minority. Workers count only for uploads.
+    pub(super) fn check_copies(&self, kind: BlobKind, blob: &Blob) -> Outcome<()> {
+        let nodes = self.store.list_nodes()?;
+        let is_holder = |node: &&Node| {
+            blob.holders.contains(&node.id) && (kind == BlobKind::Upload || node.role != NodeRole::Worker)
+        };
+        let actual = nodes.iter().filter(is_holder).count() as u32;
+        let required = count_required_copies(&nodes) as u32;
+        if actual < required { Err(CommandError::TooFewCopies { actual, required }.into()) } else { Ok(()) }
+    }
+
+    pub(super) fn save_blob(&mut self, kind: BlobKind, mut blob: Blob) -> Outcome<()> {
+        blob.holders.sort_unstable();
+        blob.holders.dedup();
+        Ok(get_blob_table(kind).put(self.store, &blob.hash, &blob)?)
+    }
+}

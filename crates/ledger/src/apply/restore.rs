@@ -1,0 +1,167 @@
+//! Restoring from a backup, or from one surviving replica, without reusing a version or round number.
+//!
+//! The restored ledger may be older than what the sites know. They report their highest numbers and hand back the
+//! manifests that they verified. If a site stays silent, the ledger skips all numbers that it could have seen.
+
+use super::{Ledger, Outcome, require};
+use crate::queries::get_existing_version;
+use crate::tables::SITES;
+use crate::{
+    Blob, BlobKind, CommandError, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory, SiteId, SiteStatus,
+    StoreResult, Version, VersionKind,
+};
+
+/// A lower bound on the duration of a round, which needs four durable commits, a merge and a reference check.
+const MIN_ROUND_MS: u64 = 10;
+
+/// Describes what a restore still needs, if anything.
+pub fn describe_restore_gap(store: &(impl ReadStore + ?Sized), restore: &Restore) -> StoreResult<Option<String>> {
+    let latest = store.get_latest_version()?.map(|version| version.manifest);
+    Ok(if let Some(site) = restore.awaited_sites.first() {
+        Some(format!("{} sites have not reported, including {site}", restore.awaited_sites.len()))
+    } else if let Some(version) = restore.highest_seen.version
+        && latest.as_ref().is_none_or(|latest| latest.version < version)
+    {
+        Some(format!("a site has seen version {version}, which has not been recovered"))
+    } else if let Some(latest) = latest
+        && store.get_blob(latest.model_hash)?.is_none()
+    {
+        Some(format!("the model of version {} has not been recovered", latest.version))
+    } else {
+        None
+    })
+}
+
+impl Ledger<'_> {
+    pub(super) fn start_epoch(&mut self, epoch: u64, now_ms: u64) -> Outcome<()> {
+        require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
+        if let Some(run) = self.state.active_run {
+            self.finish_run(run, RunStatus::Cancelled, Some("the cluster was restored".into()), now_ms)?;
+        }
+        let lost_round_bound = now_ms.saturating_sub(self.state.last_allocated_at_ms) / MIN_ROUND_MS + 1;
+        let sites = SITES.list_all(self.store)?.into_iter().filter(|site| site.status == SiteStatus::Active);
+        self.state.epoch = epoch;
+        self.state.restore = Some(Restore {
+            started_at_ms: now_ms,
+            highest_seen: self.state.restore.as_ref().map(|restore| restore.highest_seen).unwrap_or_default(),
+            awaited_sites: sites.map(|site| site.id).collect(),
+            version_bound: self.state.next_version + lost_round_bound,
+            round_bound: self.state.last_round + lost_round_bound,
+        });
+        Ok(())
+    }
+
+    pub(super) fn report_history(&mut self, site: &SiteId, history: SiteHistory) -> Outcome<()> {
+        self.load_site(site)?;
+        let Some(restore) = &mut self.state.restore else { return Ok(()) };
+        let highest_number = history.round.max(history.release).max(history.version.unwrap_or(0));
+        let limit = Manifest::MAX_NUMBER / 2;
+        require!(highest_number <= limit, InvalidArgument, "the reported number {highest_number} exceeds {limit}");
+        restore.awaited_sites.retain(|awaited| awaited != site);
+        let highest = &mut restore.highest_seen;
+        highest.version = highest.version.max(history.version);
+        highest.round = highest.round.max(history.round);
+        if history.release > highest.release {
+            (highest.release, highest.released_version) = (history.release, history.released_version);
+        }
+        Ok(())
+    }
+
+    pub(super) fn adopt_version(&mut self, bytes: Vec<u8>, model: Option<Blob>) -> Outcome<Version> {
+        require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
+        let version = Version::parse(&bytes).map_err(|error| CommandError::InvalidArgument(error.to_string()))?;
+        let manifest = &version.manifest;
+        let existing = self.store.get_version(manifest.version)?;
+        if let Some(existing) = &existing {
+            require!(existing.hash == version.hash, InvalidArgument, "version {} has another hash", manifest.version);
+        } else {
+            let parent = self.store.get_latest_version()?;
+            version.check_parent(parent.as_ref()).map_err(|error| CommandError::Outdated(error.to_string()))?;
+            let is_earlier = manifest.epoch < self.state.epoch
+                && manifest.version.max(manifest.run).max(manifest.round.unwrap_or(0)) <= Manifest::MAX_NUMBER / 2;
+            require!(is_earlier, InvalidArgument, "version {} is not from before the restore", manifest.version);
+        }
+        if let Some(model) = &model {
+            require!(
+                model.hash == manifest.model_hash,
+                InvalidArgument,
+                "the model is not that of version {}",
+                manifest.version
+            );
+            self.check_copies(BlobKind::Model, model)?;
+        }
+
+        if existing.is_none() {
+            let next_version = self.state.next_version;
+            self.save_manifest(manifest, &bytes)?;
+            self.state.next_version = self.state.next_version.max(next_version);
+            self.state.last_run = self.state.last_run.max(manifest.run);
+            self.state.last_round = self.state.last_round.max(manifest.round.unwrap_or(0));
+            self.replace_merge_state(None)?;
+            if manifest.kind != VersionKind::Merged {
+                self.state.best_version = None;
+            }
+        }
+        if let Some(model) = model {
+            self.save_blob(BlobKind::Model, model)?;
+            let best = self.state.best_version.map(|best| get_existing_version(self.store, best)).transpose()?;
+            if manifest.version >= self.state.first_policy_version
+                && best.is_none_or(|best| manifest.score > best.manifest.score)
+            {
+                self.state.best_version = Some(manifest.version);
+            }
+        }
+        Ok(version)
+    }
+
+    pub(super) fn finish_restore(&mut self, force: bool, now_ms: u64) -> Outcome<()> {
+        let Some(restore) = self.state.restore.clone() else { return Ok(()) };
+        let gap = describe_restore_gap(self.store, &restore)?;
+        if let Some(gap) = gap.clone().filter(|_| !force) {
+            return Err(CommandError::RestoreIncomplete(gap).into());
+        }
+
+        let seen = restore.highest_seen;
+        self.state.last_round = self.state.last_round.max(seen.round);
+        if gap.is_some() {
+            self.state.last_round = self.state.last_round.max(restore.round_bound);
+            let highest_version = restore.version_bound.max(seen.version.unwrap_or(0));
+            self.state.next_version = self.state.next_version.max(highest_version + 1);
+        }
+        if let Some(latest) = self.state.latest_version {
+            if self.state.best_version.is_none() && self.has_model(latest)? {
+                self.state.best_version = Some(latest);
+            }
+            if self.state.next_version > latest + 1 {
+                self.republish_best_version(now_ms)?;
+            }
+        }
+        if seen.release > self.state.last_release {
+            self.state.last_release = seen.release;
+            if let Some(version) = seen.released_version
+                && self.has_model(version)?
+            {
+                self.append_release(seen.release, version, None, now_ms)?;
+            }
+        }
+        self.state.restore = None;
+        Ok(())
+    }
+
+    /// Puts the best surviving model after the skipped numbers, so that merges still count their staleness by
+    /// subtraction. If no model of the current policy survives, the next run starts a new policy.
+    fn republish_best_version(&mut self, now_ms: u64) -> Outcome<()> {
+        let Some(best) = self.state.best_version else { return Ok(()) };
+        let manifest = Manifest {
+            kind: VersionKind::Restored,
+            round: None,
+            parent_score: None,
+            best_score: None,
+            roster_size: 0,
+            ..get_existing_version(self.store, best)?.manifest
+        };
+        self.append_version(manifest, &[], now_ms)?;
+        self.state.best_version = self.state.latest_version;
+        self.replace_merge_state(None)
+    }
+}

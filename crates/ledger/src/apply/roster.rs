@@ -1,0 +1,108 @@
+//! Enrolment, certificates and the status of sites.
+
+use super::uploads::find_status_rejection;
+use super::{Ledger, Outcome, require};
+use crate::tables::{ISSUED_TOKENS, SITES};
+use crate::{CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus};
+
+fn create_site(id: SiteId) -> Site {
+    Site {
+        id,
+        status: SiteStatus::Invited,
+        first_round: 0,
+        token: None,
+        certificate: None,
+        previous_key_hash: None,
+        statistics: SiteStatistics::default(),
+    }
+}
+
+impl Ledger<'_> {
+    pub(super) fn load_site(&self, id: &SiteId) -> Outcome<Site> {
+        Ok(self.store.get_site(id)?.ok_or_else(|| CommandError::UnknownSite(id.clone()))?)
+    }
+
+    pub(super) fn register_sites(&mut self, ids: Vec<SiteId>) -> Outcome<()> {
+        for id in ids {
+            if self.store.get_site(&id)?.is_none() {
+                self.save_site(create_site(id), SiteStatus::Active)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn invite_site(&mut self, id: SiteId, token: EnrolmentToken) -> Outcome<Site> {
+        let mut site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
+        // A delayed duplicate must not revive a token that was used, replaced or revoked.
+        if ISSUED_TOKENS.get(self.store, &token.hash)?.is_none() {
+            ISSUED_TOKENS.put(self.store, &token.hash, &())?;
+            site.token = Some(token);
+            SITES.put(self.store, &site.id, &site)?;
+        }
+        Ok(site)
+    }
+
+    pub(super) fn enrol_site(
+        &mut self,
+        id: &SiteId,
+        token_hash: Hash,
+        certificate: SiteCertificate,
+        now_ms: u64,
+    ) -> Outcome<Site> {
+        let mut site = self.load_site(id)?;
+        match site.token.take_if(|token| token.hash == token_hash) {
+            Some(token) if now_ms > token.expires_at_ms => Err(CommandError::TokenExpired.into()),
+            Some(_) => {
+                site.certificate = Some(certificate);
+                site.previous_key_hash = None;
+                let status = if site.status == SiteStatus::Suspended { site.status } else { SiteStatus::Active };
+                self.save_site(site, status)
+            }
+            None if site.certificate.is_some() && site.accepts_key(certificate.key_hash) => Ok(site),
+            None => Err(CommandError::TokenInvalid.into()),
+        }
+    }
+
+    pub(super) fn renew_certificate(
+        &mut self,
+        id: &SiteId,
+        presented_key_hash: Hash,
+        certificate: SiteCertificate,
+    ) -> Outcome<Site> {
+        let mut site = self.load_site(id)?;
+        if !site.accepts_key(presented_key_hash) {
+            return Err(CommandError::SiteRevoked(site.id).into());
+        }
+        site.certificate = Some(certificate);
+        site.previous_key_hash = Some(presented_key_hash);
+        SITES.put(self.store, id, &site)?;
+        Ok(site)
+    }
+
+    pub(super) fn set_site_status(&mut self, id: &SiteId, status: SiteStatus) -> Outcome<Site> {
+        let mut site = self.load_site(id)?;
+        require!(status != SiteStatus::Invited, InvalidArgument, "the status must be active, suspended or revoked");
+        match (site.status, status) {
+            (_, SiteStatus::Revoked) => site.token = None,
+            (SiteStatus::Invited, _) => return Err(CommandError::UnknownSite(site.id).into()),
+            (SiteStatus::Revoked, _) => return Err(CommandError::SiteRevoked(site.id).into()),
+            _ => {}
+        }
+        self.save_site(site, status)
+    }
+
+    /// Saves `site` with a new status, and updates the roster and the site's pending uploads to match.
+    fn save_site(&mut self, mut site: Site, status: SiteStatus) -> Outcome<Site> {
+        let was_active = std::mem::replace(&mut site.status, status) == SiteStatus::Active;
+        if status == SiteStatus::Active && !was_active {
+            self.state.roster_size += 1;
+            site.first_round = self.state.last_round + 1;
+        }
+        SITES.put(self.store, &site.id, &site)?;
+        if was_active && let Some(reason) = find_status_rejection(status) {
+            self.state.roster_size -= 1;
+            self.reject_site_uploads(&site.id, reason)?;
+        }
+        self.load_site(&site.id)
+    }
+}

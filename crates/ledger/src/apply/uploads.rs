@@ -1,0 +1,187 @@
+//! Recording and resolving uploads (P2, P3).
+//!
+//! An upload is pending exactly while it is in `WAITING` or `SEALED`, and it leaves them only by being resolved.
+
+use super::{Ledger, Outcome, truncate_detail};
+use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
+use crate::{
+    Blob, BlobKind, CommandError, Evidence, Queries, Receipt, Rejection, RejectionReason, Round, RoundStatus, Site,
+    SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
+};
+
+pub(super) enum Resolution {
+    Merged { version: u64, evidence: Evidence },
+    Rejected(Rejection),
+}
+
+impl From<RejectionReason> for Resolution {
+    fn from(reason: RejectionReason) -> Self {
+        Self::Rejected(reason.into())
+    }
+}
+
+pub(super) fn find_status_rejection(status: SiteStatus) -> Option<RejectionReason> {
+    match status {
+        SiteStatus::Active => None,
+        SiteStatus::Suspended => Some(RejectionReason::SiteSuspended),
+        SiteStatus::Invited | SiteStatus::Revoked => Some(RejectionReason::SiteRevoked),
+    }
+}
+
+impl Ledger<'_> {
+    pub(super) fn record_upload(
+        &mut self,
+        header: UploadHeader,
+        blob: Blob,
+        defect: Option<Rejection>,
+        now_ms: u64,
+    ) -> Outcome<Upload> {
+        let key = (header.round, header.site.clone());
+        if let Some(existing) = UPLOADS.get(self.store, &key)? {
+            let is_retry = existing.receipt.hash == blob.hash;
+            return if is_retry { Ok(existing) } else { Err(CommandError::UploadConflict(Box::new(existing)).into()) };
+        }
+        let mut site = self.load_site(&header.site)?;
+        if !(1..=self.state.last_round).contains(&header.round) {
+            return Err(CommandError::UnknownRound(header.round).into());
+        }
+        let waiting = WAITING.get(self.store, &site.id)?;
+        let is_superseded = waiting.as_ref().is_some_and(|receipt| receipt.round > header.round);
+        let rejection = defect
+            .or(self.find_rejection(&site, &header)?)
+            .or(is_superseded.then(|| RejectionReason::Superseded.into()));
+        if rejection.is_none() {
+            self.check_copies(BlobKind::Upload, &blob)?;
+        }
+
+        // A site that joined after the round opened is not on its roster, so it cannot count towards its quorum.
+        let open_round = self.find_open_round()?.filter(|round| site.first_round <= round.round);
+        let receipt = Receipt {
+            site: header.site,
+            round: header.round,
+            hash: blob.hash,
+            base_version: header.base_version,
+            size_bytes: blob.size_bytes,
+            received_at_ms: now_ms,
+            target_round: open_round.as_ref().map_or(self.state.last_round + 1, |round| round.round),
+        };
+        let previous_round = site.statistics.last_upload_round.replace(receipt.round);
+        site.statistics.last_upload_at_ms = Some(now_ms);
+        SITES.put(self.store, &site.id, &site)?;
+        let upload = Upload {
+            receipt,
+            status: UploadStatus::Pending,
+            version: None,
+            reason: None,
+            detail: None,
+            previous_round,
+        };
+        if let Some(rejection) = rejection {
+            return self.save_resolution(upload, Resolution::Rejected(rejection));
+        }
+
+        if let Some(older) = waiting {
+            self.resolve_upload(WAITING, &older, RejectionReason::Superseded.into())?;
+        } else if let Some(mut round) = open_round {
+            round.set_reported_count(round.reported_count + 1, now_ms);
+            ROUNDS.put(self.store, &round.round, &round)?;
+        }
+        UPLOADS.put(self.store, &key, &upload)?;
+        WAITING.put(self.store, &site.id, &upload.receipt)?;
+        self.save_blob(BlobKind::Upload, blob)?;
+        Ok(upload)
+    }
+
+    /// Returns why a well-formed upload can never be merged, if there is a reason.
+    fn find_rejection(&self, site: &Site, header: &UploadHeader) -> Outcome<Option<Rejection>> {
+        let reject = |reason, detail: String| Ok(Some(Rejection { reason, detail: Some(detail) }));
+        if let Some(reason) = find_status_rejection(site.status) {
+            return Ok(Some(reason.into()));
+        }
+        let Some(run) = self.state.active_run else { return Ok(Some(RejectionReason::RunFinished.into())) };
+        let task_hash = RUNS.get_existing(self.store, &run)?.task_hash;
+        if header.task_hash != task_hash {
+            let detail = format!("the upload has task hash {}, but run {run} has {task_hash}", header.task_hash);
+            return reject(RejectionReason::WrongTask, detail);
+        }
+        let Some(round) = self.store.get_round(header.round)?.filter(|round| round.run == run) else {
+            return Ok(Some(RejectionReason::RunFinished.into()));
+        };
+        let base_version = header.base_version;
+        if is_stale(base_version, self.state.latest_version.unwrap_or(0)) {
+            return Ok(Some(RejectionReason::Stale.into()));
+        }
+        if (base_version, header.base_hash) == (round.base_version, round.base_hash) {
+            return Ok(None);
+        }
+        let base = self.store.get_version(base_version)?;
+        if base_version > round.base_version || base.is_none_or(|base| base.hash != header.base_hash) {
+            let detail =
+                format!("version {base_version} with hash {} did not exist in round {}", header.base_hash, round.round);
+            return reject(RejectionReason::Malformed, detail);
+        }
+        if base_version < self.state.first_policy_version {
+            return reject(RejectionReason::WrongTask, format!("version {base_version} belongs to an earlier policy"));
+        }
+        Ok(None)
+    }
+
+    fn find_open_round(&self) -> Outcome<Option<Round>> {
+        Ok(self.find_active_round()?.filter(|round| round.status == RoundStatus::Open))
+    }
+
+    /// Removes a pending upload from `queue` and records its outcome.
+    pub(super) fn resolve_upload(
+        &mut self,
+        queue: Table<SiteId, Receipt>,
+        receipt: &Receipt,
+        resolution: Resolution,
+    ) -> Outcome<()> {
+        let upload = UPLOADS.get_existing(self.store, &(receipt.round, receipt.site.clone()))?;
+        assert_eq!(upload.status, UploadStatus::Pending, "the queued upload {receipt:?} is already resolved");
+        queue.delete(self.store, &receipt.site)?;
+        get_blob_table(BlobKind::Upload).delete(self.store, &receipt.hash)?;
+        self.save_resolution(upload, resolution).map(drop)
+    }
+
+    fn save_resolution(&mut self, mut upload: Upload, resolution: Resolution) -> Outcome<Upload> {
+        let mut site = SITES.get_existing(self.store, &upload.receipt.site)?;
+        let statistics = &mut site.statistics;
+        match resolution {
+            Resolution::Merged { version, evidence } => {
+                upload.status = UploadStatus::Merged;
+                upload.version = Some(version);
+                statistics.merged_count += 1;
+                statistics.flagged_count += u64::from(evidence.flagged);
+                statistics.last_merged_version = Some(version);
+                statistics.last_evidence = Some(evidence);
+            }
+            Resolution::Rejected(Rejection { reason, detail }) => {
+                upload.status = UploadStatus::Rejected;
+                upload.reason = Some(reason);
+                upload.detail = truncate_detail(detail);
+                statistics.rejected_count += 1;
+                statistics.last_rejection = Some(reason);
+            }
+        }
+        SITES.put(self.store, &site.id, &site)?;
+        UPLOADS.put(self.store, &(upload.receipt.round, site.id), &upload)?;
+        Ok(upload)
+    }
+
+    /// Rejects the uploads of a site that leaves the roster. A merge that used one of them must be repeated.
+    pub(super) fn reject_site_uploads(&mut self, site: &SiteId, reason: RejectionReason) -> Outcome<()> {
+        for (queue, counted_in) in [(WAITING, RoundStatus::Open), (SEALED, RoundStatus::Sealed)] {
+            let Some(receipt) = queue.get(self.store, site)? else { continue };
+            self.resolve_upload(queue, &receipt, reason.into())?;
+            if let Some(mut round) = self.find_active_round()?
+                && round.status == counted_in
+                && receipt.target_round <= round.round
+            {
+                round.reported_count -= 1;
+                ROUNDS.put(self.store, &round.round, &round)?;
+            }
+        }
+        Ok(())
+    }
+}

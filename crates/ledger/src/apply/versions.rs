@@ -1,0 +1,239 @@
+//! Publishing versions (P1, P2, P5).
+
+use std::collections::BTreeMap;
+
+use super::rounds::check_quorum;
+use super::uploads::Resolution;
+use super::{Ledger, Outcome, require};
+use crate::queries::{find_policy, get_existing_version};
+use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
+use crate::{
+    Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
+    Rejection, RejectionReason, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind, check_gate,
+    is_stale, update_step_scale,
+};
+
+pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {
+    let limit = RunSpec::MAX_LABEL_BYTES;
+    require!(check_id.len() <= limit, InvalidArgument, "check_id must have at most {limit} bytes");
+    Ok(())
+}
+
+/// Returns a manifest without the fields that `append_version` sets and those that only a merge has.
+fn create_manifest(kind: VersionKind, run: &Run, model: &Blob, check_id: String, score: f64) -> Manifest {
+    Manifest {
+        format_version: Manifest::FORMAT_VERSION,
+        version: 0,
+        kind,
+        epoch: 0,
+        parent_version: None,
+        parent_hash: None,
+        run: run.run,
+        round: None,
+        task_hash: run.task_hash,
+        model_signature: run.model_signature.clone(),
+        model_hash: model.hash,
+        model_size_bytes: model.size_bytes,
+        check_id,
+        score,
+        parent_score: None,
+        best_score: None,
+        roster_size: 0,
+        upload_count: 0,
+        upload_list_hash: Hash([0; 32]),
+        published_at_ms: 0,
+    }
+}
+
+/// JSON cannot hold non-finite numbers, and faulty evidence is no reason to lose a good candidate.
+fn sanitize_evidence(evidence: Evidence) -> Evidence {
+    let sanitize = |value: f32| if value.is_finite() { value } else { 0.0 };
+    Evidence { weight: sanitize(evidence.weight), disagreement: sanitize(evidence.disagreement), ..evidence }
+}
+
+impl Ledger<'_> {
+    pub(super) fn publish_initial_version(
+        &mut self,
+        run: u64,
+        model: Blob,
+        check_id: String,
+        score: f64,
+        now_ms: u64,
+    ) -> Outcome<Version> {
+        let run = self.load_active_run(run)?;
+        require!(
+            find_policy(self.store, &self.state, &run)?.is_none(),
+            Outdated,
+            "run {} already has a policy",
+            run.run
+        );
+        require!(score.is_finite(), InvalidArgument, "the initial score {score} must be finite");
+        validate_check_id(&check_id)?;
+        self.check_copies(BlobKind::Model, &model)?;
+
+        let manifest = create_manifest(VersionKind::Initial, &run, &model, check_id, score);
+        let version = self.append_version(manifest, &[], now_ms)?;
+        self.save_blob(BlobKind::Model, model)?;
+        self.replace_merge_state(None)?;
+        self.state.best_version = self.state.latest_version;
+        Ok(version)
+    }
+
+    pub(super) fn publish_version(&mut self, publication: Publication) -> Outcome<Version> {
+        let Publication { round, parent_hash, model, merge_state, check_id, score, used, rejected, now_ms } =
+            publication;
+        let mut round = self.load_round(round)?;
+        if let Some(version) = round.version {
+            let existing = get_existing_version(self.store, version)?;
+            require!(
+                existing.manifest.model_hash == model.hash,
+                Outdated,
+                "round {} published another model",
+                round.round
+            );
+            return Ok(existing);
+        }
+        require!(
+            round.status == RoundStatus::Sealed,
+            Outdated,
+            "round {} has the status {:?}",
+            round.round,
+            round.status
+        );
+        require!(
+            parent_hash == round.base_hash,
+            Outdated,
+            "parent_hash is not the hash of version {}",
+            round.base_version
+        );
+        let mut run = RUNS.get_existing(self.store, &round.run)?;
+        let baselines = run.baselines.take().filter(|baselines| baselines.check_id == check_id);
+        let baselines =
+            baselines.ok_or_else(|| CommandError::Outdated("the baselines come from another check".into()))?;
+        check_gate(score, &baselines).map_err(CommandError::GateFailed)?;
+        let used_count = used.len() as u32;
+        let resolutions = self.partition_sealed_uploads(used, rejected)?;
+        check_quorum(&round, used_count)?;
+        self.check_copies(BlobKind::Model, &model)?;
+        merge_state.iter().try_for_each(|blob| self.check_copies(BlobKind::MergeState, blob))?;
+
+        let number = self.state.next_version;
+        let mut uploads = Vec::new();
+        for (receipt, resolution) in resolutions {
+            if let Resolution::Merged { evidence, .. } = resolution {
+                let Receipt { site, round, hash, base_version, .. } = receipt.clone();
+                assert!(
+                    base_version < number && !is_stale(base_version, number - 1),
+                    "{receipt:?} cannot join version {number}"
+                );
+                uploads.push(MergedUpload { site, round, hash, base_version, evidence });
+            }
+            self.resolve_upload(SEALED, &receipt, resolution)?;
+        }
+        for receipt in WAITING.list_all(self.store)? {
+            if is_stale(receipt.base_version, number) {
+                self.resolve_upload(WAITING, &receipt, RejectionReason::Stale.into())?;
+            }
+        }
+        let manifest = Manifest {
+            round: Some(round.round),
+            parent_score: Some(baselines.previous_score),
+            best_score: Some(baselines.best_score),
+            roster_size: round.roster_size,
+            ..create_manifest(VersionKind::Merged, &run, &model, check_id, score)
+        };
+        let version = self.append_version(manifest, &uploads, now_ms)?;
+        self.save_blob(BlobKind::Model, model)?;
+        self.replace_merge_state(merge_state)?;
+
+        if score > baselines.best_score {
+            self.state.best_version = Some(number);
+        }
+        if run.best.is_none_or(|best| score >= best.score) {
+            run.best = Some(ScoredVersion { version: number, score });
+        }
+        run.baselines =
+            Some(Baselines { previous_score: score, best_score: baselines.best_score.max(score), ..baselines });
+        run.published_count += 1;
+        run.step_scale = update_step_scale(run.step_scale, true);
+        RUNS.put(self.store, &run.run, &run)?;
+        round.status = RoundStatus::Published;
+        round.version = Some(number);
+        round.candidate_score = Some(score);
+        self.close_round(round, now_ms)?;
+        Ok(version)
+    }
+
+    /// Pairs each sealed upload, in site order, with its outcome. The lists must name each sealed site exactly once.
+    fn partition_sealed_uploads(
+        &self,
+        used: Vec<(SiteId, Evidence)>,
+        rejected: Vec<(SiteId, Rejection)>,
+    ) -> Outcome<Vec<(Receipt, Resolution)>> {
+        let version = self.state.next_version;
+        let listed_count = used.len() + rejected.len();
+        let resolutions: BTreeMap<SiteId, Resolution> = used
+            .into_iter()
+            .map(|(site, evidence)| (site, Resolution::Merged { version, evidence: sanitize_evidence(evidence) }))
+            .chain(rejected.into_iter().map(|(site, rejection)| (site, Resolution::Rejected(rejection))))
+            .collect();
+        require!(resolutions.len() == listed_count, InvalidArgument, "used and rejected list a site twice");
+        let sealed = SEALED.list_all(self.store)?;
+        let is_partition = resolutions.keys().eq(sealed.iter().map(|receipt| &receipt.site));
+        require!(is_partition, Outdated, "used and rejected do not list exactly the {} sealed uploads", sealed.len());
+        Ok(sealed.into_iter().zip(resolutions.into_values()).collect())
+    }
+
+    /// Numbers `manifest`, links it to the latest version and to `uploads`, and stores the bytes of both.
+    pub(super) fn append_version(
+        &mut self,
+        manifest: Manifest,
+        uploads: &[MergedUpload],
+        now_ms: u64,
+    ) -> Outcome<Version> {
+        let parent = self.state.latest_version.map(|version| get_existing_version(self.store, version)).transpose()?;
+        let upload_list = serde_json::to_vec(uploads).expect("an upload list has no maps");
+        let manifest = Manifest {
+            version: self.state.next_version,
+            epoch: self.state.epoch,
+            parent_version: self.state.latest_version,
+            parent_hash: parent.map(|parent| parent.hash),
+            upload_count: uploads.len() as u32,
+            upload_list_hash: Hash::compute(&upload_list),
+            published_at_ms: now_ms,
+            ..manifest
+        };
+        let bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
+        UPLOAD_LISTS.put(self.store, &manifest.version, &miniz_oxide::deflate::compress_to_vec(&upload_list, 2))?;
+        self.cache_score(&manifest.check_id, manifest.model_hash, manifest.score)?;
+        self.save_manifest(&manifest, &bytes)?;
+        self.state.last_allocated_at_ms = now_ms;
+        Ok(Version { hash: Hash::compute(&bytes), manifest })
+    }
+
+    pub(super) fn save_manifest(&mut self, manifest: &Manifest, bytes: &Vec<u8>) -> Outcome<()> {
+        MANIFESTS.put(self.store, &manifest.version, bytes)?;
+        self.state.latest_version = Some(manifest.version);
+        self.state.next_version = manifest.version + 1;
+        if manifest.kind != VersionKind::Merged {
+            self.state.first_policy_version = manifest.version;
+        }
+        Ok(())
+    }
+
+    pub(super) fn replace_merge_state(&mut self, merge_state: Option<Blob>) -> Outcome<()> {
+        if let Some(hash) = std::mem::replace(&mut self.state.merge_state, merge_state.as_ref().map(|blob| blob.hash)) {
+            get_blob_table(BlobKind::MergeState).delete(self.store, &hash)?;
+        }
+        merge_state.map_or(Ok(()), |blob| self.save_blob(BlobKind::MergeState, blob))
+    }
+
+    pub(super) fn cache_score(&mut self, check_id: &str, model_hash: Hash, score: f64) -> Outcome<()> {
+        Ok(SCORES.put(self.store, &(Hash::compute(check_id.as_bytes()), model_hash), &score)?)
+    }
+
+    pub(super) fn has_model(&self, version: u64) -> Outcome<bool> {
+        let Some(version) = self.store.get_version(version)? else { return Ok(false) };
+        Ok(get_blob_table(BlobKind::Model).get(self.store, &version.manifest.model_hash)?.is_some())
+    }
+}

@@ -1,0 +1,186 @@
+//! Decides the round driver's next action from the ledger, the sites' heartbeats and the time.
+//!
+//! The planner does no I/O, so the coordinator and the simulation run the same code. It affects only progress: `apply`
+//! checks every command again.
+
+mod stragglers;
+
+use std::collections::BTreeMap;
+
+pub use stragglers::{SiteActivity, SiteProgress, should_train};
+
+use crate::queries::find_policy;
+use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
+use crate::{
+    Command, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger, SiteId,
+    StoreResult, describe_restore_gap,
+};
+
+/// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
+const REPLAN_INTERVAL_MS: u64 = 250;
+
+/// What the driver does next. Afterwards it plans again, whether the action succeeded or not.
+#[derive(Debug, Clone, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "one action exists at a time")]
+pub enum Action {
+    /// Wait until the ledger changes, or until `until_ms`.
+    Wait {
+        until_ms: Option<u64>,
+    },
+    Propose(Command),
+    /// Create, score and store an untrained model, then propose `PublishInitialVersion`.
+    CreateInitialVersion {
+        run: u64,
+    },
+    /// Score these two versions without the cache, then propose `RecordBaselines`. They may be the same version.
+    ScoreBaselines {
+        run: u64,
+        previous: u64,
+        best: u64,
+    },
+    /// Merge the sealed uploads and score the candidate, then propose `Publish` or `RefuseRound`.
+    Merge {
+        round: u64,
+    },
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct PlannerInput<'a> {
+    pub now_ms: u64,
+    /// The ID of the reference check that this driver runs for the active run.
+    pub check_id: &'a str,
+    pub activity: &'a BTreeMap<SiteId, SiteActivity>,
+}
+
+/// When this driver saw the events of a round. The times in the ledger come from several clocks, and timeouts measured
+/// against them would be wrong by the skew.
+#[derive(Debug, Clone, Copy, Default)]
+struct RoundClock {
+    round: u64,
+    opened_at_ms: u64,
+    quorum_at_ms: Option<u64>,
+    sealed_at_ms: Option<u64>,
+    /// The time from the previous round's seal to this round's opening.
+    merge_ms: u64,
+}
+
+/// A driver creates one each time that it becomes the leader.
+#[derive(Debug, Clone, Default)]
+pub struct Planner {
+    clock: RoundClock,
+}
+
+impl Planner {
+    /// Takes constant time, except between a round's quorum and its seal, when it reads the roster.
+    pub fn plan_next_action(&mut self, store: &(impl ReadStore + ?Sized), input: &PlannerInput) -> StoreResult<Action> {
+        let state = store.get_state()?;
+        let now_ms = input.now_ms;
+        if let Some(restore) = &state.restore {
+            return Ok(match describe_restore_gap(store, restore)? {
+                Some(_) => Action::Wait { until_ms: None },
+                None => Action::Propose(Command::FinishRestore { force: false, now_ms }),
+            });
+        }
+        let Some(run) = state.active_run else { return plan_scheduled_run(store, now_ms) };
+        let run = RUNS.get_existing(store, &run)?;
+        let finish_run = |status| Action::Propose(Command::FinishRun { run: run.run, status, detail: None, now_ms });
+        if run.count_closed_rounds() == run.round_count {
+            return Ok(finish_run(RunStatus::Completed));
+        }
+        if run.finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
+            return Ok(finish_run(RunStatus::DeadlineReached));
+        }
+        Ok(match self.plan_run(store, &state, &run, input)? {
+            Action::Wait { until_ms } => Action::Wait { until_ms: until_ms.into_iter().chain(run.finish_by_ms).min() },
+            action => action,
+        })
+    }
+
+    fn plan_run(
+        &mut self,
+        store: &(impl ReadStore + ?Sized),
+        state: &LedgerState,
+        run: &Run,
+        input: &PlannerInput,
+    ) -> StoreResult<Action> {
+        if run.baselines.as_ref().is_none_or(|baselines| baselines.check_id != input.check_id) {
+            return Ok(match find_policy(store, state, run)? {
+                Some((previous, best)) => Action::ScoreBaselines { run: run.run, previous, best },
+                None => Action::CreateInitialVersion { run: run.run },
+            });
+        }
+        let now_ms = input.now_ms;
+        let Some(round) = state.active_round else {
+            if state.roster_size == 0 {
+                return Ok(Action::Wait { until_ms: None });
+            }
+            return Ok(Action::Propose(Command::OpenRound { run: run.run, round: state.last_round + 1, now_ms }));
+        };
+        let round = ROUNDS.get_existing(store, &round)?;
+        self.observe_round(&round, now_ms);
+
+        let is_sealed = round.status == RoundStatus::Sealed;
+        if !round.has_quorum() {
+            let timeout_at_ms = self.clock.opened_at_ms.saturating_add(run.timing.quorum_timeout_ms);
+            let is_reachable = !is_sealed && state.roster_size >= round.quorum_size;
+            return Ok(if is_reachable && now_ms < timeout_at_ms {
+                Action::Wait { until_ms: Some(timeout_at_ms) }
+            } else {
+                Action::Propose(refuse_without_quorum(&round, now_ms))
+            });
+        }
+        if is_sealed {
+            return Ok(Action::Merge { round: round.round });
+        }
+        let seal_at_ms = stragglers::compute_seal_time(store, &round, &run.timing, &self.clock, input)?;
+        Ok(if now_ms < seal_at_ms {
+            Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }
+        } else {
+            Action::Propose(Command::SealRound { round: round.round, now_ms })
+        })
+    }
+
+    fn observe_round(&mut self, round: &Round, now_ms: u64) {
+        let clock = &mut self.clock;
+        let has_stepped_back = now_ms < clock.quorum_at_ms.unwrap_or(clock.opened_at_ms);
+        if clock.round != round.round || has_stepped_back {
+            let sealed_at_ms = clock.sealed_at_ms.filter(|_| round.index_in_run > 0);
+            let merge_ms = sealed_at_ms.map_or(0, |sealed_at_ms| now_ms.saturating_sub(sealed_at_ms));
+            *clock = RoundClock { round: round.round, opened_at_ms: now_ms, merge_ms, ..RoundClock::default() };
+        }
+        if round.has_quorum() {
+            clock.quorum_at_ms.get_or_insert(now_ms);
+        }
+        if round.status == RoundStatus::Sealed {
+            clock.sealed_at_ms.get_or_insert(now_ms);
+        }
+    }
+}
+
+fn refuse_without_quorum(round: &Round, now_ms: u64) -> Command {
+    let Round { reported_count, roster_size, quorum_size, .. } = round;
+    Command::RefuseRound {
+        round: round.round,
+        expected_status: round.status,
+        reason: RefusalReason::NoQuorum,
+        detail: Some(format!("{reported_count} of {roster_size} sites reported, but the quorum is {quorum_size}")),
+        candidate_score: None,
+        rejected: Vec::new(),
+        now_ms,
+    }
+}
+
+fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreResult<Action> {
+    let Some(schedule) = store.get_schedule()? else { return Ok(Action::Wait { until_ms: None }) };
+    // A schedule that fails `Schedule::validate` has no starts.
+    if let Ok(Some(start)) = schedule.find_last_start(now_ms)
+        && start.is_due(now_ms)
+    {
+        let trigger = RunTrigger::Scheduled { local_time: start.local_time };
+        if RUNS_BY_TRIGGER.get(store, &trigger)?.is_none() {
+            let command = Command::StartRun { trigger, spec: schedule.spec, finish_by_ms: start.finish_by_ms, now_ms };
+            return Ok(Action::Propose(command));
+        }
+    }
+    Ok(Action::Wait { until_ms: schedule.find_next_start(now_ms).ok().map(|start| start.start_at_ms) })
+}

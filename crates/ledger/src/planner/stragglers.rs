@@ -1,0 +1,121 @@
+//! When to seal a round that has its quorum. The options and their figures are in journal/straggler-policy.md.
+//!
+//! A site's cycle is its time to download, train and upload. A round's target duration is the longer of the time to its
+//! quorum and half the slowest live cycle, so every live site finishes within two rounds and none goes stale. The round
+//! also waits a little past its target for sites that are about to report, and never for a site that cannot arrive.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{PlannerInput, RoundClock};
+use crate::tables::{SITES, WAITING};
+use crate::{MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, RoundTiming, SiteStatus, StoreResult, is_stale};
+
+/// A site's report on its current work. It holds durations, so the site's clock does not matter.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteProgress {
+    pub round: u64,
+    pub base_version: u64,
+    /// The time since the site began to download for this round.
+    pub elapsed_ms: u64,
+    /// The estimated time until the upload is acknowledged.
+    pub remaining_ms: Option<u64>,
+}
+
+/// The last contact with a site.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteActivity {
+    /// On the driver's clock.
+    pub seen_at_ms: u64,
+    /// As of `seen_at_ms`. Absent for an idle site.
+    pub progress: Option<SiteProgress>,
+}
+
+/// Tells whether a site with an empty outbox should train in `round`, given the receipt of its last upload.
+///
+/// A late site skips the round that will merge its upload. Training again would only supersede that work.
+pub fn should_train(round: &Round, last_receipt: Option<&Receipt>) -> bool {
+    round.status == RoundStatus::Open && last_receipt.is_none_or(|receipt| round.round > receipt.target_round)
+}
+
+/// A live site that is working and has not reported. Times count from the opening of the round.
+struct Straggler {
+    cycle_ms: u64,
+    arrival_ms: u64,
+    /// When the site stops being live, unless it sends another heartbeat.
+    expiry_ms: u64,
+    started_this_round: bool,
+    /// The next publication makes its work stale.
+    is_last_chance: bool,
+}
+
+/// Returns when to seal `round`, if nothing changes until then.
+pub(super) fn compute_seal_time(
+    store: &(impl ReadStore + ?Sized),
+    round: &Round,
+    timing: &RoundTiming,
+    clock: &RoundClock,
+    input: &PlannerInput,
+) -> StoreResult<u64> {
+    let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
+    let quorum_ms = to_round_time(clock.quorum_at_ms.unwrap_or(input.now_ms));
+    let cap_ms = quorum_ms.saturating_add(timing.straggler_cap_ms);
+    let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
+    let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
+
+    let mut seal_ms = 0;
+    let mut stragglers = Vec::new();
+    for site in SITES.list_all(store)? {
+        if site.status != SiteStatus::Active || site.first_round > round.round || reported.contains(&site.id) {
+            continue;
+        }
+        if site.statistics.last_upload_round == Some(round.round) {
+            continue; // Its upload was rejected, and it cannot send another.
+        }
+        let activity = input.activity.get(&site.id);
+        let seen_at_ms = activity.map_or(input.now_ms, |activity| activity.seen_at_ms.min(input.now_ms));
+        let silent_ms = input.now_ms - seen_at_ms;
+        if silent_ms >= timing.liveness_timeout_ms {
+            continue;
+        }
+        let progress = activity.and_then(|activity| activity.progress);
+        let Some(progress) = progress.filter(|progress| Some(progress.round) > site.statistics.last_upload_round)
+        else {
+            seal_ms = min_grace_end_ms; // Nothing is known about its work, so it may report at any moment.
+            continue;
+        };
+        let remaining_ms = progress.remaining_ms.unwrap_or(0).max(silent_ms);
+        let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
+        // Such work would go stale even if every round ran to its cap.
+        if is_stale(progress.base_version, round.base_version) || cycle_ms / (MAX_STALENESS + 1) > cap_ms {
+            continue;
+        }
+        stragglers.push(Straggler {
+            cycle_ms,
+            arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
+            expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
+            started_this_round: progress.round == round.round,
+            is_last_chance: is_stale(progress.base_version, round.base_version + 1),
+        });
+    }
+
+    let target_ms = stragglers.iter().map(|straggler| straggler.cycle_ms / 2).fold(quorum_ms, u64::max);
+    // The merge is part of the round, so it uses up part of the grace.
+    let grace_ms = (target_ms.saturating_mul(timing.grace_percent.into()) / 100).saturating_sub(clock.merge_ms);
+    let grace_end_ms = target_ms.saturating_add(grace_ms).max(min_grace_end_ms);
+    for straggler in stragglers {
+        let wait_end_ms = if straggler.is_last_chance && straggler.arrival_ms <= cap_ms {
+            cap_ms
+        } else if straggler.arrival_ms <= grace_end_ms {
+            grace_end_ms
+        } else if straggler.started_this_round {
+            straggler.arrival_ms / 2
+        } else {
+            0
+        };
+        seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
+    }
+    Ok(clock.opened_at_ms.saturating_add(seal_ms.min(cap_ms)))
+}

@@ -1,0 +1,184 @@
+//! Typed reads. The cost of each depends on its `limit` or on the roster, never on the length of the history.
+
+use crate::tables::{self, BLOB_KINDS, get_blob_table};
+use crate::{
+    Blob, BlobKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec,
+    Schedule, Site, SiteId, StoreError, StoreResult, Upload, Version, is_stale,
+};
+
+fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
+    Version::parse(bytes).map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+/// The ledger's queries, available on every `ReadStore`.
+pub trait Queries: ReadStore {
+    fn get_state(&self) -> StoreResult<LedgerState> {
+        Ok(tables::STATE.get(self, &())?.unwrap_or_default())
+    }
+
+    fn list_nodes(&self) -> StoreResult<Vec<Node>> {
+        Ok(tables::NODES.get(self, &())?.unwrap_or_default())
+    }
+
+    fn get_schedule(&self) -> StoreResult<Option<Schedule>> {
+        tables::SCHEDULE.get(self, &())
+    }
+
+    fn get_site(&self, site: &SiteId) -> StoreResult<Option<Site>> {
+        tables::SITES.get(self, site)
+    }
+
+    fn list_sites(&self, after: Option<&SiteId>, limit: usize) -> StoreResult<Vec<Site>> {
+        tables::SITES.list_after(self, after, limit)
+    }
+
+    fn get_run(&self, run: u64) -> StoreResult<Option<Run>> {
+        tables::RUNS.get(self, &run)
+    }
+
+    fn get_run_spec(&self, run: u64) -> StoreResult<Option<RunSpec>> {
+        tables::RUN_SPECS.get(self, &run)
+    }
+
+    /// Lists runs, newest first.
+    fn list_runs(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Run>> {
+        tables::RUNS.list_before(self, before.as_ref(), limit)
+    }
+
+    fn get_round(&self, round: u64) -> StoreResult<Option<Round>> {
+        tables::ROUNDS.get(self, &round)
+    }
+
+    /// Lists rounds in ascending order.
+    fn list_rounds(&self, from: u64, limit: usize) -> StoreResult<Vec<Round>> {
+        tables::ROUNDS.list_from(self, &from, limit)
+    }
+
+    /// Tells whether no upload for `round` is pending and none can become pending. Once true, it stays true.
+    fn is_round_settled(&self, round: u64) -> StoreResult<bool> {
+        let state = self.get_state()?;
+        Ok(match self.get_round(round)? {
+            Some(round) => {
+                state.active_run != Some(round.run) || is_stale(round.base_version, state.latest_version.unwrap_or(0))
+            }
+            None => round <= state.last_round,
+        })
+    }
+
+    fn get_upload(&self, site: &SiteId, round: u64) -> StoreResult<Option<Upload>> {
+        tables::UPLOADS.get(self, &(round, site.clone()))
+    }
+
+    /// Lists all uploads by round, then by site.
+    fn list_uploads(&self, after: Option<(u64, SiteId)>, limit: usize) -> StoreResult<Vec<Upload>> {
+        tables::UPLOADS.list_after(self, after.as_ref(), limit)
+    }
+
+    /// Lists the uploads that were trained in `round`, by site.
+    fn list_round_uploads(&self, round: u64, after: Option<&SiteId>, limit: usize) -> StoreResult<Vec<Upload>> {
+        let table = tables::UPLOADS;
+        let start =
+            after.map_or_else(|| table.encode_key(&round), |site| table.encode_successor(&(round, site.clone())));
+        let end = round.checked_add(1).map(|next_round| table.encode_key(&next_round));
+        table.list_range(self, Some(start), end, Order::Ascending, limit)
+    }
+
+    /// Lists a site's uploads, last recorded first. The next page starts at the last entry's `previous_round`.
+    fn list_site_uploads(&self, site: &SiteId, start_round: Option<u64>, limit: usize) -> StoreResult<Vec<Upload>> {
+        let mut next_round = start_round.or(self.get_site(site)?.and_then(|site| site.statistics.last_upload_round));
+        let mut uploads = Vec::new();
+        while uploads.len() < limit
+            && let Some(round) = next_round
+            && let Some(upload) = self.get_upload(site, round)?
+        {
+            next_round = upload.previous_round;
+            uploads.push(upload);
+        }
+        Ok(uploads)
+    }
+
+    /// Lists every unresolved upload, sealed or not. A site has at most two.
+    fn list_pending_uploads(&self) -> StoreResult<Vec<Receipt>> {
+        Ok([self.list_sealed_uploads()?, tables::WAITING.list_all(self)?].concat())
+    }
+
+    /// Lists the uploads of the sealed round, by site.
+    fn list_sealed_uploads(&self) -> StoreResult<Vec<Receipt>> {
+        tables::SEALED.list_all(self)
+    }
+
+    /// Returns the bytes whose hash identifies the version.
+    fn get_manifest_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
+        tables::MANIFESTS.get(self, &version)
+    }
+
+    fn get_version(&self, version: u64) -> StoreResult<Option<Version>> {
+        self.get_manifest_bytes(version)?.as_deref().map(parse_stored_version).transpose()
+    }
+
+    fn get_latest_version(&self) -> StoreResult<Option<Version>> {
+        self.get_state()?.latest_version.map_or(Ok(None), |version| self.get_version(version))
+    }
+
+    /// Lists versions in ascending order.
+    fn list_versions(&self, from: u64, limit: usize) -> StoreResult<Vec<Version>> {
+        tables::MANIFESTS.list_from(self, &from, limit)?.iter().map(|bytes| parse_stored_version(bytes)).collect()
+    }
+
+    /// Returns the bytes that `Manifest::upload_list_hash` covers. A version adopted from a site has none.
+    fn get_upload_list_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
+        let Some(compressed) = tables::UPLOAD_LISTS.get(self, &version)? else { return Ok(None) };
+        miniz_oxide::inflate::decompress_to_vec(&compressed)
+            .map(Some)
+            .map_err(|error| StoreError::Corrupt(format!("the upload list of version {version}: {error}")))
+    }
+
+    fn get_upload_list(&self, version: u64) -> StoreResult<Option<Vec<MergedUpload>>> {
+        let Some((version, bytes)) = self.get_version(version)?.zip(self.get_upload_list_bytes(version)?) else {
+            return Ok(None);
+        };
+        version.parse_upload_list(&bytes).map(Some).map_err(|error| StoreError::Corrupt(error.to_string()))
+    }
+
+    /// Returns a live blob: a pending upload, the current merge state or a model.
+    fn get_blob(&self, hash: Hash) -> StoreResult<Option<Blob>> {
+        BLOB_KINDS.into_iter().find_map(|kind| get_blob_table(kind).get(self, &hash).transpose()).transpose()
+    }
+
+    fn list_blobs(&self, kind: BlobKind, after: Option<Hash>, limit: usize) -> StoreResult<Vec<Blob>> {
+        get_blob_table(kind).list_after(self, after.as_ref(), limit)
+    }
+
+    fn get_cached_score(&self, check_id: &str, model_hash: Hash) -> StoreResult<Option<f64>> {
+        tables::SCORES.get(self, &(Hash::compute(check_id.as_bytes()), model_hash))
+    }
+
+    /// Returns the release that plants should use now.
+    fn get_release(&self) -> StoreResult<Option<Release>> {
+        Ok(self.list_releases(None, 1)?.pop())
+    }
+
+    /// Lists releases, newest first.
+    fn list_releases(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Release>> {
+        tables::RELEASES.list_before(self, before.as_ref(), limit)
+    }
+}
+
+impl<S: ReadStore + ?Sized> Queries for S {}
+
+/// Returns a version that another record refers to.
+pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {
+    parse_stored_version(&tables::MANIFESTS.get_existing(store, &version)?)
+}
+
+/// Returns the latest and best version numbers of the policy that `run` trains, unless it needs a new one.
+pub(crate) fn find_policy(
+    store: &(impl ReadStore + ?Sized),
+    state: &LedgerState,
+    run: &Run,
+) -> StoreResult<Option<(u64, u64)>> {
+    let Some((latest, best)) = state.latest_version.zip(state.best_version) else { return Ok(None) };
+    let manifest = get_existing_version(store, latest)?.manifest;
+    Ok((manifest.task_hash == run.task_hash && manifest.model_signature == run.model_signature)
+        .then_some((latest, best)))
+}

@@ -1,0 +1,174 @@
+//! The key layout: one prefix byte per table, then a key whose bytes sort in the table's order.
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{
+    Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec, RunTrigger,
+    Schedule, Site, SiteId, Store, StoreError, StoreResult, Upload, decode, encode,
+};
+
+pub const STATE: Table<(), LedgerState> = Table::new(1);
+pub const NODES: Table<(), Vec<Node>> = Table::new(2);
+pub const SCHEDULE: Table<(), Schedule> = Table::new(3);
+pub const SITES: Table<SiteId, Site> = Table::new(4);
+/// Each site's newest upload that is neither sealed nor resolved.
+pub const WAITING: Table<SiteId, Receipt> = Table::new(5);
+/// The uploads of the sealed round.
+pub const SEALED: Table<SiteId, Receipt> = Table::new(6);
+pub const RUNS: Table<u64, Run> = Table::new(7);
+pub const RUN_SPECS: Table<u64, RunSpec> = Table::new(8);
+pub const RUNS_BY_TRIGGER: Table<RunTrigger, u64> = Table::new(9);
+pub const ROUNDS: Table<u64, Round> = Table::new(10);
+/// The exact bytes that were hashed.
+pub const MANIFESTS: Table<u64, Vec<u8>> = Table::new(11);
+/// The exact bytes that were hashed, compressed with DEFLATE.
+pub const UPLOAD_LISTS: Table<u64, Vec<u8>> = Table::new(12);
+pub const RELEASES: Table<u64, Release> = Table::new(13);
+/// Keyed by the hash of the check ID and the hash of the model.
+pub const SCORES: Table<(Hash, Hash), f64> = Table::new(14);
+pub const ISSUED_TOKENS: Table<Hash, ()> = Table::new(15);
+/// Keyed by round and site. This is the largest table, and it is last so that it grows at the end of the key space.
+pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
+
+/// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
+pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {
+    Table::new(16 + kind as u8)
+}
+
+pub const BLOB_KINDS: [BlobKind; 3] = [BlobKind::Upload, BlobKind::MergeState, BlobKind::Model];
+
+pub trait Key {
+    fn append_to(&self, bytes: &mut Vec<u8>);
+}
+
+impl Key for () {
+    fn append_to(&self, _: &mut Vec<u8>) {}
+}
+
+impl Key for u64 {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.to_be_bytes());
+    }
+}
+
+impl Key for Hash {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.0);
+    }
+}
+
+impl Key for SiteId {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.as_str().as_bytes());
+    }
+}
+
+impl Key for RunTrigger {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        let (tag, text) = match self {
+            Self::Manual { request_id } => (0, request_id),
+            Self::Scheduled { local_time } => (1, local_time),
+        };
+        bytes.push(tag);
+        bytes.extend(text.as_bytes());
+    }
+}
+
+/// `A` must have a fixed length.
+impl<A: Key, B: Key> Key for (A, B) {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        self.0.append_to(bytes);
+        self.1.append_to(bytes);
+    }
+}
+
+pub struct Table<K, V> {
+    prefix: u8,
+    types: PhantomData<(K, V)>,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+    const fn new(prefix: u8) -> Self {
+        Self { prefix, types: PhantomData }
+    }
+
+    /// Encodes a key, or the first component of one.
+    pub fn encode_key(&self, key: &impl Key) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(48);
+        bytes.push(self.prefix);
+        key.append_to(&mut bytes);
+        bytes
+    }
+
+    pub fn get(&self, store: &(impl ReadStore + ?Sized), key: &K) -> StoreResult<Option<V>> {
+        store.get(&self.encode_key(key))?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Gets a record that another record refers to.
+    pub fn get_existing(&self, store: &(impl ReadStore + ?Sized), key: &K) -> StoreResult<V> {
+        self.get(store, key)?.ok_or_else(|| {
+            let name = std::any::type_name::<V>();
+            StoreError::Corrupt(format!("the {name} with key {:02x?} is missing", self.encode_key(key)))
+        })
+    }
+
+    pub fn put(&self, store: &mut (impl Store + ?Sized), key: &K, value: &V) -> StoreResult<()> {
+        store.put(&self.encode_key(key), &encode(value))
+    }
+
+    pub fn delete(&self, store: &mut (impl Store + ?Sized), key: &K) -> StoreResult<()> {
+        store.delete(&self.encode_key(key))
+    }
+
+    /// Lists the values between two encoded keys. An absent bound is the table's own.
+    pub fn list_range(
+        &self,
+        store: &(impl ReadStore + ?Sized),
+        start: Option<Vec<u8>>,
+        end: Option<Vec<u8>>,
+        order: Order,
+        limit: usize,
+    ) -> StoreResult<Vec<V>> {
+        let start = start.unwrap_or_else(|| vec![self.prefix]);
+        let end = end.unwrap_or_else(|| vec![self.prefix + 1]);
+        store.scan(&start, &end, order, limit)?.iter().map(|(_, bytes)| decode(bytes)).collect()
+    }
+
+    /// Returns the smallest encoded key that is greater than `key`.
+    pub fn encode_successor(&self, key: &K) -> Vec<u8> {
+        let mut bytes = self.encode_key(key);
+        bytes.push(0);
+        bytes
+    }
+
+    pub fn list_after(
+        &self,
+        store: &(impl ReadStore + ?Sized),
+        after: Option<&K>,
+        limit: usize,
+    ) -> StoreResult<Vec<V>> {
+        self.list_range(store, after.map(|key| self.encode_successor(key)), None, Order::Ascending, limit)
+    }
+
+    pub fn list_from(&self, store: &(impl ReadStore + ?Sized), from: &K, limit: usize) -> StoreResult<Vec<V>> {
+        self.list_range(store, Some(self.encode_key(from)), None, Order::Ascending, limit)
+    }
+
+    /// Lists in descending order.
+    pub fn list_before(
+        &self,
+        store: &(impl ReadStore + ?Sized),
+        before: Option<&K>,
+        limit: usize,
+    ) -> StoreResult<Vec<V>> {
+        self.list_range(store, None, before.map(|key| self.encode_key(key)), Order::Descending, limit)
+    }
+
+    /// Only for tables whose size is bounded by the roster.
+    pub fn list_all(&self, store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<V>> {
+        self.list_after(store, None, usize::MAX)
+    }
+}
