@@ -1,1 +1,62 @@
-//! Reference checks that score a candidate policy.
+//! Reference checks: the shared score by which candidate policies are gated and ranked.
+
+mod command;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use pessimist_nn::Policy;
+use pessimist_plant::{BUILTIN_NAME, Form, ReferenceSimulator, SIMULATOR_VERSION};
+use pessimist_task::Task;
+
+use crate::command::ExternalCommand;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The check that a task's `[reference]` section selects.
+pub struct ReferenceCheck {
+    id: String,
+    scorer: Scorer,
+}
+
+enum Scorer {
+    Heating(ReferenceSimulator),
+    Command(ExternalCommand),
+}
+
+impl ReferenceCheck {
+    pub fn from_task(task: &Task, task_directory: &Path) -> Result<Self> {
+        match (task.reference.builtin.as_deref(), &task.reference.command) {
+            (Some(BUILTIN_NAME), None) => {
+                let scorer = Scorer::Heating(ReferenceSimulator::new(Form::from_task(task)?));
+                Ok(Self { id: format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"), scorer })
+            }
+            (None, Some(arguments)) => {
+                let timeout =
+                    task.reference.timeout_seconds.map_or(Ok(DEFAULT_TIMEOUT), Duration::try_from_secs_f64)?;
+                let command = ExternalCommand::new(arguments, task_directory, timeout)?;
+                Ok(Self { id: command.compute_id()?, scorer: Scorer::Command(command) })
+            }
+            (Some(name), None) => {
+                bail!("reference.builtin is {name:?}, but the only built-in check is {BUILTIN_NAME:?}")
+            }
+            _ => bail!("the task needs exactly one of reference.command and reference.builtin"),
+        }
+    }
+
+    /// Returns an ID that changes with the check, and is the same on every machine that has the same check.
+    pub fn get_id(&self) -> &str {
+        &self.id
+    }
+
+    /// Returns a finite score; higher is better. Blocks for at most `reference.timeout_seconds` on a command.
+    pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
+        let score = match &self.scorer {
+            Scorer::Heating(simulator) => simulator.score_policy(policy)?,
+            Scorer::Command(command) => command.score_policy(policy)?,
+        };
+        ensure!(score.is_finite(), "the reference check returned {score}, which is not a finite score");
+        Ok(score)
+    }
+}

@@ -1,1 +1,27 @@
 //! The district heating simulator, its logging policies and its evaluation.
+//!
+//! A [`Fleet`] is the ground truth of a simulated alliance. It generates the sites' logs, an [`Evaluator`] scores
+//! policies on its held-out weather, and a [`ReferenceSimulator`] scores them on public plants outside the fleet.
+
+mod ceiling;
+mod dynamics;
+mod evaluation;
+mod fleet;
+mod form;
+mod logging;
+mod operator;
+mod random;
+mod real;
+mod reference;
+mod rollout;
+mod scenario;
+mod weather;
+
+pub use ceiling::{CeilingSettings, load_ceiling, train_ceiling};
+pub use dynamics::Plant;
+pub use evaluation::{Evaluation, Evaluator, PairedDifference, PlantResult};
+pub use fleet::{Fleet, FleetSettings, Site};
+pub use form::{BUILTIN_NAME, Form};
+pub use operator::{Operator, Quality};
+pub use reference::{ReferenceSimulator, SIMULATOR_VERSION};
+pub use scenario::{Fault, Scenario};
