@@ -2,6 +2,10 @@
 //!
 //! This crate knows nothing about learning, and no message type can hold a log row.
 
+mod client;
 pub mod files;
 pub mod pki;
 pub mod tls;
+pub mod wire;
+
+pub use client::{Client, ClientError, ClientOptions};

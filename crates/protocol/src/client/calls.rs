@@ -1,0 +1,263 @@
+//! One method for each route, other than the transfers.
+
+use std::time::Duration;
+
+use pessimist_ledger::{Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version};
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::exchange::Activity;
+use super::{Client, ClientError, Failure};
+use crate::wire::*;
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// Calls of sites. Operators may make the reads too.
+impl Client {
+    pub async fn poll_cluster(&self, request: &PollRequest) -> Result<SiteView> {
+        // After a failure the site's heartbeat is overdue and its view may be old, so the retry does not wait.
+        let mut wait_ms = request.wait_ms;
+        self.run_with_failover(|address| {
+            let request = PollRequest { wait_ms: std::mem::take(&mut wait_ms), ..request.clone() };
+            async move {
+                let activity = Activity::new(Duration::from_millis(request.wait_ms));
+                let request = self.build_request(Method::POST, &address, "/v1/poll").json(&request);
+                self.fetch_json(&address, request, &activity).await
+            }
+        })
+        .await
+    }
+
+    pub async fn get_run_description(&self, run: u64) -> Result<RunDescription> {
+        self.get_json(&format!("/v1/runs/{run}/description"), &()).await
+    }
+
+    pub async fn get_version(&self, version: u64) -> Result<Version> {
+        self.get_json(&format!("/v1/versions/{version}"), &()).await
+    }
+
+    /// Oldest first.
+    pub async fn list_versions(&self, page: PageQuery) -> Result<Vec<Version>> {
+        self.get_json("/v1/versions", &page).await
+    }
+
+    /// Returns the stored text of each manifest, oldest first.
+    pub async fn list_manifests(&self, page: PageQuery) -> Result<Vec<String>> {
+        Ok(self.get_json::<ManifestList>("/v1/manifests", &page).await?.manifests)
+    }
+
+    /// Returns the stored JSON array of `MergedUpload`, whose hash is in the manifest.
+    pub async fn get_upload_list_bytes(&self, version: u64) -> Result<Vec<u8>> {
+        self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/uploads"), |request| request).await
+    }
+
+    pub async fn download_onnx(&self, version: u64) -> Result<Vec<u8>> {
+        self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/policy.onnx"), |request| request).await
+    }
+
+    pub async fn get_upload(&self, site: &SiteId, round: u64) -> Result<Upload> {
+        self.get_json(&format!("/v1/sites/{site}/uploads/{round}"), &()).await
+    }
+
+    /// Newest first. The next page starts at the last item's `previous_round`.
+    pub async fn list_site_uploads(&self, site: &SiteId, page: PageQuery) -> Result<Vec<Upload>> {
+        self.get_json(&format!("/v1/sites/{site}/uploads"), &page).await
+    }
+
+    /// Exchanges the enrolment token that authenticates this client for a PEM certificate.
+    pub async fn enrol_site(&self, signing_request: String) -> Result<String> {
+        let reply: IssuedCertificate =
+            self.send_json(Method::POST, "/v1/enrol", &EnrolRequest { signing_request }).await?;
+        Ok(reply.certificate)
+    }
+
+    /// Renews and stores this client's certificate if that is due. Returns whether it did.
+    pub async fn renew_certificate_if_due(&self) -> Result<bool> {
+        if jiff::Timestamp::now() < self.credentials.get_certificate_info().get_renewal_time() {
+            return Ok(false);
+        }
+        let reply: IssuedCertificate = self.send_json(Method::POST, "/v1/renew", &()).await?;
+        self.credentials.install_certificate(&reply.certificate)?;
+        Ok(true)
+    }
+
+    pub async fn report_history(&self, history: &SiteHistory) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/history", history).await
+    }
+
+    pub async fn restore_manifests(&self, manifests: Vec<String>) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/manifests", &ManifestList { manifests }).await
+    }
+}
+
+/// Calls of operators.
+impl Client {
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.get_json("/v1/status", &()).await
+    }
+
+    /// Returns when the applied index exceeds `after_index`, or after `timeout`.
+    pub async fn wait_for_status(&self, after_index: u64, timeout: Duration) -> Result<ClusterStatus> {
+        let query = StatusQuery { after_index: Some(after_index), wait_ms: timeout.as_millis() as u64 };
+        self.run_with_failover(|address| async move {
+            let request = self.build_request(Method::GET, &address, "/v1/status").query(&query);
+            self.fetch_json(&address, request, &Activity::new(timeout)).await
+        })
+        .await
+    }
+
+    /// Asks one node, once. The error is the cause of the failure.
+    pub async fn get_node_health(&self, address: &str) -> std::result::Result<NodeHealth, String> {
+        let request = self.build_request(Method::GET, address, "/v1/health");
+        self.fetch_json(address, request, &Activity::new(Duration::ZERO)).await.map_err(|failure| match failure {
+            Failure::Refused(error) => error.message,
+            Failure::Transient(cause) | Failure::Persistent(cause) => cause,
+        })
+    }
+
+    pub async fn start_run(&self, parameters: RunParameters, finish_by_ms: Option<u64>) -> Result<Run> {
+        let request_id = format!("{:032x}", rand::random::<u128>());
+        self.send_json(Method::POST, "/v1/runs", &StartRunRequest { request_id, parameters, finish_by_ms }).await
+    }
+
+    /// Returns a run that has already finished unchanged.
+    pub async fn cancel_run(&self, run: u64) -> Result<Run> {
+        self.send_json(Method::POST, &format!("/v1/runs/{run}/cancel"), &()).await
+    }
+
+    pub async fn get_run(&self, run: u64) -> Result<Run> {
+        self.get_json(&format!("/v1/runs/{run}"), &()).await
+    }
+
+    /// Newest first.
+    pub async fn list_runs(&self, page: PageQuery) -> Result<Vec<Run>> {
+        self.get_json("/v1/runs", &page).await
+    }
+
+    /// Oldest first.
+    pub async fn list_rounds(&self, page: PageQuery) -> Result<Vec<Round>> {
+        self.get_json("/v1/rounds", &page).await
+    }
+
+    /// Returns all uploads whose training began in `round`, sorted by site.
+    pub async fn list_round_uploads(&self, round: u64) -> Result<Vec<Upload>> {
+        self.collect_site_pages(&format!("/v1/rounds/{round}/uploads"), |upload: &Upload| &upload.receipt.site).await
+    }
+
+    /// Returns all sites, sorted by ID.
+    pub async fn list_sites(&self) -> Result<Vec<SiteReport>> {
+        self.collect_site_pages("/v1/sites", |report: &SiteReport| &report.site.id).await
+    }
+
+    pub async fn register_sites(&self, sites: Vec<SiteId>) -> Result<()> {
+        self.send_command(Method::POST, "/v1/sites", &RegisterSitesRequest { sites }).await
+    }
+
+    pub async fn create_token(&self, site: &SiteId, lifetime: Duration) -> Result<TokenReply> {
+        let request = TokenRequest { lifetime_seconds: lifetime.as_secs() };
+        self.send_json(Method::POST, &format!("/v1/sites/{site}/token"), &request).await
+    }
+
+    pub async fn set_site_status(&self, site: &SiteId, status: SiteStatus) -> Result<Site> {
+        self.send_json(Method::PUT, &format!("/v1/sites/{site}/status"), &SiteStatusRequest { status }).await
+    }
+
+    pub async fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
+        self.send_json(Method::PUT, "/v1/schedule", request).await
+    }
+
+    pub async fn clear_schedule(&self) -> Result<()> {
+        self.send_command(Method::DELETE, "/v1/schedule", &()).await
+    }
+
+    /// Newest first.
+    pub async fn list_releases(&self, page: PageQuery) -> Result<Vec<Release>> {
+        self.get_json("/v1/releases", &page).await
+    }
+
+    pub async fn release_version(&self, version: u64) -> Result<Release> {
+        let release = self.get_status().await?.state.last_release + 1;
+        self.send_json(Method::POST, "/v1/releases", &ReleaseRequest { release, version }).await
+    }
+
+    pub async fn set_release_hold(&self, held: bool) -> Result<()> {
+        self.send_command(Method::PUT, "/v1/release-hold", &HoldRequest { held }).await
+    }
+
+    /// Returns when the node has joined and holds its share of the blobs.
+    pub async fn add_node(&self, name: &str, request: &AddNodeRequest) -> Result<()> {
+        self.send_command(Method::PUT, &format!("/v1/nodes/{name}"), request).await
+    }
+
+    pub async fn remove_node(&self, name: &str) -> Result<()> {
+        self.send_command(Method::DELETE, &format!("/v1/nodes/{name}"), &()).await
+    }
+
+    pub async fn finish_restore(&self, force: bool) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/finish", &FinishRestoreRequest { force }).await
+    }
+
+    /// Returns the bytes of `ledger.json`.
+    pub async fn export_ledger(&self) -> Result<Vec<u8>> {
+        self.call_for_bytes(Method::GET, "/v1/ledger", |request| request).await
+    }
+}
+
+impl Client {
+    async fn call_for_bytes(
+        &self,
+        method: Method,
+        path: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Vec<u8>> {
+        self.run_with_failover(|address| {
+            let request = complete_request(self.build_request(method.clone(), &address, path));
+            async move { self.fetch_bytes(&address, request, &Activity::new(Duration::ZERO)).await }
+        })
+        .await
+    }
+
+    async fn call_for_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T> {
+        self.run_with_failover(|address| {
+            let request = complete_request(self.build_request(method.clone(), &address, path));
+            async move { self.fetch_json(&address, request, &Activity::new(Duration::ZERO)).await }
+        })
+        .await
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
+        self.call_for_json(Method::GET, path, |request| request.query(query)).await
+    }
+
+    async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
+        self.call_for_json(method, path, |request| attach_json(request, body)).await
+    }
+
+    async fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+        self.call_for_bytes(method, path, |request| attach_json(request, body)).await.map(drop)
+    }
+
+    async fn collect_site_pages<T: DeserializeOwned>(&self, path: &str, get_site: fn(&T) -> &SiteId) -> Result<Vec<T>> {
+        let mut items = Vec::new();
+        loop {
+            let query = SitePageQuery { after: items.last().map(get_site).cloned(), limit: Some(MAX_PAGE_SIZE) };
+            let page: Vec<T> = self.get_json(path, &query).await?;
+            let is_last_page = page.len() < MAX_PAGE_SIZE;
+            items.extend(page);
+            if is_last_page {
+                return Ok(items);
+            }
+        }
+    }
+}
+
+/// The unit value stands for no body.
+fn attach_json(request: RequestBuilder, body: &impl Serialize) -> RequestBuilder {
+    if size_of_val(body) == 0 { request } else { request.json(body) }
+}

@@ -1,0 +1,154 @@
+//! One request to one node, with stall detection.
+//!
+//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a second starts
+//! pings, and is abandoned only when another node answers a ping that this node does not. A slow link delays all pings
+//! alike, and a busy node still answers its own. See journal/client-failover.md.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::diagnosis::diagnose_error;
+use super::{Client, Failure};
+use crate::wire::{ApiError, ErrorCode};
+
+const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
+const PING_HEAD_START: Duration = Duration::from_millis(500);
+/// Bounds a request to a node that answers pings but never finishes it.
+const MAX_SILENCE: Duration = Duration::from_secs(600);
+
+/// The time from which a request counts as silent.
+#[derive(Clone)]
+pub(super) struct Activity(Arc<Mutex<Instant>>);
+
+impl Activity {
+    /// `expected_wait` is the time for which the node holds a long poll.
+    pub(super) fn new(expected_wait: Duration) -> Self {
+        Self(Arc::new(Mutex::new(Instant::now() + expected_wait)))
+    }
+
+    pub(super) fn record_progress(&self) {
+        *self.0.lock().expect("lock is not poisoned") = Instant::now();
+    }
+
+    fn get_silence_start(&self) -> Instant {
+        *self.0.lock().expect("lock is not poisoned")
+    }
+}
+
+impl Client {
+    pub(super) fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{address}{path}"))
+    }
+
+    /// Passes each chunk of a successful response to `receive_chunk`.
+    pub(super) async fn stream_response(
+        &self,
+        address: &str,
+        request: RequestBuilder,
+        activity: &Activity,
+        mut receive_chunk: impl FnMut(Bytes),
+    ) -> Result<(), Failure> {
+        let to_failure = |error| diagnose_error(&error, self);
+        let exchange = async {
+            let mut response = request.send().await.map_err(to_failure)?;
+            activity.record_progress();
+            if !response.status().is_success() {
+                return Err(read_error(response).await);
+            }
+            while let Some(chunk) = response.chunk().await.map_err(to_failure)? {
+                activity.record_progress();
+                receive_chunk(chunk);
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = exchange => result,
+            cause = self.wait_for_stall(address, activity) => Err(Failure::Transient(cause)),
+        }
+    }
+
+    pub(super) async fn fetch_bytes(
+        &self,
+        address: &str,
+        request: RequestBuilder,
+        activity: &Activity,
+    ) -> Result<Vec<u8>, Failure> {
+        let mut body = Vec::new();
+        self.stream_response(address, request, activity, |chunk| body.extend_from_slice(&chunk)).await?;
+        Ok(body)
+    }
+
+    pub(super) async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: RequestBuilder,
+        activity: &Activity,
+    ) -> Result<T, Failure> {
+        serde_json::from_slice(&self.fetch_bytes(address, request, activity).await?).map_err(|error| {
+            Failure::Persistent(format!(
+                "cannot decode the reply ({error}); install the replicas' version of pessimist"
+            ))
+        })
+    }
+
+    async fn wait_for_stall(&self, address: &str, activity: &Activity) -> String {
+        loop {
+            let silence_start = activity.get_silence_start();
+            sleep_until(silence_start.max(Instant::now()) + SILENCE_BEFORE_PING).await;
+            if activity.get_silence_start() != silence_start {
+                continue;
+            }
+            let is_stalled = tokio::select! {
+                biased;
+                true = self.send_ping(address) => silence_start.elapsed() > MAX_SILENCE,
+                () = self.wait_for_other_node(address) => true,
+                () = sleep_until(silence_start + MAX_SILENCE) => true,
+            };
+            if is_stalled && activity.get_silence_start() == silence_start {
+                let seconds = silence_start.elapsed().as_secs_f64();
+                return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
+            }
+        }
+    }
+
+    /// Returns once another node has answered a ping and twice that ping's duration has passed. If none answers,
+    /// failing over gains nothing, so this waits for the connect timeout.
+    async fn wait_for_other_node(&self, address: &str) {
+        sleep(PING_HEAD_START).await;
+        let start = Instant::now();
+        let addresses = self.rank_addresses();
+        let others = addresses.iter().filter(|other| *other != address).take(4);
+        let pings: FuturesUnordered<_> = others.map(|other| self.send_ping(other)).collect();
+        let first_answer = tokio::time::timeout(super::CONNECT_TIMEOUT, pings.any(std::future::ready)).await;
+        if first_answer == Ok(true) {
+            sleep(start.elapsed() * 2).await;
+        } else {
+            sleep_until(start + super::CONNECT_TIMEOUT).await;
+        }
+    }
+
+    async fn send_ping(&self, address: &str) -> bool {
+        self.build_request(Method::GET, address, "/v1/ping").send().await.is_ok()
+    }
+}
+
+async fn read_error(response: Response) -> Failure {
+    let status = response.status();
+    let body = match response.bytes().await {
+        Ok(body) => body,
+        Err(_) => return Failure::Transient(format!("the connection closed during an HTTP {status} reply")),
+    };
+    let error = serde_json::from_slice(&body).unwrap_or_else(|_| {
+        let code = if status.is_server_error() { ErrorCode::Internal } else { ErrorCode::InvalidRequest };
+        ApiError::new(code, format!("HTTP {status} {}", String::from_utf8_lossy(&body)))
+    });
+    if error.code.is_retryable() { Failure::Transient(error.message) } else { Failure::Refused(error) }
+}

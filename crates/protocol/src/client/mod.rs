@@ -1,0 +1,146 @@
+//! The HTTP client. Every call is safe to repeat, so it is retried against each node until one answers.
+
+mod calls;
+mod diagnosis;
+mod exchange;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::pki::{Credentials, PkiError};
+use crate::wire::{ApiError, ErrorCode};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// How long a node that failed is tried last. Afterwards its clients return, which restores the balance of load.
+const DEMOTION_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The URL of a proxy that supports CONNECT: `http://[user:password@]host:port`.
+    pub proxy: Option<String>,
+    /// How long a call keeps retrying after its first failure. It never interrupts a transfer.
+    pub retry_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { proxy: None, retry_timeout: Duration::from_secs(30) }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A final answer.
+    #[error(transparent)]
+    Refused(#[from] ApiError),
+    /// No node answered. Holds the last failure at each address.
+    #[error("no replica answered{}", .0.iter().map(|(address, cause)| format!("\n  {address}: {cause}")).collect::<String>())]
+    Unavailable(BTreeMap<String, String>),
+    #[error("{0}")]
+    Configuration(String),
+    #[error(transparent)]
+    Credentials(#[from] PkiError),
+}
+
+impl ClientError {
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        if let Self::Refused(error) = self { Some(error.code) } else { None }
+    }
+}
+
+/// How one attempt against one node failed.
+enum Failure {
+    Refused(ApiError),
+    /// Another node, or a later attempt, may succeed.
+    Transient(String),
+    /// This node will fail again until a person acts, as with an expired certificate.
+    Persistent(String),
+}
+
+/// Clones share their connections and their knowledge of failed nodes.
+#[derive(Clone)]
+pub struct Client {
+    credentials: Credentials,
+    http: reqwest::Client,
+    options: ClientOptions,
+    failed_at: Arc<Mutex<BTreeMap<String, Instant>>>,
+}
+
+impl Client {
+    pub fn new(credentials: Credentials, options: ClientOptions) -> Result<Self, ClientError> {
+        if credentials.get_replica_addresses().is_empty() {
+            return Err(ClientError::Configuration("`addresses` in replicas.toml is empty; list the replicas".into()));
+        }
+        let mut builder = crate::tls::create_http_client_builder(&credentials)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none());
+        if let Some(url) = &options.proxy {
+            // The message omits the URL, which may hold a password.
+            let proxy = reqwest::Proxy::all(url).ok().filter(|_| url.starts_with("http://") || !url.contains("://"));
+            builder = builder.proxy(proxy.ok_or_else(|| {
+                ClientError::Configuration("the proxy must have the form http://[user:password@]host:port".into())
+            })?);
+        }
+        let http = builder.build().map_err(|error| ClientError::Configuration(error.to_string()))?;
+        Ok(Self { credentials, http, options, failed_at: Arc::default() })
+    }
+
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// Nodes that have not failed lately come first, in an order that spreads clients evenly (rendezvous hashing).
+    fn rank_addresses(&self) -> Vec<String> {
+        let name = self.credentials.get_identity().name;
+        let mut addresses = self.credentials.get_replica_addresses();
+        let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
+        failed_at.retain(|_, time| time.elapsed() < DEMOTION_DURATION);
+        addresses.sort_by_cached_key(|address| {
+            (failed_at.get(address).copied(), *blake3::hash(format!("{name}@{address}").as_bytes()).as_bytes())
+        });
+        addresses
+    }
+
+    /// Runs `attempt` against the best-ranked node until it succeeds, is refused, or the retry timeout has passed.
+    async fn run_with_failover<T, F>(&self, mut attempt: impl FnMut(String) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut causes = BTreeMap::new();
+        let mut first_failure_time = None;
+        let mut backoff = MIN_BACKOFF;
+        loop {
+            let mut may_recover = false;
+            for address in self.rank_addresses() {
+                let cause = match attempt(address.clone()).await {
+                    Ok(value) => {
+                        self.failed_at.lock().expect("lock is not poisoned").remove(&address);
+                        return Ok(value);
+                    }
+                    Err(Failure::Refused(error)) => return Err(error.into()),
+                    Err(Failure::Persistent(cause)) => cause,
+                    Err(Failure::Transient(cause)) => {
+                        may_recover = true;
+                        cause
+                    }
+                };
+                tracing::debug!(address, cause, "request failed");
+                self.failed_at.lock().expect("lock is not poisoned").insert(address.clone(), Instant::now());
+                causes.insert(address, cause);
+            }
+            if !may_recover
+                || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.retry_timeout
+            {
+                return Err(ClientError::Unavailable(causes));
+            }
+            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Messages of the calls that operators make.
+
+use pessimist_ledger::{
+    LedgerState, Node, Release, Round, RoundTiming, Run, Schedule, Site, SiteId, SiteProgress, SiteStatus, Version,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::SiteHealth;
+
+/// The query of a list that is keyed by a number.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The first number to return, in the list's order. The default is the start of the list.
+    pub from: Option<u64>,
+    /// The default and maximum are 1000.
+    pub limit: Option<usize>,
+}
+
+/// The query of a list that is sorted by site.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SitePageQuery {
+    /// The last site of the previous page.
+    pub after: Option<SiteId>,
+    /// The default and maximum are 1000.
+    pub limit: Option<usize>,
+}
+
+/// The query of `GET /v1/status`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StatusQuery {
+    /// The node waits up to `wait_ms` until its applied index exceeds this.
+    pub after_index: Option<u64>,
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+/// A linearizable summary of the ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    pub applied_index: u64,
+    /// The leader's name.
+    pub leader: Option<String>,
+    pub nodes: Vec<Node>,
+    pub state: LedgerState,
+    /// The last run, active or not. The same holds for `round`.
+    pub run: Option<Run>,
+    pub round: Option<Round>,
+    pub latest_version: Option<Version>,
+    pub release: Option<Release>,
+    pub schedule: Option<Schedule>,
+}
+
+/// The reply to `GET /v1/health`: what one node knows by itself, even without a quorum.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct NodeHealth {
+    pub name: String,
+    pub software_version: String,
+    /// True if the node has recovered and knows a leader.
+    pub is_ready: bool,
+    /// Why the node is not ready, including whom it waits for.
+    pub detail: Option<String>,
+    pub leader: Option<String>,
+    pub term: u64,
+    pub applied_index: u64,
+    pub free_disk_bytes: u64,
+    pub certificate_expires_at_ms: u64,
+}
+
+/// A site's record, and its last heartbeat since the answering node started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteReport {
+    #[serde(flatten)]
+    pub site: Site,
+    pub seen_at_ms: Option<u64>,
+    pub progress: Option<SiteProgress>,
+    pub health: Option<SiteHealth>,
+}
+
+/// What to train. The node validates it and derives the `RunSpec`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RunParameters {
+    /// The text of task.toml. The default is the file in the answering node's task directory.
+    #[serde(default)]
+    pub task_text: Option<String>,
+    /// The learner's settings as JSON text. Absent settings take their defaults.
+    #[serde(default)]
+    pub learner_settings: Option<String>,
+    pub round_count: u32,
+    #[serde(default)]
+    pub timing: RoundTiming,
+}
+
+/// The body of `POST /v1/runs`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StartRunRequest {
+    /// A retry with the same ID returns the same run.
+    pub request_id: String,
+    pub parameters: RunParameters,
+    #[serde(default)]
+    pub finish_by_ms: Option<u64>,
+}
+
+/// The body of `PUT /v1/schedule`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ScheduleRequest {
+    /// Local time, HH:MM.
+    pub start_time: String,
+    #[serde(default)]
+    pub finish_by_time: Option<String>,
+    /// An IANA name, such as Europe/Helsinki.
+    pub time_zone: String,
+    pub parameters: RunParameters,
+}
+
+/// The body of `POST /v1/sites`, for sites whose certificates were issued without a token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RegisterSitesRequest {
+    pub sites: Vec<SiteId>,
+}
+
+/// The body of `POST /v1/sites/{site}/token`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenRequest {
+    pub lifetime_seconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TokenReply {
+    pub token: String,
+    pub expires_at_ms: u64,
+}
+
+/// The body of `PUT /v1/sites/{site}/status`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatusRequest {
+    pub status: SiteStatus,
+}
+
+/// The body of `PUT /v1/release-hold`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HoldRequest {
+    pub held: bool,
+}
+
+/// The body of `POST /v1/releases`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReleaseRequest {
+    /// The next release number, which makes a retry harmless.
+    pub release: u64,
+    pub version: u64,
+}
+
+/// The body of `PUT /v1/nodes/{name}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AddNodeRequest {
+    pub api_address: String,
+    pub raft_address: String,
+    /// A worker stores and scores uploads, and never votes.
+    #[serde(default)]
+    pub worker: bool,
+}
+
+/// The body of `POST /v1/restore/finish`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FinishRestoreRequest {
+    /// Finish although sites have not reported, and skip every version number that they can have seen.
+    pub force: bool,
+}

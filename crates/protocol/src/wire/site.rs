@@ -1,0 +1,174 @@
+//! Messages of the calls that sites make.
+
+use std::collections::BTreeMap;
+
+use pessimist_ledger::{Hash, LedgerState, Release, Round, RunSpec, SiteProgress, SiteStatus, Upload, UploadHeader};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// The body of `POST /v1/poll`, which is both a site's long poll and its heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct PollRequest {
+    /// The `revision` of the last reply. The node waits up to `wait_ms` while the current one equals it.
+    pub revision: Option<String>,
+    pub wait_ms: u64,
+    /// The node answers `unavailable` instead of an older version (P4).
+    pub highest_seen: Option<VersionMark>,
+    /// Present from the start of a round's download to the acknowledgement of its upload.
+    pub progress: Option<SiteProgress>,
+    pub health: SiteHealth,
+}
+
+/// A position in the history. Positions are ordered by epoch, then by version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct VersionMark {
+    /// The cluster's epoch when the site saw the version.
+    pub epoch: u64,
+    pub version: u64,
+}
+
+/// What the operator needs in order to decide which plant to call.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct SiteHealth {
+    pub agent_version: String,
+    /// From the last import.
+    pub transition_count: Option<u64>,
+    /// Why the site cannot train. It never quotes the log.
+    pub problem: Option<String>,
+    /// The release whose policy file the site holds.
+    pub release: Option<u64>,
+}
+
+/// The reply to `POST /v1/poll`: a linearizable view, whose size does not depend on the number of sites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteView {
+    pub revision: String,
+    pub epoch: u64,
+    /// While true, the site reports its history and hands back the versions after `latest_version`.
+    pub is_restoring: bool,
+    pub site_status: SiteStatus,
+    pub active_run: Option<u64>,
+    /// The round that is open or sealed.
+    pub round: Option<Round>,
+    pub latest_version: Option<u64>,
+    /// The hash of the latest version's manifest.
+    pub latest_hash: Option<Hash>,
+    pub release: Option<Release>,
+    /// This site's most recently recorded upload.
+    pub last_upload: Option<Upload>,
+    /// The API addresses of all replicas and workers, sorted.
+    pub node_addresses: Vec<String>,
+}
+
+impl SiteView {
+    /// Changes only when a site has something to do, so that the other sites' uploads do not end its long poll.
+    pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
+        let restored_version = state.restore.as_ref().map(|_| state.latest_version);
+        let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
+        format!("{:.16}", Hash::compute(format!("{fields:?}{site_status:?}").as_bytes()))
+    }
+}
+
+/// The reply to `GET /v1/runs/{run}/description`. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RunDescription {
+    pub run: u64,
+    pub spec: RunSpec,
+    /// The names and shapes of the F32 tensors that an upload must hold.
+    pub upload_layout: BTreeMap<String, Vec<usize>>,
+    pub max_upload_bytes: u64,
+}
+
+/// The query of `PUT /v1/sites/{site}/uploads/{round}`. The body is the file from `offset` to its end.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct UploadQuery {
+    /// BLAKE3 of the whole file.
+    pub hash: Hash,
+    pub size_bytes: u64,
+    /// 0, or the `received_bytes` that the same node reported.
+    #[serde(default)]
+    pub offset: u64,
+}
+
+/// The query of `GET /v1/sites/{site}/uploads/{round}/transfer`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TransferQuery {
+    pub hash: Hash,
+}
+
+/// Where an interrupted upload continues.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TransferStatus {
+    /// How much of the file this node holds.
+    pub received_bytes: u64,
+    /// Present if the ledger has an upload for this site and round, with any hash.
+    pub upload: Option<Upload>,
+}
+
+/// The query of `GET /v1/versions/{version}/model`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DownloadQuery {
+    /// The number of leading bytes to omit.
+    #[serde(default)]
+    pub offset: u64,
+}
+
+/// The body of `POST /v1/enrol`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EnrolRequest {
+    /// A PKCS #10 request in PEM.
+    pub signing_request: String,
+}
+
+/// The reply to `POST /v1/enrol` and `POST /v1/renew`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct IssuedCertificate {
+    /// In PEM.
+    pub certificate: String,
+}
+
+/// The reply to `GET /v1/manifests` and the body of `POST /v1/restore/manifests`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ManifestList {
+    /// The exact stored text of each manifest, oldest first. A version's hash is BLAKE3 of this text.
+    pub manifests: Vec<String>,
+}
+
+const UPLOAD_FORMAT_VERSION: &str = "1";
+
+/// Returns the safetensors metadata that identifies an upload.
+pub fn encode_upload_header(header: &UploadHeader) -> BTreeMap<String, String> {
+    [
+        ("format_version", UPLOAD_FORMAT_VERSION.to_owned()),
+        ("site", header.site.to_string()),
+        ("round", header.round.to_string()),
+        ("base_version", header.base_version.to_string()),
+        ("base_hash", header.base_hash.to_string()),
+        ("task_hash", header.task_hash.to_string()),
+    ]
+    .map(|(key, value)| (key.to_owned(), value))
+    .into()
+}
+
+/// The inverse of [`encode_upload_header`]. The error names the key that is missing or invalid.
+pub fn decode_upload_header(metadata: &BTreeMap<String, String>) -> Result<UploadHeader, String> {
+    fn parse_field<T: std::str::FromStr>(metadata: &BTreeMap<String, String>, key: &str) -> Result<T, String> {
+        let text = metadata.get(key).ok_or_else(|| format!("the metadata has no {key}"))?;
+        text.parse().map_err(|_| format!("the metadata has an invalid {key}"))
+    }
+    if parse_field::<String>(metadata, "format_version")? != UPLOAD_FORMAT_VERSION {
+        return Err(format!("the metadata's format_version is not {UPLOAD_FORMAT_VERSION}"));
+    }
+    Ok(UploadHeader {
+        site: parse_field(metadata, "site")?,
+        round: parse_field(metadata, "round")?,
+        base_version: parse_field(metadata, "base_version")?,
+        base_hash: parse_field(metadata, "base_hash")?,
+        task_hash: parse_field(metadata, "task_hash")?,
+    })
+}
