@@ -1,0 +1,75 @@
+//! Benchmarks of the site's training step and the coordinator's scoring pass. Each prints one JSON line.
+//!
+//! `benchmarks/peers/compare.py` runs them alternately with JAX, PyTorch and NumPy.
+
+mod ensemble;
+mod td3_bc;
+
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+use pessimist_nn::{Architecture, Precision};
+use serde_json::json;
+
+const OBSERVATION_COUNT: usize = 20;
+const ACTION_COUNT: usize = 2;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// Widths of the hidden layers
+    #[arg(long, global = true, value_delimiter = ',', default_value = "64,64")]
+    widths: Vec<usize>,
+    /// Permit BF16 products in wide layers
+    #[arg(long, global = true)]
+    bf16: bool,
+    /// Use layer normalization in the critics
+    #[arg(long, global = true)]
+    layer_norm: bool,
+}
+
+#[derive(Subcommand)]
+enum Benchmark {
+    /// Twin-critic TD3+BC steps on one thread, batch sampling included
+    Train {
+        #[arg(long, default_value_t = 2.0)]
+        seconds: f64,
+    },
+    /// Parse, validate and evaluate uploaded critic heads, on every core of the affinity mask
+    Score {
+        #[arg(long, default_value_t = 240)]
+        head_count: usize,
+        /// The default is 1,024 probe states with 5 actions each
+        #[arg(long, default_value_t = 5120)]
+        row_count: usize,
+    },
+}
+
+fn count_weights(architecture: &Architecture) -> usize {
+    architecture.layers().map(|layer| layer.weight_range().len()).sum()
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let precision = if arguments.bf16 { Precision::Bf16 } else { Precision::F32 };
+    let critic =
+        Architecture::new(OBSERVATION_COUNT + ACTION_COUNT, &arguments.widths, 1).with_layer_norm(arguments.layer_norm);
+    let result = match arguments.benchmark {
+        Benchmark::Train { seconds } => {
+            let mut trainer = td3_bc::Trainer::new(critic, precision)?;
+            let mut critic_loss = trainer.run_step_pair();
+            let (start, mut step_count) = (Instant::now(), 0.0);
+            while start.elapsed().as_secs_f64() < seconds {
+                critic_loss = trainer.run_step_pair();
+                step_count += 2.0;
+            }
+            let rate = step_count / start.elapsed().as_secs_f64();
+            let gflops = rate * trainer.count_flops_per_step() as f64 / 1e9;
+            json!({"steps_per_second": rate.round(), "gflops": gflops.round(), "critic_loss": critic_loss})
+        }
+        Benchmark::Score { head_count, row_count } => ensemble::measure(&critic, precision, head_count, row_count)?,
+    };
+    println!("{result}");
+    Ok(())
+}
