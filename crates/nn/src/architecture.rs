@@ -8,7 +8,6 @@ use crate::Error;
 
 const MAX_WIDTH: usize = 1 << 16;
 const MAX_HIDDEN_LAYER_COUNT: usize = 64;
-pub(crate) const LAYER_NORM_EPSILON: f32 = 1e-5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -16,11 +15,13 @@ pub enum Activation {
     Identity,
     Relu,
     Tanh,
+    /// `x * sigmoid(x)`, a smooth ReLU.
+    Silu,
 }
 
 /// The shape of a multilayer perceptron.
 ///
-/// The flat parameter vector holds, for each layer in order: the weights as a row-major `[input, output]` matrix,
+/// The flat parameter vector holds, for each layer in order: the weights as a row-major `[output, input]` matrix,
 /// the biases, and, for a hidden layer with `layer_norm`, the gains and then the shifts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Architecture {
@@ -34,7 +35,7 @@ pub struct Architecture {
 }
 
 /// One layer's shape and its position in the flat parameter vector.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layer {
     pub input_width: usize,
     pub output_width: usize,

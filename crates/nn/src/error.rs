@@ -1,5 +1,7 @@
 //! The crate's error type.
 
+use crate::InstructionSet;
+
 /// Why bytes or settings were refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -11,4 +13,6 @@ pub enum Error {
     InvalidTensors(String),
     #[error("not an ONNX policy exported by Pessimist: {0}")]
     InvalidOnnx(String),
+    #[error("cannot select {instruction_set:?}: {reason}")]
+    UnavailableInstructionSet { instruction_set: InstructionSet, reason: &'static str },
 }

@@ -24,6 +24,7 @@
 
 mod architecture;
 mod error;
+mod kernels;
 mod matrix;
 mod mlp;
 mod onnx;
@@ -34,6 +35,7 @@ mod tensors;
 
 pub use architecture::{Activation, Architecture, Layer};
 pub use error::Error;
+pub use kernels::{InstructionSet, select_instruction_set};
 pub use matrix::Matrix;
 pub use mlp::{Mlp, MlpView};
 pub use optimizer::{Adam, blend_parameters};

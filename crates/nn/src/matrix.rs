@@ -1,6 +1,6 @@
 //! A batch of rows.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 /// A contiguous row-major `f32` matrix. A row is one sample.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,6 +67,14 @@ impl Matrix {
     #[inline]
     pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
         &mut self.values[row * self.column_count..][..self.column_count]
+    }
+
+    pub(crate) fn row_range(&self, rows: Range<usize>) -> &[f32] {
+        &self.values[rows.start * self.column_count..rows.end * self.column_count]
+    }
+
+    pub(crate) fn row_range_mut(&mut self, rows: Range<usize>) -> &mut [f32] {
+        &mut self.values[rows.start * self.column_count..rows.end * self.column_count]
     }
 
     pub fn rows(&self) -> impl ExactSizeIterator<Item = &[f32]> {

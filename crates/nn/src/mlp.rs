@@ -1,11 +1,12 @@
 //! A multilayer perceptron over a flat parameter vector.
 
 use rand::{Rng, RngExt};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Architecture, Error, Matrix, Tape};
 
 /// A multilayer perceptron. [`Architecture`] documents the layout of the parameters.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Mlp<Parameters = Vec<f32>> {
     architecture: Architecture,
     parameters: Parameters,
@@ -79,5 +80,18 @@ impl<Parameters: AsRef<[f32]>> Mlp<Parameters> {
         input_gradient: Option<&mut Matrix>,
     ) {
         tape.run_backward(&self.architecture, self.parameters(), output_gradient, parameter_gradient, input_gradient);
+    }
+}
+
+impl<'de> Deserialize<'de> for Mlp {
+    /// Refuses what [`Mlp::from_parameters`] refuses.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Mlp {
+            architecture: Architecture,
+            parameters: Vec<f32>,
+        }
+        let Mlp { architecture, parameters } = Mlp::deserialize(deserializer)?;
+        Self::from_parameters(architecture, parameters).map_err(serde::de::Error::custom)
     }
 }

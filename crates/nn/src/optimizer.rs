@@ -1,5 +1,6 @@
 //! Parameter updates.
 
+use crate::kernels::{AdamStep, get_kernels};
 use crate::{Error, TensorMap};
 
 const FIRST_DECAY: f32 = 0.9;
@@ -29,14 +30,16 @@ impl Adam {
         assert_eq!(gradient.len(), parameters.len(), "gradient length");
         self.step_count += 1.0;
         let correction = (1.0 - SECOND_DECAY.powf(self.step_count)).sqrt();
-        let step_size = self.learning_rate * correction / (1.0 - FIRST_DECAY.powf(self.step_count));
-        let retention = 1.0 - self.learning_rate * self.weight_decay;
-        let moments = self.first_moments.iter_mut().zip(&mut self.second_moments);
-        for ((parameter, gradient), (first, second)) in parameters.iter_mut().zip(gradient).zip(moments) {
-            *first = FIRST_DECAY * *first + (1.0 - FIRST_DECAY) * gradient;
-            *second = SECOND_DECAY * *second + (1.0 - SECOND_DECAY) * gradient * gradient;
-            *parameter = *parameter * retention - step_size * *first / (second.sqrt() + EPSILON * correction);
-        }
+        (get_kernels().apply_adam)(AdamStep {
+            parameters,
+            gradient,
+            first_moments: &mut self.first_moments,
+            second_moments: &mut self.second_moments,
+            decays: [FIRST_DECAY, SECOND_DECAY],
+            step_size: self.learning_rate * correction / (1.0 - FIRST_DECAY.powf(self.step_count)),
+            epsilon: EPSILON * correction,
+            retention: 1.0 - self.learning_rate * self.weight_decay,
+        });
     }
 
     /// Stores the moments and the step count as tensors whose names start with `prefix`.
@@ -62,5 +65,5 @@ impl Adam {
 /// Polyak averaging: moves `target` toward `source` by the fraction `rate`.
 pub fn blend_parameters(target: &mut [f32], source: &[f32], rate: f32) {
     assert_eq!(target.len(), source.len(), "parameter count");
-    target.iter_mut().zip(source).for_each(|(target, source)| *target += rate * (source - *target));
+    (get_kernels().blend)(target, source, rate);
 }

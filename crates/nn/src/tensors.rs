@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use safetensors::{Dtype, SafeTensors};
 use serde_json::json;
 
+use crate::kernels::get_kernels;
 use crate::{Architecture, Error, Mlp, MlpView};
 
 const _: () = assert!(cfg!(target_endian = "little"), "tensor bytes are reinterpreted as little-endian f32");
@@ -148,6 +149,5 @@ pub(crate) fn decode_floats(bytes: &[u8]) -> Vec<f32> {
 }
 
 pub fn are_all_finite(values: &[f32]) -> bool {
-    // No early exit, so that the loop vectorizes.
-    values.iter().fold(true, |result, value| result & value.is_finite())
+    (get_kernels().are_all_finite)(values)
 }

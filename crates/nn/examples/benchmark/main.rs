@@ -8,7 +8,7 @@ mod td3_bc;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use pessimist_nn::{Architecture, Precision};
+use pessimist_nn::{Activation, Architecture, InstructionSet, Precision, select_instruction_set};
 use serde_json::json;
 
 const OBSERVATION_COUNT: usize = 20;
@@ -27,6 +27,12 @@ struct Arguments {
     /// Use layer normalization in the critics
     #[arg(long, global = true)]
     layer_norm: bool,
+    /// Use SiLU in place of ReLU in the critics
+    #[arg(long, global = true)]
+    silu: bool,
+    /// avx512_bf16, avx512, avx2 or portable [default: the fastest that the CPU supports]
+    #[arg(long, global = true, value_parser = |name: &str| serde_json::from_value::<InstructionSet>(name.into()))]
+    instruction_set: Option<InstructionSet>,
 }
 
 #[derive(Subcommand)]
@@ -52,9 +58,13 @@ fn count_weights(architecture: &Architecture) -> usize {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
+    if let Some(instruction_set) = arguments.instruction_set {
+        select_instruction_set(instruction_set)?;
+    }
     let precision = if arguments.bf16 { Precision::Bf16 } else { Precision::F32 };
-    let critic =
-        Architecture::new(OBSERVATION_COUNT + ACTION_COUNT, &arguments.widths, 1).with_layer_norm(arguments.layer_norm);
+    let critic = Architecture::new(OBSERVATION_COUNT + ACTION_COUNT, &arguments.widths, 1)
+        .with_layer_norm(arguments.layer_norm)
+        .with_hidden_activation(if arguments.silu { Activation::Silu } else { Activation::Relu });
     let result = match arguments.benchmark {
         Benchmark::Train { seconds } => {
             let mut trainer = td3_bc::Trainer::new(critic, precision)?;

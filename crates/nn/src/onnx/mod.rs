@@ -54,8 +54,13 @@ impl Policy {
             let tensors = graph.initializer.iter().filter(|tensor| tensor.name.starts_with(prefix));
             tensors.flat_map(|tensor| decode_floats(&tensor.raw_data)).collect()
         };
+        let mut network = Mlp::from_parameters(architecture.clone(), read_values("layer"))?;
+        for layer in architecture.layers() {
+            let weights = &mut network.parameters_mut()[layer.weight_range()];
+            weights.copy_from_slice(&transpose(weights, layer.input_width, layer.output_width));
+        }
         let policy = Self::new(
-            Mlp::from_parameters(architecture, read_values("layer"))?,
+            network,
             read_values("observation_offset"),
             read_values("observation_scale"),
             read_values("action_min"),
@@ -84,10 +89,12 @@ fn build_graph(policy: &Policy) -> schema::Graph {
         let [weight, bias, gain, shift] =
             ["weight", "bias", "gain", "shift"].map(|name| format!("layer{index}.{name}"));
         let shape = [layer.output_width];
-        let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &parameters[layer.weight_range()]);
+        // `[input, output]` is the layout that `Gemm` takes without attributes.
+        let weights = transpose(&parameters[layer.weight_range()], layer.output_width, layer.input_width);
+        let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &weights);
         append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.bias_range()])]);
         if layer.layer_norm {
-            // The operator's defaults are the last axis and an epsilon equal to `LAYER_NORM_EPSILON`.
+            // The operator's defaults are the last axis and an epsilon of 1e-5, as in the kernels.
             let gains: Constant = (&gain, &shape, &parameters[layer.gain_range()]);
             append_node(&mut graph, "LayerNormalization", &[gains, (&shift, &shape, &parameters[layer.shift_range()])]);
         }
@@ -95,6 +102,12 @@ fn build_graph(policy: &Policy) -> schema::Graph {
             Activation::Identity => {}
             Activation::Relu => append_node(&mut graph, "Relu", &[]),
             Activation::Tanh => append_node(&mut graph, "Tanh", &[]),
+            Activation::Silu => {
+                let input = get_last_output(&graph);
+                append_node(&mut graph, "Sigmoid", &[]);
+                append_node(&mut graph, "Mul", &[]);
+                graph.node.last_mut().expect("a node was appended").input.push(input);
+            }
         }
     }
 
@@ -111,9 +124,17 @@ fn build_graph(policy: &Policy) -> schema::Graph {
     graph
 }
 
+fn transpose(values: &[f32], row_count: usize, column_count: usize) -> Vec<f32> {
+    (0..column_count).flat_map(|column| (0..row_count).map(move |row| values[row * column_count + column])).collect()
+}
+
+fn get_last_output(graph: &schema::Graph) -> String {
+    graph.node.last().map_or(INPUT_NAME, |node| &node.output[0]).to_owned()
+}
+
 /// Appends a node whose inputs are the previous node's output and `constants`.
 fn append_node(graph: &mut schema::Graph, operator: &str, constants: &[Constant]) {
-    let mut input = vec![graph.node.last().map_or(INPUT_NAME, |node| &node.output[0]).to_owned()];
+    let mut input = vec![get_last_output(graph)];
     for &(name, shape, values) in constants {
         input.push(name.into());
         graph.initializer.push(schema::Tensor {

@@ -1,0 +1,65 @@
+//! The forward pass.
+
+use super::Tape;
+use super::bf16::Direction;
+use super::layout::{compute_layouts, split_panel, store_panel};
+use crate::kernels::{Epilogue, Normalization, Product};
+use crate::{Activation, Architecture, Matrix};
+
+impl Tape {
+    /// Without `is_recorded`, every panel overwrites the first, so memory does not grow with the batch.
+    pub(crate) fn run_forward(
+        &mut self,
+        architecture: &Architecture,
+        parameters: &[f32],
+        input: &Matrix,
+        is_recorded: bool,
+    ) -> &Matrix {
+        assert_eq!(input.column_count(), architecture.input_width, "input.column_count");
+        self.layouts.clear();
+        self.layouts.extend(compute_layouts(architecture, &self.kernels, self.precision));
+        self.is_recorded = is_recorded;
+        self.output.resize(input.row_count(), architecture.output_width);
+        self.packed.pack_weights(&self.layouts, parameters, Direction::Forward);
+
+        let panel_width = self.kernels.panel_width;
+        let output_range = self.get_last_layout().output.clone();
+        let panel_length = self.get_panel_length();
+        let panel_count = input.row_count().div_ceil(panel_width);
+        let values = self.values.reserve_slice(panel_length * if is_recorded { panel_count } else { 1 });
+        for panel_index in 0..panel_count {
+            let rows = panel_index * panel_width..input.row_count().min((panel_index + 1) * panel_width);
+            let panel = &mut values[if is_recorded { panel_index * panel_length } else { 0 }..][..panel_length];
+            (self.kernels.load_panel)(input.row_range(rows.clone()), &mut panel[self.layouts[0].input.clone()]);
+            for (layer_index, layout) in self.layouts.iter().enumerate() {
+                let layer = layout.layer;
+                let floor = if layer.activation == Activation::Relu { 0.0 } else { f32::NEG_INFINITY };
+                let (input, output) = split_panel(panel, &layout.input, &layout.linear);
+                let epilogue = Epilogue::Bias {
+                    biases: &parameters[layer.bias_range()],
+                    floor: if layer.layer_norm { f32::NEG_INFINITY } else { floor },
+                };
+                let weights = &parameters[layer.weight_range()];
+                let product =
+                    Product { weights, row_stride: layer.input_width, term_stride: 1, input, output, epilogue };
+                match &layout.bf16 {
+                    Some(bf16) => self.packed.multiply(bf16, layer_index, panel_width, product),
+                    None => (self.kernels.multiply)(product),
+                }
+                if layer.layer_norm {
+                    let (values, output) = split_panel(panel, &layout.normalized_range(), &layout.output);
+                    let (gains, shifts) = (&parameters[layer.gain_range()], &parameters[layer.shift_range()]);
+                    (self.kernels.normalize)(Normalization { gains, shifts, floor, values, output });
+                }
+                let (values, derivatives) = split_panel(panel, &layout.output, &layout.derivative);
+                match layer.activation {
+                    Activation::Identity | Activation::Relu => {}
+                    Activation::Tanh => (self.kernels.apply_tanh)(values, is_recorded.then_some(derivatives)),
+                    Activation::Silu => (self.kernels.apply_silu)(values, is_recorded.then_some(derivatives)),
+                }
+            }
+            store_panel(&panel[output_range.clone()], panel_width, self.output.row_range_mut(rows));
+        }
+        &self.output
+    }
+}

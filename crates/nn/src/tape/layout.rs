@@ -1,0 +1,98 @@
+//! Where each layer's rows lie within a panel.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::kernels::{Bf16Kernels, Kernels};
+use crate::{Activation, Architecture, Layer, Precision};
+
+/// Narrower layers gain little from BF16, and the first and last layers carry the most precision.
+const MIN_BF16_WIDTH: usize = 64;
+
+/// A layer's ranges within a panel. A panel of deltas has the same layout as a panel of values.
+#[derive(Clone, Debug)]
+pub struct LayerLayout {
+    pub layer: Layer,
+    pub input: Range<usize>,
+    /// The output of the matrix product. Equal to `output` without layer normalization.
+    pub linear: Range<usize>,
+    pub output: Range<usize>,
+    /// The derivatives of a smooth activation. Empty for the others.
+    pub derivative: Range<usize>,
+    /// The kernels to use if the layer runs in BF16.
+    pub bf16: Option<Bf16Kernels>,
+}
+
+impl LayerLayout {
+    /// `linear` and the row of scales that follows it in a normalized layer.
+    pub fn normalized_range(&self) -> Range<usize> {
+        self.linear.start..self.output.start
+    }
+}
+
+pub fn compute_layouts(
+    architecture: &Architecture,
+    kernels: &Kernels,
+    precision: Precision,
+) -> impl Iterator<Item = LayerLayout> {
+    let Kernels { panel_width, bf16, .. } = *kernels;
+    let mut input = 0..architecture.input_width * panel_width;
+    let mut end = input.end;
+    architecture.layers().enumerate().map(move |(index, layer)| {
+        let length = layer.output_width * panel_width;
+        let linear = end..end + length;
+        let output_start = if layer.layer_norm { linear.end + panel_width } else { linear.start };
+        let output = output_start..output_start + length;
+        let is_smooth = matches!(layer.activation, Activation::Tanh | Activation::Silu);
+        let derivative = output.end..output.end + if is_smooth { length } else { 0 };
+        end = derivative.end;
+        let is_wide = index > 0
+            && index < architecture.hidden_widths.len()
+            && layer.input_width.min(layer.output_width) >= MIN_BF16_WIDTH;
+        let bf16 = bf16.filter(|_| is_wide && precision == Precision::Bf16);
+        LayerLayout { layer, input: std::mem::replace(&mut input, output.clone()), linear, output, derivative, bf16 }
+    })
+}
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct CacheLine([f32; 16]);
+
+/// Scratch memory that is aligned for every vector type, and only grows.
+#[derive(Clone, Debug, Default)]
+pub struct AlignedBuffer(Vec<CacheLine>);
+
+impl AlignedBuffer {
+    /// Returns the first `length` values, after growing the buffer if it is shorter.
+    pub fn reserve_slice(&mut self, length: usize) -> &mut [f32] {
+        let line_count = length.div_ceil(size_of::<CacheLine>() / size_of::<f32>());
+        self.0.resize(line_count.max(self.0.len()), CacheLine::zeroed());
+        &mut bytemuck::cast_slice_mut(&mut self.0)[..length]
+    }
+
+    pub fn as_slice(&self) -> &[f32] {
+        bytemuck::cast_slice(&self.0)
+    }
+}
+
+/// Borrows two ranges of a panel, of which `first` ends before `second` starts.
+pub fn split_panel<'a>(
+    panel: &'a mut [f32],
+    first: &Range<usize>,
+    second: &Range<usize>,
+) -> (&'a mut [f32], &'a mut [f32]) {
+    let (head, tail) = panel.split_at_mut(second.start);
+    (&mut head[first.clone()], &mut tail[..second.len()])
+}
+
+/// Transposes `panel` into row-major `samples`, which may be fewer than the panel's lanes.
+pub fn store_panel(panel: &[f32], panel_width: usize, samples: &mut [f32]) {
+    let feature_count = panel.len() / panel_width;
+    if feature_count == 1 {
+        return samples.copy_from_slice(&panel[..samples.len()]);
+    }
+    for (feature, row) in panel.chunks_exact(panel_width).enumerate() {
+        samples.chunks_exact_mut(feature_count).zip(row).for_each(|(sample, &lane)| sample[feature] = lane);
+    }
+}
