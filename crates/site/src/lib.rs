@@ -1,1 +1,3 @@
 //! The site agent.
+
+pub mod state;

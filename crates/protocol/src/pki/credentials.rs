@@ -103,6 +103,11 @@ impl Credentials {
         self.get_certificate_info().identity
     }
 
+    /// Identifies the cluster by the key of its authority.
+    pub fn compute_cluster_id(&self) -> String {
+        format!("{:.16}", blake3::hash(&self.0.roots.roots[0].subject_public_key_info).to_hex())
+    }
+
     /// The replicas' API addresses, as `host:port`.
     pub fn get_replica_addresses(&self) -> Vec<String> {
         self.0.replica_addresses.read().expect("lock is not poisoned").clone()

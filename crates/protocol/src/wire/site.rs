@@ -23,7 +23,7 @@ pub struct PollRequest {
 /// A position in the history. Positions are ordered by epoch, then by version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct VersionMark {
-    /// The cluster's epoch when the site saw the version.
+    /// The epoch in the version's manifest.
     pub epoch: u64,
     pub version: u64,
 }

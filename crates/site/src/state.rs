@@ -1,0 +1,268 @@
+//! The agent's decisions, with no clock, socket or disk, so that a simulation can drive them.
+//!
+//! The caller loops: pass each [`SiteView`] to [`AgentState::observe_view`], ask [`AgentState::decide_step`], carry the
+//! step out, and report the result. A result that must survive a restart is a [`Record`]: append it to the history,
+//! then pass it to [`AgentState::apply_record`]. Replaying the records and the outbox rebuilds the state.
+
+use std::collections::BTreeSet;
+
+use pessimist_ledger::{
+    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, should_train,
+};
+use pessimist_protocol::wire::{SiteView, VersionMark};
+use serde::{Deserialize, Serialize};
+
+/// An entry of the site's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// The exact text of a verified manifest. It must be durable before the version is used (P4).
+    Manifest(String),
+    /// A receipt, and again with its outcome.
+    Upload(Upload),
+    /// The cluster no longer knows this round's acknowledged upload, as after a restore.
+    UploadLost { round: u64 },
+    /// The policy file of this release is installed.
+    Release { release: Release, epoch: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// Hand back newer versions and report [`AgentState::get_history`]. Then call `finish_hand_back`.
+    HandBack,
+    /// Send the outbox. Record the reply, or call `discard_outbox` after a final refusal.
+    SendOutbox { round: u64 },
+    /// Fetch the manifests from this version on, and record what `verify_manifests` returns.
+    FetchManifests { from: u64 },
+    /// Fetch this round's upload, and record it if `is_upload_new`. Then call `finish_following`.
+    FollowUpload { round: u64 },
+    /// Install and record the release, or call `postpone_release`.
+    InstallRelease(Release),
+    /// Train from the head, make the outbox durable and call `fill_outbox`. After a failure, call `skip_round`.
+    Train(Round),
+    /// Wait for another view.
+    Wait,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct AgentState {
+    /// The highest verified version.
+    head: Option<Version>,
+    /// With the epoch in which it was installed.
+    release: Option<(Release, u64)>,
+    last_receipt: Option<Receipt>,
+    /// The rounds of the acknowledged uploads whose outcome is unknown.
+    pending_rounds: BTreeSet<u64>,
+    outbox_round: Option<u64>,
+
+    // The remaining fields may be forgotten in a restart.
+    highest_announced_version: Option<u64>,
+    highest_round: u64,
+    skipped_round: u64,
+    handed_back_epoch: u64,
+    attempts: Attempts,
+}
+
+/// What was already tried under one revision of the view, and is tried again only under the next.
+#[derive(Clone, Debug, Default)]
+struct Attempts {
+    revision: String,
+    followed_round: u64,
+    has_tried_release: bool,
+    has_tried_hand_back: bool,
+}
+
+impl AgentState {
+    pub fn get_head(&self) -> Option<&Version> {
+        self.head.as_ref()
+    }
+
+    pub fn get_release(&self) -> Option<Release> {
+        self.release.map(|(release, _)| release)
+    }
+
+    pub fn get_highest_seen(&self) -> Option<VersionMark> {
+        self.head.as_ref().map(|head| VersionMark { epoch: head.manifest.epoch, version: head.manifest.version })
+    }
+
+    /// The highest numbers that the site knows, which a restored cluster must not use again.
+    pub fn get_history(&self) -> SiteHistory {
+        let release = self.get_release();
+        SiteHistory {
+            version: self.highest_announced_version,
+            round: self.highest_round,
+            release: release.map_or(0, |release| release.release),
+            released_version: release.map(|release| release.version),
+        }
+    }
+
+    /// Refuses a view that contradicts the verified history (P1, P4). Otherwise returns what it adds to the history.
+    pub fn observe_view(&mut self, view: &SiteView) -> Result<Option<Record>, String> {
+        if let Some(head) = &self.head {
+            let (epoch, version) = (head.manifest.epoch, head.manifest.version);
+            if (view.epoch, view.latest_version) < (epoch, Some(version)) {
+                return Err(format!(
+                    "the cluster is behind version {version} of epoch {epoch}, which this site has seen"
+                ));
+            }
+            if view.latest_version == Some(version) && view.latest_hash != Some(head.hash) {
+                return Err(format!("the cluster's version {version} differs from the one that this site verified"));
+            }
+        }
+        self.highest_announced_version = self.highest_announced_version.max(view.latest_version);
+        self.highest_round = self.highest_round.max(view.round.as_ref().map_or(0, |round| round.round));
+        if self.attempts.revision != view.revision {
+            self.attempts = Attempts { revision: view.revision.clone(), ..Attempts::default() };
+        }
+        Ok(view.last_upload.clone().filter(|upload| self.is_upload_new(upload)).map(Record::Upload))
+    }
+
+    /// `view` must have passed `observe_view`.
+    pub fn decide_step(&self, view: &SiteView) -> Step {
+        let head_version = self.head.as_ref().map(|head| head.manifest.version);
+        // The view itself carries the outcome of the last upload.
+        let reported_round = view.last_upload.as_ref().map(|upload| upload.receipt.round);
+        let mut unfollowed_rounds = self.pending_rounds.range(self.attempts.followed_round + 1..).copied();
+
+        if view.is_restoring {
+            let is_done = self.handed_back_epoch == view.epoch || self.attempts.has_tried_hand_back;
+            if is_done { Step::Wait } else { Step::HandBack }
+        } else if let Some(round) = self.outbox_round {
+            Step::SendOutbox { round }
+        } else if let Some(latest) = view.latest_version.filter(|_| view.latest_version > head_version) {
+            // A new site trusts the latest version; `pessimist audit` verifies the chain before it.
+            Step::FetchManifests { from: head_version.map_or(latest, |version| version + 1) }
+        } else if let Some(round) = unfollowed_rounds.find(|round| Some(*round) != reported_round) {
+            Step::FollowUpload { round }
+        } else if let Some(release) = view.release.filter(|release| self.is_release_due(release, view.epoch)) {
+            Step::InstallRelease(release)
+        } else if let Some(round) = self.find_round_to_train(view)
+            && self.head.as_ref().is_some_and(|head| head.hash == round.base_hash)
+        {
+            Step::Train(round.clone())
+        } else {
+            Step::Wait
+        }
+    }
+
+    /// The round that the site will train in once it has the round's base version.
+    pub fn find_round_to_train<'a>(&self, view: &'a SiteView) -> Option<&'a Round> {
+        view.round.as_ref().filter(|round| {
+            view.site_status == SiteStatus::Active
+                && self.outbox_round.is_none()
+                && round.round > self.skipped_round
+                && should_train(round, self.last_receipt.as_ref())
+        })
+    }
+
+    /// Checks that `manifests` extend the head, and returns the records of those up to the view's latest version.
+    pub fn verify_manifests(&self, manifests: Vec<String>, view: &SiteView) -> Result<Vec<Record>, String> {
+        let mut parent = self.head.clone();
+        let mut records = Vec::new();
+        for text in manifests {
+            let version = Version::parse(text.as_bytes()).map_err(|error| error.to_string())?;
+            let number = version.manifest.version;
+            if Some(number) > view.latest_version {
+                break;
+            }
+            if Some(number) == view.latest_version && Some(version.hash) != view.latest_hash {
+                return Err(format!("the manifest of version {number} does not have the announced hash"));
+            }
+            // A restore that lost the end of the history continues from an earlier parent, under higher numbers.
+            let follows_restore =
+                |parent: &Version| version.manifest.epoch > parent.manifest.epoch && number > parent.manifest.version;
+            if parent.as_ref().is_some_and(|parent| !follows_restore(parent)) {
+                version.check_parent(parent.as_ref()).map_err(|error| error.to_string())?;
+            }
+            parent = Some(version);
+            records.push(Record::Manifest(text));
+        }
+        if records.is_empty() {
+            Err("the cluster returned no manifest for its latest version".into())
+        } else {
+            Ok(records)
+        }
+    }
+
+    /// True if the history lacks the receipt or the outcome of `upload`.
+    pub fn is_upload_new(&self, upload: &Upload) -> bool {
+        let round = upload.receipt.round;
+        self.last_receipt.as_ref().is_none_or(|receipt| round > receipt.round)
+            || self.outbox_round == Some(round)
+            || (upload.status != UploadStatus::Pending && self.pending_rounds.contains(&round))
+    }
+
+    pub fn apply_record(&mut self, record: &Record) -> Result<(), ManifestError> {
+        match record {
+            Record::Manifest(text) => {
+                let version = Version::parse(text.as_bytes())?;
+                self.highest_announced_version = self.highest_announced_version.max(Some(version.manifest.version));
+                self.highest_round = self.highest_round.max(version.manifest.round.unwrap_or(0));
+                self.head = Some(version);
+            }
+            Record::Upload(Upload { receipt, status, .. }) => {
+                if *status == UploadStatus::Pending {
+                    self.pending_rounds.insert(receipt.round);
+                } else {
+                    self.pending_rounds.remove(&receipt.round);
+                }
+                if self.last_receipt.as_ref().is_none_or(|last| receipt.round > last.round) {
+                    self.last_receipt = Some(receipt.clone());
+                }
+                self.outbox_round = self.outbox_round.filter(|round| *round != receipt.round);
+                self.highest_round = self.highest_round.max(receipt.target_round);
+            }
+            Record::UploadLost { round } => _ = self.pending_rounds.remove(round),
+            Record::Release { release, epoch } => self.release = Some((*release, *epoch)),
+        }
+        Ok(())
+    }
+
+    /// Notes that the outbox holds the upload of `round`. An upload that was already acknowledged is ignored.
+    pub fn fill_outbox(&mut self, round: u64) {
+        if self.last_receipt.as_ref().is_none_or(|receipt| round > receipt.round) {
+            self.outbox_round = Some(round);
+            self.highest_round = self.highest_round.max(round);
+        }
+    }
+
+    pub fn discard_outbox(&mut self) {
+        if let Some(round) = self.outbox_round.take() {
+            self.skip_round(round);
+        }
+    }
+
+    pub fn skip_round(&mut self, round: u64) {
+        self.skipped_round = self.skipped_round.max(round);
+    }
+
+    pub fn finish_following(&mut self, round: u64) {
+        self.attempts.followed_round = round;
+    }
+
+    pub fn postpone_release(&mut self) {
+        self.attempts.has_tried_release = true;
+    }
+
+    /// Makes the agent install the current release again.
+    pub fn forget_release(&mut self) {
+        self.release = None;
+    }
+
+    /// An incomplete hand-back is repeated when another site has advanced the restored history.
+    pub fn finish_hand_back(&mut self, epoch: u64, is_complete: bool) {
+        self.attempts.has_tried_hand_back = true;
+        if is_complete {
+            self.handed_back_epoch = epoch;
+        }
+    }
+
+    fn is_release_due(&self, release: &Release, epoch: u64) -> bool {
+        // A restore that never heard from this site may have used the installed release's number again.
+        !self.attempts.has_tried_release
+            && self.release.is_none_or(|(installed, installed_epoch)| {
+                release.release > installed.release
+                    || (epoch > installed_epoch && release.released_at_ms > installed.released_at_ms)
+            })
+    }
+}
