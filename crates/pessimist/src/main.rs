@@ -13,6 +13,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 /// Federated offline reinforcement learning: sites learn one policy together, and no raw log leaves a site.
@@ -63,6 +64,14 @@ fn initialize_logging(format: LogFormat) {
     }
 }
 
+/// A replica holds a connection for each site, and the usual soft limit of 1,024 descriptors is below a large fleet.
+fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
+
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Local(command) => local::run_command(command),
@@ -83,6 +92,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     initialize_logging(arguments.log_format);
+    raise_descriptor_limit();
     match run_command(arguments.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
