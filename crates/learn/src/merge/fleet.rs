@@ -1,0 +1,86 @@
+//! Combines the sites' aggregate summaries: coordinates, roles, coverage and the distribution of probes.
+
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
+
+use super::{Contribution, MergeInput, SiteEvidence};
+use crate::GlobalModel;
+use crate::estimate::MAX_INPUT;
+use crate::mixture::{Component, Mixture};
+use crate::random::Generator;
+use crate::scaling::{Coordinates, Scaling};
+use crate::site::complete_roles;
+use crate::statistics::{compute_median, compute_quantile};
+use crate::upload::Summary;
+
+/// Bounds the size of the merge state.
+const MAX_POOL_VALUE_COUNT: usize = 60_000;
+
+pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], model: &mut GlobalModel) {
+    let summaries = contributions.iter().zip(evidence).filter(|(_, evidence)| !evidence.flagged);
+    let summaries: Vec<&Summary> = summaries.map(|(contribution, _)| &contribution.scores.summary).collect();
+    if summaries.is_empty() {
+        return;
+    }
+    let header = &mut model.header;
+    if !header.is_calibrated {
+        let coordinates = Coordinates {
+            observation: pool_scalings(&summaries, |summary| &summary.coordinates.observation),
+            action: pool_scalings(&summaries, |summary| &summary.coordinates.action),
+        };
+        model.network = header.coordinates.convert_policy(&model.network, &coordinates);
+        (header.coordinates, header.is_calibrated) = (coordinates, true);
+    }
+    // A site that never explores measures no influence, so an upper quantile decides.
+    let get_influence = |index| compute_quantile(summaries.iter().map(|summary| summary.influences[index]), 0.7);
+    let influences: Vec<f32> = (0..header.roles.len()).map(get_influence).collect();
+    if header.roles.contains(&None) && std::env::var("DEBUG_ROLES").is_ok() {
+        eprintln!("influences {influences:.4?}");
+    }
+    header.roles = complete_roles(&header.roles, &influences).into_iter().map(Some).collect();
+}
+
+/// Adds the typical variance within a site to the variance between sites, using medians against outliers.
+fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scaling) -> Scaling {
+    let scalings = || summaries.iter().map(|summary| get_scaling(summary));
+    let pool_column = |column: usize| {
+        let mean = compute_median(scalings().map(|scaling| scaling.mean[column]));
+        let within = compute_median(scalings().map(|scaling| scaling.deviation[column]));
+        let between = 1.48 * compute_median(scalings().map(|scaling| (scaling.mean[column] - mean).abs()));
+        (mean, within.hypot(between))
+    };
+    let (mean, deviation) = (0..get_scaling(summaries[0]).mean.len()).map(pool_column).unzip();
+    Scaling { mean, deviation }
+}
+
+/// Draws the components of the next probes' distribution. Most are states that the policy visits at the sites with
+/// the most weight. The rest are logged states, from which the policy has to recover.
+pub fn pool_states(
+    input: MergeInput,
+    evidence: &[SiteEvidence],
+    model: &GlobalModel,
+    generator: &mut Generator,
+) -> Mixture {
+    let settings = &input.probes.settings;
+    let (mut components, mut weights): (Vec<Component>, Vec<f32>) = Default::default();
+    for (contribution, evidence) in input.contributions.iter().zip(evidence) {
+        let summary = &contribution.scores.summary;
+        let conversion = summary.coordinates.observation.get_conversion(&model.header.coordinates.observation);
+        let logged_share = settings.x("logged_share", 0.1);
+        for (mixture, share) in [(&summary.logged_states, logged_share), (&summary.visited_states, 1.0 - logged_share)]
+        {
+            let mixture = mixture.clone().normalize_states(&conversion);
+            // The square root favors rare states, where a policy can lose the most.
+            let total: f32 = mixture.components.iter().map(|component| component.weight.sqrt()).sum();
+            for component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT)) {
+                weights.push(
+                    share * evidence.weight.powf(settings.x("pool_power", 1.0)) * component.weight.sqrt() / total,
+                );
+                components.push(component);
+            }
+        }
+    }
+    let Ok(distribution) = WeightedIndex::new(weights) else { return input.probes.state.states.clone() };
+    let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
+    Mixture { components: (0..count).map(|_| components[generator.sample(&distribution)].clone()).collect() }
+}

@@ -1,0 +1,122 @@
+//! The merge: turns one round's scores into a candidate version.
+
+mod baselines;
+mod ensemble;
+mod fleet;
+mod start;
+mod trust;
+
+use std::collections::BTreeMap;
+
+use pessimist_nn::Policy;
+use serde::{Deserialize, Serialize};
+
+use self::ensemble::Ensemble;
+use self::trust::SiteRecord;
+use crate::encoding::{decode_value, encode_value};
+use crate::mixture::Mixture;
+use crate::random::create_generator;
+use crate::step::StepState;
+use crate::{Error, GlobalModel, Method, Probes, RoundPosition, Scores};
+
+/// What the coordinator remembers beside a version. Sites never download it. Version 0 has the default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MergeState {
+    /// The distribution of the next probes, in the version's coordinates.
+    pub(crate) states: Mixture,
+    step: StepState,
+    sites: BTreeMap<String, SiteRecord>,
+}
+
+impl MergeState {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_value(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
+        decode_value("merge state", bytes)
+    }
+}
+
+/// One site's scored upload.
+#[derive(Clone, Copy)]
+pub struct Contribution<'a> {
+    pub site: &'a str,
+    /// The number of versions between the upload's base and the parent.
+    pub staleness: u32,
+    pub scores: &'a Scores,
+}
+
+/// Scores a whole policy; higher is better, and `None` is a failed check.
+pub type ReferenceCheck<'a> = &'a (dyn Fn(&Policy) -> Option<f64> + Sync);
+
+#[derive(Clone, Copy)]
+pub struct MergeInput<'a> {
+    /// The probes that `contributions` were scored on.
+    pub probes: &'a Probes,
+    pub contributions: &'a [Contribution<'a>],
+    /// Shortens the step after refusals; from 0 to 1.
+    pub step_scale: f32,
+    pub position: RoundPosition,
+    /// Ranks a few starting policies, once. Nothing is trained on it, and the gate is the caller's.
+    pub check: Option<ReferenceCheck<'a>>,
+}
+
+/// One site's part in a merge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteEvidence {
+    pub site: String,
+    /// The site's share of the total weight. The shares sum to 1.
+    pub weight: f32,
+    /// The share of the site's supported estimates whose direction was opposite to the ensemble's.
+    pub disagreement: f32,
+    /// Whether the site's critics differ from the ensemble's systematically, as with a wrong meter.
+    pub flagged: bool,
+}
+
+pub struct Candidate {
+    pub model: GlobalModel,
+    pub merge_state: MergeState,
+    /// In the order of the contributions.
+    pub evidence: Vec<SiteEvidence>,
+}
+
+/// Builds the next version. Equal inputs give an equal candidate. In warm-up rounds its policy may be the parent's.
+pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
+    let MergeInput { probes, contributions, .. } = input;
+    if contributions.is_empty() {
+        return Err(Error::NoContributions);
+    }
+    for Contribution { site, scores, .. } in contributions {
+        if (scores.estimates.len(), scores.state_distances.len(), scores.summary.influences.len())
+            != (probes.actions.as_slice().len(), probes.actions.row_count(), probes.parent.count_observations())
+        {
+            return Err(Error::Malformed(format!("the scores of site {site:?} are for other probes")));
+        }
+    }
+    let generator = &mut create_generator(probes.settings.seed, "merge", probes.round);
+    let (mut model, mut state) = (probes.parent.clone(), probes.state.clone());
+    let create_evidence = |contribution: &Contribution| SiteEvidence {
+        site: contribution.site.into(),
+        weight: 1.0 / contributions.len() as f32,
+        disagreement: 0.0,
+        flagged: state.sites.get(contribution.site).is_some_and(SiteRecord::is_flagged),
+    };
+    let mut evidence: Vec<SiteEvidence> = contributions.iter().map(create_evidence).collect();
+
+    match probes.settings.method {
+        _ if probes.observations.row_count() == 0 => {}
+        Method::SingleSite => baselines::select_local_policy(input, &mut model, &mut evidence),
+        _ if !model.header.is_started => start::start_policy(input, &mut model, generator),
+        _ if input.position.is_warmup() => {}
+        Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
+        Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
+            let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
+            ensemble.improve_policy(&mut model, &mut state.step, generator);
+        }
+    }
+    fleet::update_header(contributions, &evidence, &mut model);
+    state.states = fleet::pool_states(input, &evidence, &model, generator);
+    model.validate()?;
+    Ok(Candidate { model, merge_state: state, evidence })
+}

@@ -1,0 +1,44 @@
+//! The first policy of a new task.
+
+use pessimist_nn::{Matrix, Mlp};
+use rayon::prelude::*;
+
+use super::{MergeInput, ReferenceCheck};
+use crate::GlobalModel;
+use crate::random::Generator;
+use crate::statistics::compute_median;
+use crate::step::scale_learning_rate;
+use crate::training::Fit;
+
+/// The number of local policies that the reference check ranks in one merge.
+pub const CANDIDATE_COUNT: usize = 6;
+
+/// Starts from the median of the sites' behavior. With a reference check, the local policies of the sites with the
+/// best logged returns compete with it, since the median of different strategies may be none at all.
+pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut Generator) {
+    let MergeInput { probes, contributions, .. } = input;
+    let action_count = model.count_actions();
+    let medians = Matrix::from_fn(probes.actions.row_count(), action_count, |probe, action| {
+        let estimates = contributions.iter().map(|site| &site.scores.estimates[probe * action_count + action]);
+        probes.actions[(probe, action)] + compute_median(estimates.map(|estimate| estimate.offset))
+    });
+    let mut policy = model.network.clone();
+    let fit = Fit::new(2 * probes.settings.policy_step_count, scale_learning_rate(8e-3, policy.architecture()));
+    fit.fit_targets(&mut policy, &probes.observations, &medians, generator);
+
+    if let Some(check) = input.check {
+        let mut ranking: Vec<_> = contributions.iter().map(|contribution| contribution.scores).collect();
+        ranking.sort_by(|left, right| right.summary.logged_value.total_cmp(&left.summary.logged_value));
+        let local_policies = ranking.iter().filter_map(|scores| scores.policy.as_ref()).take(CANDIDATE_COUNT);
+        let candidates: Vec<&Mlp> = [&policy, &model.network].into_iter().chain(local_policies).collect();
+        policy = candidates[find_best_policy(&candidates, model, check)].clone();
+    }
+    (model.network, model.header.is_started) = (policy, true);
+}
+
+/// Returns the index of the candidate with the highest score, or 0 if every check fails.
+pub fn find_best_policy(candidates: &[&Mlp], model: &GlobalModel, check: ReferenceCheck) -> usize {
+    let score_network = |network: &&Mlp| check(&model.create_policy(network).ok()?).filter(|score| score.is_finite());
+    let scores: Vec<Option<f64>> = candidates.par_iter().map(score_network).collect();
+    (0..scores.len()).fold(0, |best, index| if scores[index] > scores[best] { index } else { best })
+}

@@ -1,0 +1,149 @@
+//! The settings of a run, which all sites and nodes share.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::training::create_architecture;
+
+/// How the coordinator combines the uploads. All but the first are baselines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Method {
+    /// Follows a lower confidence bound of the critics, weighted by support and trust.
+    #[default]
+    Ensemble,
+    /// Follows the minimum of all critics.
+    EnsembleMin,
+    /// Follows the unweighted mean of all critics.
+    EnsembleMean,
+    /// Averages the parameters of the local policies.
+    Fedavg,
+    /// Averages the parameters of the local policies, weighted by the value that each site reports.
+    Fedora,
+    /// Each site learns alone, and the reference check picks one local policy.
+    SingleSite,
+}
+
+impl FromStr for Method {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+impl fmt::Display for Method {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The defaults serve every task: each scale comes from the data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub method: Method,
+    pub seed: u64,
+    /// Hidden layer widths of the global and local policies. A later run keeps its parent's global policy widths.
+    pub policy_widths: Vec<usize>,
+    /// Hidden layer widths of each critic.
+    pub critic_widths: Vec<usize>,
+    /// Hidden layer widths of each dynamics model.
+    pub dynamics_widths: Vec<usize>,
+    /// The most log rows that a site trains on in one run.
+    pub max_row_count: usize,
+    /// Gradient steps per round for each dynamics model.
+    pub dynamics_step_count: usize,
+    /// Rollouts per round for each critic.
+    pub rollout_count: usize,
+    /// Time steps per rollout.
+    pub rollout_length: usize,
+    /// Gradient steps per round for each critic.
+    pub critic_step_count: usize,
+    /// Gradient steps per round for the global policy. A local policy gets a quarter of them.
+    pub policy_step_count: usize,
+    /// States on which the critics are compared in each round.
+    pub probe_count: usize,
+    /// Rollouts keep each action within this many standard deviations of the logged behavior.
+    pub support_limit: f32,
+    /// The policy's first step, in standard deviations of the logged actions.
+    pub step_size: f32,
+    /// Standard errors between the ensemble's estimate and its lower bound.
+    pub pessimism: f32,
+    /// `fedora` weights a site by `exp(value_temperature * standardized value)`.
+    pub value_temperature: f32,
+    /// Research parameters.
+    pub x: std::collections::BTreeMap<String, f32>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            method: Method::default(),
+            seed: 0,
+            policy_widths: vec![64, 64],
+            critic_widths: vec![64, 64],
+            dynamics_widths: vec![96, 96],
+            max_row_count: 160_000,
+            dynamics_step_count: 500,
+            rollout_count: 64,
+            rollout_length: 256,
+            critic_step_count: 300,
+            policy_step_count: 1000,
+            probe_count: 4096,
+            support_limit: 2.5,
+            step_size: 0.15,
+            pessimism: 0.5,
+            value_temperature: 2.0,
+            x: Default::default(),
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn x(&self, name: &str, default: f32) -> f32 {
+        self.x.get(name).copied().unwrap_or(default)
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        let refuse = |message| Err(Error::InvalidSettings(message));
+        for (name, widths) in [
+            ("policy_widths", &self.policy_widths),
+            ("critic_widths", &self.critic_widths),
+            ("dynamics_widths", &self.dynamics_widths),
+        ] {
+            if widths.is_empty() || widths.len() > 8 || widths.iter().any(|width| !(1..=2048).contains(width)) {
+                return refuse(format!("{name} must hold 1 to 8 widths between 1 and 2048, not {widths:?}"));
+            }
+            create_architecture(1, widths, 1).validate()?;
+        }
+        for (name, value, range) in [
+            ("max_row_count", self.max_row_count, 100..=30_000_000),
+            ("dynamics_step_count", self.dynamics_step_count, 1..=1_000_000),
+            ("rollout_count", self.rollout_count, 1..=2048),
+            ("rollout_length", self.rollout_length, 1..=2048),
+            ("critic_step_count", self.critic_step_count, 1..=1_000_000),
+            ("policy_step_count", self.policy_step_count, 1..=1_000_000),
+            ("probe_count", self.probe_count, 16..=65_536),
+        ] {
+            if !range.contains(&value) {
+                return refuse(format!("{name} must be between {} and {}, not {value}", range.start(), range.end()));
+            }
+        }
+        for (name, value) in [
+            ("support_limit", self.support_limit),
+            ("step_size", self.step_size),
+            ("pessimism", self.pessimism),
+            ("value_temperature", self.value_temperature),
+        ] {
+            if !(0.0..=100.0).contains(&value) {
+                return refuse(format!("{name} must be between 0 and 100, not {value}"));
+            }
+        }
+        Ok(())
+    }
+}

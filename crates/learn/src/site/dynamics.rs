@@ -1,0 +1,135 @@
+//! A site's models of its own dynamics and rewards. They give the critics their targets, and never leave the site.
+//!
+//! An outcome is a sum of three terms. A baseline takes the part of the reward that the disturbances alone predict.
+//! A linear regression takes what it can of the rest, and extrapolates better than a network. A network for each twin
+//! fits the remainder, which is small, so that its errors are small too.
+
+use nalgebra::DMatrix;
+use pessimist_nn::{Architecture, Matrix, Mlp};
+use serde::{Deserialize, Serialize};
+
+use super::transitions::{Columns, Successor, Transitions};
+use crate::Settings;
+use crate::random::Generator;
+use crate::scaling::Scaling;
+use crate::statistics::{compute_mean, compute_root_mean_square};
+use crate::training::{Fit, create_architecture, create_network, predict_rows};
+
+const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
+
+/// The terms that the twins share.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Trend {
+    baseline: Mlp,
+    pub linear: Mlp,
+}
+
+/// What the trend leaves for the networks to fit.
+pub struct Residuals {
+    /// Standardized, one row per transition.
+    pub values: Matrix,
+    pub deviations: Vec<f32>,
+    pub baselines: Vec<f32>,
+}
+
+impl Trend {
+    pub fn fit(transitions: &Transitions, columns: &Columns, settings: &Settings, generator: &mut Generator) -> Self {
+        let reward_column = columns.controlled.len();
+        let mean_reward = compute_mean(transitions.outcomes.rows().map(|outcome| outcome[reward_column]));
+        let mut baseline = create_network(create_architecture(columns.observation_count, &[64, 64], 1), generator);
+        *baseline.parameters_mut().last_mut().expect("the output has a bias") = mean_reward;
+        let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
+        if !columns.disturbances.is_empty() && settings.x("baseline", 1.0) > 0.0 {
+            let fit = Fit::new((transitions.count_rows() / 32).clamp(100, 1500), 5e-3);
+            fit.train_network(&mut baseline, &disturbances, generator, |row, output, gradient| {
+                gradient[0] = (output[0] - transitions.outcomes[(row, reward_column)]).clamp(-0.5, 0.5);
+            });
+        }
+        let linear =
+            fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice(), settings.x("ridge", 1e-3));
+        Self { baseline, linear }
+    }
+
+    pub fn compute_residuals(&self, transitions: &Transitions, columns: &Columns) -> Residuals {
+        let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
+        let baselines = predict_rows(&self.baseline, &disturbances).as_slice().to_vec();
+        let mut values = predict_rows(&self.linear, &transitions.inputs);
+        let reward_column = columns.controlled.len();
+        for (row, (residuals, outcome)) in values.rows_mut().zip(transitions.outcomes.rows()).enumerate() {
+            residuals.iter_mut().zip(outcome).for_each(|(residual, outcome)| *residual = outcome - *residual);
+            residuals[reward_column] -= baselines[row];
+            if transitions.successors[row] == Successor::Terminal {
+                residuals[..reward_column].fill(0.0);
+            }
+        }
+        let get_deviation = |column| compute_root_mean_square(values.rows().map(|row| row[column])) + 1e-5;
+        let scaling =
+            Scaling { mean: vec![0.0; reward_column + 1], deviation: (0..=reward_column).map(get_deviation).collect() };
+        scaling.normalize_rows(values.as_mut_slice());
+        Residuals { values, deviations: scaling.deviation, baselines }
+    }
+}
+
+/// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.
+fn fit_linear_model(transitions: &Transitions, baselines: &[f32], ridge: f32) -> Mlp {
+    let (input_width, output_width) = (transitions.inputs.column_count(), transitions.outcomes.column_count());
+    let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
+    let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
+    let get_input =
+        |index: usize, column: usize| transitions.inputs.row(rows[index]).get(column).map_or(1.0, |&x| x.into());
+    let inputs: DMatrix<f64> = DMatrix::from_fn(rows.len(), input_width + 1, get_input);
+    let outcomes = DMatrix::from_fn(rows.len(), output_width, |index, column| {
+        let baseline = if column + 1 == output_width { baselines[rows[index]] } else { 0.0 };
+        f64::from(transitions.outcomes[(rows[index], column)] - baseline)
+    });
+    let penalty = DMatrix::identity(input_width + 1, input_width + 1) * (f64::from(ridge) * rows.len() as f64 + 1.0);
+    let factorization =
+        (inputs.transpose() * &inputs + penalty).cholesky().expect("a ridge system is positive definite");
+    let solution = factorization.solve(&(inputs.transpose() * outcomes));
+    // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
+    let (weights, biases) = (solution.rows(0, input_width), solution.row(input_width));
+    let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
+    Mlp::from_parameters(Architecture::new(input_width, &[], output_width), parameters).expect("the shapes match")
+}
+
+/// Returns a network whose outputs are the residuals and then the logit of termination.
+pub fn create_residual_network(transitions: &Transitions, widths: &[usize], generator: &mut Generator) -> Mlp {
+    let (input_width, output_width) = (transitions.inputs.column_count(), transitions.outcomes.column_count() + 1);
+    let mut network = create_network(create_architecture(input_width, widths, output_width), generator);
+    let terminal_rate = transitions.get_terminal_rate().clamp(1e-12, 0.999);
+    *network.parameters_mut().last_mut().expect("the output has a bias") = (terminal_rate / (1.0 - terminal_rate)).ln();
+    network
+}
+
+pub fn compute_terminal_probability(logit: f32) -> f32 {
+    1.0 / (1.0 + (-logit.max(-30.0)).exp())
+}
+
+pub fn train_residual_network(
+    network: &mut Mlp,
+    transitions: &Transitions,
+    residuals: &Residuals,
+    fit: Fit,
+    settings: &Settings,
+    generator: &mut Generator,
+) {
+    let reward_column = residuals.values.column_count() - 1;
+    let reward_weight = settings.x("reward_weight", 0.5) * reward_column.max(2) as f32;
+    let huber = settings.x("huber", 1.0);
+    let terminal_weight = settings.x("terminal_weight", 3.0);
+    let has_terminals = transitions.get_terminal_rate() > 0.0;
+    fit.train_network(network, &transitions.inputs, generator, |row, output, gradient| {
+        for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.row(row)) {
+            *gradient = (output - target).clamp(-huber, huber);
+        }
+        gradient[reward_column] *= reward_weight;
+        if has_terminals {
+            let is_terminal = transitions.successors[row] == Successor::Terminal;
+            let probability = compute_terminal_probability(output[reward_column + 1]);
+            gradient[reward_column + 1] = terminal_weight * (probability - f32::from(is_terminal));
+            if is_terminal {
+                gradient[..reward_column].fill(0.0);
+            }
+        }
+    });
+}

@@ -1,0 +1,100 @@
+//! Measures which observations the actions influence, for tasks that declare no roles.
+//!
+//! One network predicts the action and each observation's later change from the recent past. It also predicts how
+//! that change depends on the part of the action that the past does not explain. An observation that this part helps
+//! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
+
+use pessimist_nn::Matrix;
+use pessimist_task::{Log, Role};
+use rand::seq::IndexedRandom;
+
+use crate::random::Generator;
+use crate::scaling::Scaling;
+use crate::training::{Fit, create_architecture, create_network, predict_rows};
+
+/// Steps between an action and the changes that are tested.
+const DELAYS: [usize; 3] = [1, 4, 16];
+const MAX_ROW_COUNT: usize = 60_000;
+/// An observation is controlled if unexpected actions explain more than this share of its changes.
+const INFLUENCE_THRESHOLD: f32 = 0.004;
+
+/// Fills in the missing `roles` from each observation's `influences`.
+pub fn complete_roles(roles: &[Option<Role>], influences: &[f32]) -> Vec<Role> {
+    let infer_role = |influence| if influence > INFLUENCE_THRESHOLD { Role::Controlled } else { Role::Disturbance };
+    roles.iter().zip(influences).map(|(role, &influence)| role.unwrap_or(infer_role(influence))).collect()
+}
+
+/// Returns, for each observation, the share of its changes that unexpected actions explain. A log that is too small
+/// for the test gives 1, since treating a disturbance as controlled costs only accuracy.
+pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
+    let (observation_count, action_count) = (log.observation_count, log.action_count);
+    let rows = log.segments.iter().flat_map(|segment| {
+        (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
+    });
+    let mut rows: Vec<(usize, usize)> = rows.collect::<Vec<_>>().sample(generator, MAX_ROW_COUNT).copied().collect();
+    if rows.len() < 500 {
+        return vec![1.0; observation_count];
+    }
+    rows.sort_unstable();
+    let (inputs, targets) = build_examples(log, &rows);
+    let training_count = rows.len() * 3 / 4;
+    let training_inputs = Matrix::from_fn(training_count, inputs.column_count(), |row, column| inputs[(row, column)]);
+
+    // The outputs are the action, the changes, and one coefficient for each change and action.
+    let (target_count, change_count) = (targets.column_count(), DELAYS.len() * observation_count);
+    let output_count = target_count + change_count * action_count;
+    let mut network = create_network(create_architecture(inputs.column_count(), &[64, 64], output_count), generator);
+    let explain_change = |errors: &[f32], coefficients: &[f32]| -> f32 {
+        coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
+    };
+    let step_count = (training_count / 8).clamp(300, 2000);
+    Fit::new(step_count, 5e-3).train_network(&mut network, &training_inputs, generator, |row, output, gradient| {
+        let (errors, coefficient_gradients) = gradient.split_at_mut(target_count);
+        errors.iter_mut().zip(output).zip(targets.row(row)).for_each(|((error, x), target)| *error = x - target);
+        let coefficients = output[target_count..].chunks_exact(action_count);
+        let gradients = coefficient_gradients.chunks_exact_mut(action_count);
+        for ((coefficients, gradients), change_error) in coefficients.zip(gradients).zip(&errors[action_count..]) {
+            let residual = explain_change(errors, coefficients) - change_error;
+            gradients.iter_mut().zip(&*errors).for_each(|(gradient, error)| *gradient = residual * error);
+        }
+    });
+
+    // The variance floor keeps approximation errors of exactly predictable observations, such as clocks, from counting.
+    let held_out_count = rows.len() - training_count;
+    let (mut gains, mut variances) = (vec![0.0; change_count], vec![0.1 * held_out_count as f32; change_count]);
+    let held_out = Matrix::from_fn(held_out_count, inputs.column_count(), |row, at| inputs[(training_count + row, at)]);
+    for (output, target) in predict_rows(&network, &held_out).rows().zip(targets.rows().skip(training_count)) {
+        let errors: Vec<f32> = output.iter().zip(target).map(|(output, target)| output - target).collect();
+        for (change, coefficients) in output[target_count..].chunks_exact(action_count).enumerate() {
+            let error = errors[action_count + change];
+            gains[change] += error.powi(2) - (error - explain_change(&errors, coefficients)).powi(2);
+            variances[change] += error.powi(2);
+        }
+    }
+    let get_influence = |observation| {
+        let changes = (observation..change_count).step_by(observation_count);
+        changes.map(|change| gains[change] / variances[change]).fold(0.0, f32::max)
+    };
+    (0..observation_count).map(get_influence).collect()
+}
+
+/// `rows` holds each example's row and the last row of its segment.
+fn build_examples(log: &Log, rows: &[(usize, usize)]) -> (Matrix, Matrix) {
+    let subtract_rows = |values: &mut Vec<f32>, later, earlier| {
+        let pairs = log.get_observation(later).iter().zip(log.get_observation(earlier));
+        values.extend(pairs.map(|(later, earlier)| later - earlier));
+    };
+    let (mut inputs, mut targets) = (Vec::new(), Vec::new());
+    for &(row, last_row) in rows {
+        inputs.extend(log.get_observation(row).iter().chain(log.get_action(row - 1)));
+        subtract_rows(&mut inputs, row, row - 1);
+        targets.extend(log.get_action(row));
+        DELAYS.iter().for_each(|delay| subtract_rows(&mut targets, last_row.min(row + delay), row));
+    }
+    let [inputs, targets] = [inputs, targets].map(|mut values| {
+        let width = values.len() / rows.len();
+        Scaling::fit(&values, &Scaling::create_identity(width)).normalize_rows(&mut values);
+        Matrix::from_vec(rows.len(), width, values)
+    });
+    (inputs, targets)
+}

@@ -1,0 +1,158 @@
+//! Counterfactual rollouts: what a policy would have done in the logged conditions.
+//!
+//! A rollout starts at a logged state and follows the log's rows. It replays the logged disturbances and the model's
+//! logged errors, so with the logged actions it reproduces the log exactly (Buesing et al., 2019).
+
+use pessimist_nn::{Matrix, Mlp, Tape};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::dynamics::{Residuals, compute_terminal_probability};
+use super::transitions::{Columns, Successor, Transitions};
+use crate::Settings;
+use crate::estimate::{MAX_INPUT, read_behavior_deviation};
+use crate::random::{Generator, sample_normal};
+
+/// The correlation of consecutive exploration noise. Correlated noise moves slow states too.
+const NOISE_CORRELATION: f32 = 0.8;
+
+/// One time step of all rollouts, with a row for each.
+pub struct Step {
+    pub inputs: Matrix,
+    /// The exploration noise in the actions, in the site's action units.
+    pub noise: Matrix,
+    pub next_states: Matrix,
+    pub rewards: Vec<f32>,
+    /// Whether the rollout starts again from a logged state after this step.
+    pub restarts: Vec<bool>,
+}
+
+/// One twin's model of the site, under one policy. Everything is in the site's coordinates.
+pub struct Simulator<'a> {
+    pub columns: &'a Columns,
+    pub transitions: &'a Transitions,
+    pub residuals: &'a Residuals,
+    pub linear: &'a Mlp,
+    pub network: &'a Mlp,
+    pub behavior: &'a Mlp,
+    pub policy: &'a Mlp,
+    pub action_limits: &'a [[f32; 2]],
+    pub discount: f32,
+    pub noise_scale: f32,
+    pub settings: &'a Settings,
+}
+
+/// Copies the first `width` columns.
+pub fn take_columns(matrix: &Matrix, width: usize) -> Matrix {
+    let mut columns = Matrix::zeros(matrix.row_count(), width);
+    columns.rows_mut().zip(matrix.rows()).for_each(|(target, source)| target.copy_from_slice(&source[..width]));
+    columns
+}
+
+impl Simulator<'_> {
+    /// Runs the rollouts in lockstep. A stop request shortens them, to no less than one step.
+    pub fn run_rollouts(&self, should_stop: &dyn Fn() -> bool, generator: &mut Generator) -> Vec<Step> {
+        let (columns, count) = (self.columns, self.settings.rollout_count);
+        let state_width = columns.count_state_columns();
+        let mut rows: Vec<usize> = (0..count).map(|_| self.choose_start_row(generator)).collect();
+        let mut states = Matrix::from_fn(count, state_width, |index, at| self.transitions.inputs[(rows[index], at)]);
+        let mut noise = Matrix::from_fn(count, columns.action_count, |_, _| sample_normal(generator));
+        let mut tapes: [Tape; 3] = Default::default();
+        let mut steps = Vec::with_capacity(self.settings.rollout_length);
+        let mut logged_inputs = Matrix::zeros(count, columns.count_input_columns());
+        let innovation = (1.0 - NOISE_CORRELATION * NOISE_CORRELATION).sqrt();
+        while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
+            for (input, &row) in logged_inputs.rows_mut().zip(&rows) {
+                input.copy_from_slice(self.transitions.inputs.row(row));
+            }
+            let mut inputs = logged_inputs.clone();
+            inputs.rows_mut().zip(states.rows()).for_each(|(input, state)| input[..state_width].copy_from_slice(state));
+            for value in noise.as_mut_slice() {
+                *value = NOISE_CORRELATION * *value + innovation * sample_normal(generator);
+            }
+            let applied_noise = self.write_actions(&mut inputs, &noise, &mut tapes);
+            let mut step = self.advance_states(inputs, &logged_inputs, &rows, &mut tapes, generator);
+            step.noise = applied_noise;
+            for (index, (row, state)) in rows.iter_mut().zip(states.rows_mut()).enumerate() {
+                if step.restarts[index] {
+                    *row = self.choose_start_row(generator);
+                    state.copy_from_slice(&self.transitions.inputs.row(*row)[..state_width]);
+                } else {
+                    *row += 1;
+                    state.copy_from_slice(step.next_states.row(index));
+                }
+            }
+            steps.push(step);
+        }
+        steps
+    }
+
+    /// Some rollouts start with a segment, since an episode's first states are rare in a log but decide its return.
+    fn choose_start_row(&self, generator: &mut Generator) -> usize {
+        if generator.random_bool(0.25) {
+            *self.transitions.segment_starts.choose(generator).expect("the log has a segment")
+        } else {
+            generator.random_range(0..self.transitions.count_rows())
+        }
+    }
+
+    /// Writes the policy's actions, limited to the logged behavior's support, into `inputs`. Returns the added noise.
+    fn write_actions(&self, inputs: &mut Matrix, noise: &Matrix, [tape, behavior_tape, _]: &mut [Tape; 3]) -> Matrix {
+        let observations = take_columns(inputs, self.columns.observation_count);
+        let proposals = self.policy.predict(&observations, tape);
+        let behaviors = self.behavior.predict(&observations, behavior_tape);
+        let mut noise = noise.clone();
+        for (index, input) in inputs.rows_mut().enumerate() {
+            for (action, value) in input[self.columns.get_actions()].iter_mut().enumerate() {
+                let (mean, deviation) =
+                    (behaviors[(index, action)], read_behavior_deviation(behaviors.row(index), action));
+                let (radius, [min, max]) = (self.settings.support_limit * deviation, self.action_limits[action]);
+                let supported = proposals[(index, action)].min(mean + radius).max(mean - radius).clamp(min, max);
+                *value = (supported + self.noise_scale * deviation * noise[(index, action)]).clamp(min, max);
+                noise[(index, action)] = *value - supported;
+            }
+        }
+        noise
+    }
+
+    fn advance_states(
+        &self,
+        inputs: Matrix,
+        logged_inputs: &Matrix,
+        rows: &[usize],
+        [tape, logged_tape, linear_tape]: &mut [Tape; 3],
+        generator: &mut Generator,
+    ) -> Step {
+        let (columns, reward_column) = (self.columns, self.columns.controlled.len());
+        let predictions = self.network.predict(&inputs, tape);
+        let logged_predictions = self.network.predict(logged_inputs, logged_tape);
+        let trends = self.linear.predict(&inputs, linear_tape);
+        let mut next_states = take_columns(&inputs, columns.count_state_columns());
+        let (mut rewards, mut restarts) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+        for (index, (state, &row)) in next_states.rows_mut().zip(rows).enumerate() {
+            let (input, prediction, trend) = (inputs.row(index), predictions.row(index), trends.row(index));
+            let (logged_prediction, logged_residual) = (logged_predictions.row(index), self.residuals.values.row(row));
+            let successor = self.transitions.successors[row];
+            let error_weight = f32::from(successor != Successor::Terminal);
+            let get_outcome = |column: usize| {
+                let logged_error = error_weight * (logged_residual[column] - logged_prediction[column]);
+                trend[column] + self.residuals.deviations[column] * (prediction[column] + logged_error)
+            };
+            let mut has_left_data = false;
+            for (column, &observation) in columns.controlled.iter().enumerate() {
+                let value = state[observation] + get_outcome(column);
+                state[observation] = value.clamp(-MAX_INPUT, MAX_INPUT);
+                has_left_data |= state[observation] != value;
+            }
+            let changes = input[columns.get_disturbance_changes()].iter().zip(&self.transitions.change_deviations);
+            for (&observation, (change, deviation)) in columns.disturbances.iter().zip(changes) {
+                state[observation] += change * deviation;
+            }
+            columns.update_memory(&mut state[columns.get_memory()], &input[columns.get_actions()]);
+            rewards.push(get_outcome(reward_column) + self.residuals.baselines[row]);
+            let is_terminal = generator.random::<f32>() < compute_terminal_probability(prediction[reward_column + 1]);
+            restarts.push(is_terminal || has_left_data || successor != Successor::NextRow);
+        }
+        Step { inputs, noise: Matrix::default(), next_states, rewards, restarts }
+    }
+}

@@ -1,0 +1,128 @@
+//! Critic targets: lambda-returns of the rollouts, and their derivatives by backpropagation through time
+//! (value gradients: Fairbank and Alonso, 2012; Heess et al., 2015).
+//!
+//! The weather moves a return far more than an action does, so the action's effect is hard to regress from returns.
+//! A derivative holds the weather fixed and measures that effect directly.
+
+use pessimist_nn::{Matrix, Mlp, Tape};
+
+use super::dynamics::compute_terminal_probability;
+use super::rollout::{Simulator, Step, take_columns};
+use super::transitions::Columns;
+
+/// One row per visited state.
+pub struct Targets {
+    pub states: Matrix,
+    /// The return, then its derivatives with respect to the controlled observations and the memory.
+    pub values: Matrix,
+    /// The return's derivatives with respect to the actions.
+    pub slopes: Matrix,
+    pub noise: Matrix,
+}
+
+pub fn count_value_columns(columns: &Columns) -> usize {
+    1 + columns.controlled.len() + columns.get_memory().len()
+}
+
+/// `value_network` predicts [`Targets::values`], and ends each rollout. A rollout's state derivatives are clipped to
+/// the norm `max_norm`, since they grow exponentially where the dynamics are unstable.
+pub fn compute_targets(simulator: &Simulator, steps: &[Step], value_network: &Mlp, max_norm: f32) -> Targets {
+    let (columns, count) = (simulator.columns, steps[0].rewards.len());
+    let create_matrix = |width| Matrix::zeros(steps.len() * count, width);
+    let mut targets = Targets {
+        states: create_matrix(columns.count_state_columns()),
+        values: create_matrix(count_value_columns(columns)),
+        slopes: create_matrix(columns.action_count),
+        noise: create_matrix(columns.action_count),
+    };
+    let lambda = simulator.settings.x("lambda", 0.99);
+    let mut tape = Tape::default();
+    let mut later_values: Option<Matrix> = None;
+    for (time, step) in steps.iter().enumerate().rev() {
+        let mut next_values = value_network.predict(&step.next_states, &mut tape).clone();
+        let later_rows = later_values.iter().flat_map(Matrix::rows);
+        for ((next, later), &restarts) in next_values.rows_mut().zip(later_rows).zip(&step.restarts) {
+            if !restarts {
+                next.iter_mut().zip(later).for_each(|(next, later)| *next += lambda * (later - *next));
+            }
+        }
+        let (mut values, slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
+        backpropagate_policy(simulator, step, &slopes, &mut values, &mut tape);
+        for row in values.rows_mut() {
+            let norm = row[1..].iter().map(|value| value * value).sum::<f32>().sqrt();
+            if norm > max_norm {
+                row[1..].iter_mut().for_each(|value| *value *= max_norm / norm);
+            }
+        }
+        let states = take_columns(&step.inputs, columns.count_state_columns());
+        for (target, source) in [
+            (&mut targets.states, &states),
+            (&mut targets.values, &values),
+            (&mut targets.slopes, &slopes),
+            (&mut targets.noise, &step.noise),
+        ] {
+            let source = source.as_slice();
+            target.as_mut_slice()[time * source.len()..][..source.len()].copy_from_slice(source);
+        }
+        later_values = Some(values);
+    }
+    targets
+}
+
+/// Returns the values before `step`, at fixed actions, and the slopes.
+fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix, tape: &mut Tape) -> (Matrix, Matrix) {
+    let (columns, count) = (simulator.columns, step.rewards.len());
+    let reward_column = columns.controlled.len();
+    let predictions = simulator.network.forward(&step.inputs, tape);
+    let mut outcome_gradient = Matrix::zeros(count, reward_column + 1);
+    let mut network_gradient = Matrix::zeros(count, reward_column + 2);
+    for (index, value) in values.rows_mut().enumerate() {
+        let terminal_probability = compute_terminal_probability(predictions[(index, reward_column + 1)]);
+        let retention = simulator.discount * (1.0 - terminal_probability);
+        value.iter_mut().for_each(|value| *value *= retention);
+        let (outcome, network) = (outcome_gradient.row_mut(index), network_gradient.row_mut(index));
+        outcome[..reward_column].copy_from_slice(&value[1..=reward_column]);
+        outcome[reward_column] = 1.0;
+        for ((network, outcome), deviation) in network.iter_mut().zip(&*outcome).zip(&simulator.residuals.deviations) {
+            *network = outcome * deviation;
+        }
+        network[reward_column + 1] = -terminal_probability * value[0];
+        value[0] += step.rewards[index];
+    }
+    let (mut input_gradient, mut linear_gradient) = (Matrix::default(), Matrix::default());
+    simulator.network.backward(tape, &network_gradient, None, Some(&mut input_gradient));
+    simulator.linear.forward(&step.inputs, tape);
+    simulator.linear.backward(tape, &outcome_gradient, None, Some(&mut linear_gradient));
+    input_gradient.as_mut_slice().iter_mut().zip(linear_gradient.as_slice()).for_each(|(sum, term)| *sum += term);
+
+    let mut slopes = Matrix::zeros(count, columns.action_count);
+    for ((value, slope), gradient) in values.rows_mut().zip(slopes.rows_mut()).zip(input_gradient.rows()) {
+        slope.copy_from_slice(&gradient[columns.get_actions()]);
+        let (controlled, memory) = value[1..].split_at_mut(reward_column);
+        controlled.iter_mut().zip(&columns.controlled).for_each(|(value, &column)| *value += gradient[column]);
+        let sources = columns.get_memory_sources();
+        for ((value, gradient), (action, rate)) in memory.iter_mut().zip(&gradient[columns.get_memory()]).zip(sources) {
+            slope[action] += rate * *value;
+            *value = (1.0 - rate) * *value + gradient;
+        }
+    }
+    (values, slopes)
+}
+
+/// Adds the effect that the state has through the policy's action.
+fn backpropagate_policy(simulator: &Simulator, step: &Step, slopes: &Matrix, values: &mut Matrix, tape: &mut Tape) {
+    let observations = take_columns(&step.inputs, simulator.columns.observation_count);
+    let actions = simulator.policy.forward(&observations, tape);
+    let action_gradient = Matrix::from_fn(slopes.row_count(), slopes.column_count(), |row, action| {
+        let [min, max] = simulator.action_limits[action];
+        if (min..max).contains(&actions[(row, action)]) { slopes[(row, action)] } else { 0.0 }
+    });
+    let mut gradients = Matrix::default();
+    simulator.policy.backward(tape, &action_gradient, None, Some(&mut gradients));
+    for (value, gradient) in values.rows_mut().zip(gradients.rows()) {
+        value[1..]
+            .iter_mut()
+            .zip(&simulator.columns.controlled)
+            .for_each(|(value, &column)| *value += gradient[column]);
+    }
+}

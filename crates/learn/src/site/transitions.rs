@@ -1,0 +1,157 @@
+//! A site's transitions in the form that its dynamics models read.
+
+use std::ops::Range;
+
+use pessimist_nn::Matrix;
+use pessimist_task::{Log, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::scaling::{Coordinates, Scaling};
+use crate::statistics::compute_root_mean_square;
+
+/// Rates of the exponential moving averages of past actions. They stand in for state that no sensor shows, such as
+/// the temperature of water that is still in a pipe.
+pub const MEMORY_RATES: [f32; 2] = [0.5, 0.12];
+
+/// The columns of a model input: `[observations, memory, actions, next change of each disturbance]`. The first two
+/// groups are the state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Columns {
+    pub observation_count: usize,
+    pub action_count: usize,
+    pub controlled: Vec<usize>,
+    pub disturbances: Vec<usize>,
+    pub memory_rates: Vec<f32>,
+}
+
+impl Columns {
+    pub fn new(roles: &[Role], action_count: usize, memory_count: usize) -> Self {
+        let (controlled, disturbances) = (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
+        Self {
+            observation_count: roles.len(),
+            action_count,
+            controlled,
+            disturbances,
+            memory_rates: MEMORY_RATES[..memory_count].to_vec(),
+        }
+    }
+
+    pub fn get_memory(&self) -> Range<usize> {
+        self.observation_count..self.observation_count + self.memory_rates.len() * self.action_count
+    }
+
+    pub fn count_state_columns(&self) -> usize {
+        self.get_memory().end
+    }
+
+    pub fn get_actions(&self) -> Range<usize> {
+        self.count_state_columns()..self.count_state_columns() + self.action_count
+    }
+
+    pub fn get_disturbance_changes(&self) -> Range<usize> {
+        self.get_actions().end..self.get_actions().end + self.disturbances.len()
+    }
+
+    pub fn count_input_columns(&self) -> usize {
+        self.get_disturbance_changes().end
+    }
+
+    /// Returns the action index and the rate of each memory column.
+    pub fn get_memory_sources(&self) -> impl Iterator<Item = (usize, f32)> {
+        self.memory_rates.iter().flat_map(|&rate| (0..self.action_count).map(move |action| (action, rate)))
+    }
+
+    pub fn update_memory(&self, memory: &mut [f32], actions: &[f32]) {
+        for (value, (action, rate)) in memory.iter_mut().zip(self.get_memory_sources()) {
+            *value += rate * (actions[action] - *value);
+        }
+    }
+}
+
+/// What follows a transition in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Successor {
+    NextRow,
+    /// The segment ends, though the process went on.
+    Unknown,
+    Terminal,
+}
+
+/// One row per transition, in the site's coordinates.
+pub struct Transitions {
+    pub inputs: Matrix,
+    /// The change of each controlled observation, then the reward.
+    pub outcomes: Matrix,
+    pub successors: Vec<Successor>,
+    pub segment_starts: Vec<usize>,
+    /// The unit of each disturbance change in `inputs`.
+    pub change_deviations: Vec<f32>,
+    /// Rewards in `outcomes` are divided by this, and not centered, since their level matters for termination.
+    pub reward_deviation: f32,
+}
+
+impl Transitions {
+    pub fn new(log: &Log, coordinates: &Coordinates, columns: &Columns) -> Self {
+        let count = log.count_transitions();
+        let mut inputs = Matrix::zeros(count, columns.count_input_columns());
+        let mut outcomes = Matrix::zeros(count, columns.controlled.len() + 1);
+        let (mut successors, mut segment_starts) = (Vec::with_capacity(count), Vec::new());
+        let reward_deviation = Scaling::fit(&log.rewards, &Scaling::create_identity(1)).deviation[0];
+        for segment in &log.segments {
+            segment_starts.push(successors.len());
+            let mut memory = Vec::new();
+            for row in segment.get_transition_rows() {
+                let (input, outcome) = (inputs.row_mut(successors.len()), outcomes.row_mut(successors.len()));
+                let (observation, actions) = (0..columns.observation_count, columns.get_actions());
+                input[observation.clone()].copy_from_slice(log.get_observation(row));
+                coordinates.observation.normalize_rows(&mut input[observation]);
+                input[actions.clone()].copy_from_slice(log.get_action(row));
+                coordinates.action.normalize_rows(&mut input[actions.clone()]);
+                if row == segment.start_row {
+                    memory = input[actions.clone()].repeat(columns.memory_rates.len());
+                }
+                input[columns.get_memory()].copy_from_slice(&memory);
+                columns.update_memory(&mut memory, &input[actions]);
+
+                let (current, next) =
+                    (log.get_observation(row), log.get_observation((row + 1).min(segment.end_row - 1)));
+                let get_change =
+                    |&index: &usize| (next[index] - current[index]) / coordinates.observation.deviation[index];
+                let changes = input[columns.get_disturbance_changes()].iter_mut();
+                changes.zip(&columns.disturbances).for_each(|(change, index)| *change = get_change(index));
+                outcome.iter_mut().zip(&columns.controlled).for_each(|(change, index)| *change = get_change(index));
+                outcome[columns.controlled.len()] = log.rewards[row] / reward_deviation;
+                successors.push(Successor::NextRow);
+            }
+            if let Some(last) = successors.last_mut() {
+                *last = if segment.is_terminal { Successor::Terminal } else { Successor::Unknown };
+            }
+        }
+        let mut change_deviations = Vec::new();
+        for column in columns.get_disturbance_changes() {
+            // Changes are weaker inputs than levels, so that the models do not depend on them much.
+            let deviation = 3.0 * compute_root_mean_square(inputs.rows().map(|row| row[column])) + 1e-6;
+            inputs.rows_mut().for_each(|row| row[column] /= deviation);
+            change_deviations.push(deviation);
+        }
+        Self { inputs, outcomes, successors, segment_starts, change_deviations, reward_deviation }
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.successors.len()
+    }
+
+    pub fn get_terminal_rate(&self) -> f32 {
+        let terminal_count = self.successors.iter().filter(|&&successor| successor == Successor::Terminal).count();
+        terminal_count as f32 / self.count_rows() as f32
+    }
+
+    /// Returns the observations, with zeros in all but the `visible` columns.
+    pub fn get_observations(&self, observation_count: usize, visible: &[usize]) -> Matrix {
+        let mut observations = Matrix::zeros(self.count_rows(), observation_count);
+        for (observation, input) in observations.rows_mut().zip(self.inputs.rows()) {
+            visible.iter().for_each(|&column| observation[column] = input[column]);
+        }
+        observations
+    }
+}

@@ -1,0 +1,129 @@
+//! Minibatch gradient descent, shared by every network in this crate.
+
+use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Tape};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use crate::random::Generator;
+use crate::scaling::Scaling;
+
+const BATCH_SIZE: usize = 128;
+/// Adam starts without moments in each fit, so its first steps are shortened.
+const WARMUP_STEP_COUNT: f32 = 16.0;
+const PREDICTION_BATCH_SIZE: usize = 256;
+
+/// Networks are differentiated with respect to their inputs, so the activation is smooth.
+pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
+    Architecture::new(input_width, hidden_widths, output_width).with_hidden_activation(Activation::Silu)
+}
+
+/// Returns a random network whose output starts at zero.
+pub fn create_network(architecture: Architecture, generator: &mut Generator) -> Mlp {
+    let mut network = Mlp::new(architecture, generator).expect("`Settings::validate` checked the widths");
+    network.scale_output_layer(0.0);
+    network
+}
+
+/// Evaluates any number of rows in batches that fit the cache.
+pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
+    let (width, output_width) = (inputs.column_count(), network.architecture().output_width);
+    let (mut tape, mut outputs) = (Tape::default(), Vec::with_capacity(inputs.row_count() * output_width));
+    for start in (0..inputs.row_count()).step_by(PREDICTION_BATCH_SIZE) {
+        let row_count = PREDICTION_BATCH_SIZE.min(inputs.row_count() - start);
+        let batch = Matrix::from_slice(row_count, width, &inputs.as_slice()[start * width..][..row_count * width]);
+        outputs.extend_from_slice(network.predict(&batch, &mut tape).as_slice());
+    }
+    Matrix::from_vec(inputs.row_count(), output_width, outputs)
+}
+
+/// The budget of one fit. The learning rate falls linearly to zero, which removes the minibatch noise.
+#[derive(Clone, Copy)]
+pub struct Fit<'a> {
+    pub step_count: usize,
+    pub learning_rate: f32,
+    pub weight_decay: f32,
+    pub should_stop: &'a dyn Fn() -> bool,
+}
+
+impl Fit<'_> {
+    pub fn new(step_count: usize, learning_rate: f32) -> Self {
+        Self { step_count, learning_rate, weight_decay: 0.0, should_stop: &|| false }
+    }
+
+    /// Trains `network` on uniformly drawn rows of `inputs`. `write_gradient(row, output, gradient)` writes the
+    /// derivative of one row's loss with respect to the output.
+    pub fn train_network(
+        &self,
+        network: &mut Mlp,
+        inputs: &Matrix,
+        generator: &mut Generator,
+        mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
+    ) {
+        let mut optimizer = Adam::new(network.parameters().len(), self.learning_rate);
+        optimizer.weight_decay = self.weight_decay;
+        let mut parameter_gradient = vec![0.0; network.parameters().len()];
+        let mut batch = Matrix::zeros(BATCH_SIZE, inputs.column_count());
+        let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.architecture().output_width);
+        let (mut tape, mut rows) = (
+            Tape::new(if std::env::var("BF16").is_ok() {
+                pessimist_nn::Precision::Bf16
+            } else {
+                pessimist_nn::Precision::F32
+            }),
+            [0; BATCH_SIZE],
+        );
+        for step in 0..self.step_count {
+            if (self.should_stop)() {
+                return;
+            }
+            rows.fill_with(|| generator.random_range(0..inputs.row_count()));
+            batch.rows_mut().zip(rows).for_each(|(input, row)| input.copy_from_slice(inputs.row(row)));
+            let outputs = network.forward(&batch, &mut tape);
+            for ((row, output), gradient) in rows.into_iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
+                write_gradient(row, output, gradient);
+            }
+            network.backward(&mut tape, &output_gradient, Some(&mut parameter_gradient), None);
+            let warmup = ((step + 1) as f32 / WARMUP_STEP_COUNT).min(1.0);
+            optimizer.learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
+            optimizer.apply_gradient(network.parameters_mut(), &parameter_gradient);
+        }
+    }
+
+    /// Minimizes the squared error between the outputs and `targets`.
+    pub fn fit_targets(&self, network: &mut Mlp, inputs: &Matrix, targets: &Matrix, generator: &mut Generator) {
+        self.train_network(network, inputs, generator, |row, output, gradient| {
+            for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(targets.row(row)) {
+                *gradient = output - target;
+            }
+        });
+    }
+}
+
+/// A network whose outputs are normalized by the latest targets, so that one learning rate suits any reward scale
+/// (PopArt: van Hasselt et al., 2016).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ScaledNetwork {
+    pub network: Mlp,
+    pub output_scaling: Scaling,
+}
+
+impl ScaledNetwork {
+    pub fn new(architecture: Architecture, generator: &mut Generator) -> Self {
+        let output_scaling = Scaling::create_identity(architecture.output_width);
+        Self { network: create_network(architecture, generator), output_scaling }
+    }
+
+    /// Changes the output scaling and keeps the function.
+    pub fn set_output_scaling(&mut self, output_scaling: Scaling) {
+        self.output_scaling.convert_output_layer(&mut self.network, &output_scaling);
+        self.output_scaling = output_scaling;
+    }
+
+    /// Returns the network with the scaling folded into its last layer.
+    pub fn get_raw_network(&self) -> Mlp {
+        let mut network = self.network.clone();
+        let identity = Scaling::create_identity(self.output_scaling.mean.len());
+        self.output_scaling.convert_output_layer(&mut network, &identity);
+        network
+    }
+}
