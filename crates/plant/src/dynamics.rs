@@ -64,6 +64,12 @@ impl Plant {
             storage_steps: sample(6.0, 14.4),
         }
     }
+
+    /// Makes pumping three times as expensive and halves the cost of a hot supply, which moves the best setpoints.
+    pub(crate) fn change_costs(&mut self) {
+        self.pump_cost *= 3.0;
+        self.supply_temperature_cost *= 0.5;
+    }
 }
 
 /// What the plant carries from one step to the next.

@@ -4,6 +4,7 @@
 //! policies on its held-out weather, and a [`ReferenceSimulator`] scores them on public plants outside the fleet.
 
 mod ceiling;
+mod directory;
 mod dynamics;
 mod evaluation;
 mod fleet;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use pessimist_nn::{Matrix, Policy, Tape};
 use pessimist_task::{Log, LogBuilder};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
@@ -16,6 +17,8 @@ use crate::{Fault, Form, Operator, Plant};
 const START_UNIX_SECONDS: usize = 1_735_689_600;
 /// One control loop holds at most two years.
 const LOOP_STEPS: usize = 2 * STEPS_PER_YEAR;
+/// The simulated time between consecutive nights, so that 30 nights cover the seasons.
+const STEPS_BETWEEN_NIGHTS: usize = 12 * STEPS_PER_DAY;
 const MAX_SEGMENT_COUNT: usize = 24;
 /// Unlogged steps before a segment, so that it does not start with the artificial initial state.
 const WARM_UP_STEPS: usize = 48;
@@ -57,6 +60,25 @@ impl LogSimulator {
         }
     }
 
+    /// Appends `row_count` rows under `policy`, later than the operator's rows and those of earlier nights.
+    pub fn log_policy(
+        &mut self,
+        night_index: usize,
+        plant: &Plant,
+        policy: &Policy,
+        exploration: f32,
+        row_count: usize,
+    ) {
+        let (form, start, mut tape) = (self.form, LOOP_STEPS + night_index * STEPS_BETWEEN_NIGHTS, Tape::default());
+        for (loop_index, rows) in split_evenly(row_count, row_count.div_ceil(STEPS_BETWEEN_NIGHTS)).enumerate() {
+            let series = format!("night-{night_index:02}-loop-{loop_index:02}");
+            self.log_segment(&series, plant, start..start + rows, exploration, |_, observation| {
+                let action = policy.act_with_tape(&Matrix::from_slice(1, observation.len(), observation), &mut tape);
+                (form, std::array::from_fn(|index| action[(0, index)]))
+            });
+        }
+    }
+
     /// Appends one segment. `compute_action` maps a snapshot and its observation to an action and that action's form.
     fn log_segment(
         &mut self,
@@ -64,7 +86,7 @@ impl LogSimulator {
         plant: &Plant,
         steps: Range<usize>,
         exploration: f32,
-        compute_action: impl Fn(&Snapshot<f32>, &[f32]) -> (Form, [f32; ACTION_COUNT]),
+        mut compute_action: impl FnMut(&Snapshot<f32>, &[f32]) -> (Form, [f32; ACTION_COUNT]),
     ) {
         let Self { form, fault, builder, rng } = self;
         builder.start_segment(series, (START_UNIX_SECONDS + steps.start * STEP_SECONDS) as i64);

@@ -17,6 +17,7 @@ pub(crate) enum Purpose {
     ReferenceLog,
     ReferenceCheck,
     CeilingTraining,
+    PolicyLog,
 }
 
 pub(crate) fn create_rng(seed: u64, purpose: Purpose, index: usize) -> ChaCha8Rng {

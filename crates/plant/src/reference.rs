@@ -33,6 +33,11 @@ impl ReferenceSimulator {
         Ok(compute_mean_score(&run_episodes(Controller::Policy(policy, self.form), &self.episodes)))
     }
 
+    /// Follows [`crate::Fleet::change_costs`].
+    pub fn change_costs(&mut self) {
+        self.episodes.iter_mut().for_each(|episode| episode.plant.change_costs());
+    }
+
     pub fn score_operator(&self, operator: &Operator) -> f64 {
         compute_mean_score(&run_episodes(Controller::Operator(operator), &self.episodes))
     }

@@ -1,0 +1,147 @@
+//! What an experiment learns from and is scored on: a generated fleet or any task directory.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use pessimist_check::ReferenceCheck;
+use pessimist_nn::Policy;
+use pessimist_plant::{Evaluator, Fault, Fleet, Quality, ReferenceSimulator, Scenario};
+use pessimist_task::{Log, Segment, Task};
+use rayon::prelude::*;
+
+use crate::held_out::HeldOut;
+
+pub(crate) struct Benchmark {
+    pub task: Task,
+    pub site_ids: Vec<String>,
+    pub reference_log: Option<Log>,
+    pub held_out: HeldOut,
+    source: Source,
+}
+
+enum Source {
+    Fleet {
+        fleet: Fleet,
+        simulator: ReferenceSimulator,
+        /// For each site, the rows logged since the first night. Empty before that.
+        added_logs: Vec<Vec<Log>>,
+        /// The fleet before any change of costs, which determines the rows from before the first night.
+        initial_fleet: Fleet,
+    },
+    Directory {
+        log_paths: Vec<PathBuf>,
+        check: ReferenceCheck,
+    },
+}
+
+impl Benchmark {
+    pub fn from_fleet(fleet: Fleet) -> Self {
+        Self {
+            task: fleet.create_task(),
+            site_ids: fleet.sites.iter().map(|site| site.id.clone()).collect(),
+            reference_log: fleet.generate_reference_log(),
+            held_out: HeldOut::Fleet(Box::new(Evaluator::new(&fleet))),
+            source: Source::Fleet {
+                simulator: ReferenceSimulator::new(fleet.settings.form),
+                added_logs: vec![Vec::new(); fleet.sites.len()],
+                initial_fleet: fleet.clone(),
+                fleet,
+            },
+        }
+    }
+
+    pub fn from_directory(directory: &Path) -> Result<Self> {
+        let (task, sites_directory) = (Task::load(directory.join("task.toml"))?, directory.join("sites"));
+        let mut log_paths: Vec<PathBuf> = fs::read_dir(&sites_directory)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .with_context(|| format!("cannot list {}", sites_directory.display()))?;
+        log_paths.retain(|path| path.extension().is_some_and(|extension| extension == "parquet" || extension == "csv"));
+        log_paths.sort();
+        ensure!(!log_paths.is_empty(), "{} holds no .parquet or .csv file", sites_directory.display());
+        let reference_path = task.reference.log.as_ref().map(|path| directory.join(path));
+        Ok(Self {
+            site_ids: log_paths.iter().filter_map(|path| Some(path.file_stem()?.to_string_lossy().into())).collect(),
+            reference_log: reference_path.map(|path| import_file(&task, path)).transpose()?,
+            held_out: HeldOut::from_directory(directory)?,
+            source: Source::Directory { log_paths, check: ReferenceCheck::from_task(&task, directory)? },
+            task,
+        })
+    }
+
+    pub fn load_site_log(&self, site_index: usize) -> Result<Log> {
+        match &self.source {
+            Source::Fleet { initial_fleet, added_logs, .. } => {
+                Ok(added_logs[site_index].iter().fold(initial_fleet.generate_site_log(site_index), append_log))
+            }
+            Source::Directory { log_paths, .. } => import_file(&self.task, log_paths[site_index].clone()),
+        }
+    }
+
+    /// Returns all sites' rows as one log.
+    pub fn load_pooled_log(&self) -> Result<Log> {
+        let logs = (0..self.site_ids.len()).into_par_iter().map(|index| self.load_site_log(index));
+        let logs = logs.collect::<Result<Vec<Log>>>()?;
+        Ok(logs.into_iter().reduce(|pooled, log| append_log(pooled, &log)).expect("a benchmark has a site"))
+    }
+
+    pub fn score_on_reference_check(&self, policy: &Policy) -> Result<f64> {
+        match &self.source {
+            Source::Fleet { simulator, .. } => simulator.score_policy(policy),
+            Source::Directory { check, .. } => check.score_policy(policy),
+        }
+    }
+
+    pub fn get_fault(&self, site_index: usize) -> Option<Fault> {
+        self.get_fleet()?.sites[site_index].fault
+    }
+
+    /// Returns whether the site reports in every round. The others report only as far as the quorum needs them.
+    pub fn is_always_reporting(&self, site_index: usize) -> bool {
+        self.get_fleet().is_none_or(|fleet| {
+            fleet.settings.scenario != Scenario::LowParticipation
+                || fleet.sites[site_index].operator.quality == Quality::Poor
+        })
+    }
+
+    /// Adds the rows that each plant logs while it runs `policy`, after changing the costs if asked to.
+    pub fn deploy_policy(&mut self, policy: &Policy, exploration: f32, should_change_costs: bool) {
+        let Source::Fleet { fleet, simulator, added_logs, .. } = &mut self.source else {
+            unreachable!("--nights conflicts with a task directory");
+        };
+        if should_change_costs {
+            fleet.change_costs();
+            simulator.change_costs();
+            self.held_out = HeldOut::Fleet(Box::new(Evaluator::new(fleet)));
+        }
+        added_logs.par_iter_mut().enumerate().for_each(|(site_index, logs)| {
+            logs.push(fleet.generate_policy_log(site_index, logs.len(), policy, exploration));
+        });
+    }
+
+    fn get_fleet(&self) -> Option<&Fleet> {
+        match &self.source {
+            Source::Fleet { fleet, .. } => Some(fleet),
+            Source::Directory { .. } => None,
+        }
+    }
+}
+
+fn import_file(task: &Task, path: PathBuf) -> Result<Log> {
+    anyhow::bail!("cannot import {} of {} yet", path.display(), task.name)
+}
+
+fn append_log(mut log: Log, other: &Log) -> Log {
+    let (row_count, series_count) = (log.count_rows(), log.series_names.len());
+    log.segments.extend(other.segments.iter().map(|segment| Segment {
+        series_index: segment.series_index + series_count,
+        start_row: segment.start_row + row_count,
+        end_row: segment.end_row + row_count,
+        ..*segment
+    }));
+    log.series_names.extend_from_slice(&other.series_names);
+    log.observations.extend_from_slice(&other.observations);
+    log.actions.extend_from_slice(&other.actions);
+    log.rewards.extend_from_slice(&other.rewards);
+    log
+}

@@ -1,0 +1,119 @@
+//! Scoring on conditions that neither the learner nor the gate sees.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use pessimist_nn::Policy;
+use pessimist_plant::{Evaluator, Fleet};
+use serde::{Deserialize, Serialize};
+
+/// The optional file in a task directory that describes a [`HeldOutCommand`].
+const DESCRIPTION_NAME: &str = "held-out.json";
+
+pub(crate) enum HeldOut {
+    Fleet(Box<Evaluator>),
+    Command(HeldOutCommand, PathBuf),
+    /// The task has no held-out conditions, so its reference check is the only score.
+    Absent,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct HeldOutCommand {
+    /// Runs like `reference.command`, but prints a JSON array with one score per episode.
+    command: Vec<String>,
+    /// The best operator's scores on the same episodes.
+    best_logging_policy: Vec<f64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HeldOutScores {
+    pub score: f64,
+    /// These two exist on a generated fleet only.
+    pub plants_no_worse_share: Option<f64>,
+    pub unmet_demand: Option<UnmetDemand>,
+    pub episode_scores: Vec<f64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct UnmetDemand {
+    pub policy: f64,
+    pub best_operator: f64,
+}
+
+impl HeldOutScores {
+    fn from_episodes(episode_scores: Vec<f64>) -> Self {
+        let score = episode_scores.iter().sum::<f64>() / episode_scores.len() as f64;
+        Self { score, plants_no_worse_share: None, unmet_demand: None, episode_scores }
+    }
+}
+
+impl HeldOut {
+    pub fn from_directory(directory: &Path) -> Result<Self> {
+        let path = directory.join(DESCRIPTION_NAME);
+        if Fleet::is_generated(directory) {
+            Ok(Self::Fleet(Box::new(Evaluator::new(&Fleet::load(directory)?))))
+        } else if path.is_file() {
+            let command: HeldOutCommand = serde_json::from_slice(&fs::read(&path)?)
+                .with_context(|| format!("cannot parse {}", path.display()))?;
+            let is_complete = !command.command.is_empty() && command.best_logging_policy.len() > 1;
+            ensure!(is_complete, "{} needs a command and two or more episodes", path.display());
+            Ok(Self::Command(command, directory.into()))
+        } else {
+            Ok(Self::Absent)
+        }
+    }
+
+    pub fn score_policy(&self, policy: &Policy) -> Result<Option<HeldOutScores>> {
+        Ok(match self {
+            Self::Fleet(evaluator) => {
+                let evaluation = evaluator.evaluate_policy(policy)?;
+                Some(HeldOutScores {
+                    score: evaluation.score,
+                    plants_no_worse_share: Some(evaluation.plants_no_worse_share),
+                    unmet_demand: Some(UnmetDemand {
+                        policy: evaluation.unmet_demand,
+                        best_operator: evaluation.best_logging_policy_unmet_demand,
+                    }),
+                    episode_scores: evaluation.episode_scores,
+                })
+            }
+            Self::Command(command, directory) => Some(HeldOutScores::from_episodes(command.run(policy, directory)?)),
+            Self::Absent => None,
+        })
+    }
+
+    pub fn get_best_operator(&self) -> Option<HeldOutScores> {
+        match self {
+            Self::Fleet(evaluator) => Some(HeldOutScores::from_episodes(evaluator.list_best_operator_scores())),
+            Self::Command(command, _) => Some(HeldOutScores::from_episodes(command.best_logging_policy.clone())),
+            Self::Absent => None,
+        }
+    }
+
+    pub fn get_ceiling(&self) -> Option<f64> {
+        if let Self::Fleet(evaluator) = self { Some(evaluator.get_ceiling_score()) } else { None }
+    }
+}
+
+impl HeldOutCommand {
+    fn run(&self, policy: &Policy, directory: &Path) -> Result<Vec<f64>> {
+        let policy_file = tempfile::Builder::new().suffix(".onnx").tempfile()?;
+        fs::write(&policy_file, policy.to_onnx())?;
+        let description = format!("the held-out command {:?}", self.command);
+        let output = Command::new(&self.command[0])
+            .args(&self.command[1..])
+            .arg(policy_file.path())
+            .current_dir(directory)
+            .stderr(Stdio::inherit())
+            .output()
+            .with_context(|| format!("cannot start {description}"))?;
+        ensure!(output.status.success(), "{description} failed with {}", output.status);
+        let scores: Vec<f64> =
+            serde_json::from_slice(&output.stdout).with_context(|| format!("{description} printed no JSON array"))?;
+        let expected = self.best_logging_policy.len();
+        ensure!(scores.len() == expected, "{description} printed {} scores, expected {expected}", scores.len());
+        Ok(scores)
+    }
+}
