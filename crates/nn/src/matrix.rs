@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut, Range};
 
+use crate::kernels::prefetch_values;
+
 /// A contiguous row-major `f32` matrix. A row is one sample.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Matrix {
@@ -67,6 +69,14 @@ impl Matrix {
     #[inline]
     pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
         &mut self.values[row * self.column_count..][..self.column_count]
+    }
+
+    /// Replaces the contents with the first `column_count` values of the rows `indices` of `source`. For a random
+    /// minibatch of a large matrix this is faster than copying row by row, because the cache misses overlap.
+    pub fn gather_rows(&mut self, source: &Self, indices: &[usize], column_count: usize) {
+        self.resize(indices.len(), column_count);
+        indices.iter().for_each(|&index| prefetch_values(&source.row(index)[..column_count]));
+        self.rows_mut().zip(indices).for_each(|(row, &index)| row.copy_from_slice(&source.row(index)[..column_count]));
     }
 
     pub(crate) fn row_range(&self, rows: Range<usize>) -> &[f32] {

@@ -3,6 +3,7 @@
 //! `benchmarks/peers/compare.py` runs them alternately with JAX, PyTorch and NumPy.
 
 mod ensemble;
+mod regression;
 mod td3_bc;
 
 use std::time::Instant;
@@ -42,6 +43,11 @@ enum Benchmark {
         #[arg(long, default_value_t = 2.0)]
         seconds: f64,
     },
+    /// Fit one critic to a known function at batch 128, then measure the error of its advantages in BF16
+    Fit {
+        #[arg(long, default_value_t = 10_000)]
+        step_count: usize,
+    },
     /// Parse, validate and evaluate uploaded critic heads, on every core of the affinity mask
     Score {
         #[arg(long, default_value_t = 240)]
@@ -69,15 +75,19 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Train { seconds } => {
             let mut trainer = td3_bc::Trainer::new(critic, precision)?;
             let mut critic_loss = trainer.run_step_pair();
-            let (start, mut step_count) = (Instant::now(), 0.0);
+            // On a shared host, the fastest pair shows the speed without interference.
+            let (start, mut step_count, mut best_rate) = (Instant::now(), 0.0, 0.0_f64);
             while start.elapsed().as_secs_f64() < seconds {
+                let pair_start = Instant::now();
                 critic_loss = trainer.run_step_pair();
+                best_rate = best_rate.max(2.0 / pair_start.elapsed().as_secs_f64());
                 step_count += 2.0;
             }
             let rate = step_count / start.elapsed().as_secs_f64();
             let gflops = rate * trainer.count_flops_per_step() as f64 / 1e9;
-            json!({"steps_per_second": rate.round(), "gflops": gflops.round(), "critic_loss": critic_loss})
+            json!({"steps_per_second": rate.round(), "best_steps_per_second": best_rate.round(), "gflops": gflops.round(), "critic_loss": critic_loss})
         }
+        Benchmark::Fit { step_count } => regression::measure(critic, precision, step_count)?,
         Benchmark::Score { head_count, row_count } => ensemble::measure(&critic, precision, head_count, row_count)?,
     };
     println!("{result}");

@@ -97,12 +97,9 @@ impl Trainer {
 
     fn update_critics(&mut self) -> f32 {
         let indices: [usize; BATCH_SIZE] = std::array::from_fn(|_| self.rng.random_range(0..TRANSITION_COUNT));
-        // A separate loop with one load per cache line, so that the cache misses of many rows overlap.
+        self.inputs.gather_rows(&self.log, &indices, INPUT_WIDTH);
+        self.observations.gather_rows(&self.log, &indices.map(|index| index + 1), OBSERVATION_COUNT);
         let rewards = indices.map(|index| self.log[(index, INPUT_WIDTH)]);
-        for (row, index) in indices.into_iter().enumerate() {
-            self.inputs.row_mut(row).copy_from_slice(&self.log.row(index)[..INPUT_WIDTH]);
-            self.observations.row_mut(row).copy_from_slice(&self.log.row(index + 1)[..OBSERVATION_COUNT]);
-        }
         let next_actions = self.actor.target.predict(&self.observations, &mut self.actor_tape);
         concatenate_columns(&self.observations, next_actions, &mut self.policy_inputs);
         for action in self.policy_inputs.rows_mut().flat_map(|row| &mut row[OBSERVATION_COUNT..]) {

@@ -114,3 +114,13 @@ impl Kernels {
         }
     }
 }
+
+/// Starts loading `values` into the cache without waiting for them. Stable Rust has this instruction only on x86.
+#[inline]
+pub fn prefetch_values(values: &[f32]) {
+    const VALUES_PER_CACHE_LINE: usize = 16;
+    for _value in values.iter().step_by(VALUES_PER_CACHE_LINE).chain(values.last()) {
+        #[cfg(target_arch = "x86_64")]
+        x86::prefetch_value(_value);
+    }
+}

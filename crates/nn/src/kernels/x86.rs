@@ -27,6 +27,12 @@ pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
     }
 }
 
+#[inline]
+pub fn prefetch_value(value: &f32) {
+    // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no observable effect.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast()) }
+}
+
 /// Evaluates intrinsics that access no memory.
 macro_rules! simd {
     ($expression:expr) => {
