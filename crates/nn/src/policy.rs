@@ -1,5 +1,7 @@
 //! A network with its input scaling and action limits: the function that a policy file holds.
 
+use std::collections::BTreeMap;
+
 use crate::{Error, Matrix, Mlp, Tape, are_all_finite};
 
 /// Maps observations to actions, both in raw units:
@@ -12,6 +14,8 @@ use crate::{Error, Matrix, Mlp, Tape, are_all_finite};
 /// Network outputs of -1 and 1 map to `action_min` and `action_max`. An `observation_scale` of 0 hides a sensor.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Policy {
+    /// Stored in the ONNX file's `metadata_props`. The key `pessimist.architecture` is reserved and not stored.
+    pub metadata: BTreeMap<String, String>,
     network: Mlp,
     observation_offset: Vec<f32>,
     observation_scale: Vec<f32>,
@@ -46,7 +50,7 @@ impl Policy {
         if let Some((min, max)) = action_min.iter().zip(&action_max).find(|(min, max)| min > max) {
             return Err(Error::InvalidPolicy(format!("action_min {min} exceeds action_max {max}")));
         }
-        Ok(Self { network, observation_offset, observation_scale, action_min, action_max })
+        Ok(Self { metadata: BTreeMap::new(), network, observation_offset, observation_scale, action_min, action_max })
     }
 
     pub fn network(&self) -> &Mlp {

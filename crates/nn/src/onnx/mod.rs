@@ -2,6 +2,8 @@
 
 mod schema;
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 
 use crate::policy::compute_center_and_half_range;
@@ -24,14 +26,15 @@ impl Policy {
     /// Serializes the policy with input `observation` `[N, observations]` and output `action` `[N, actions]`.
     /// Equal policies give equal bytes.
     pub fn to_onnx(&self) -> Vec<u8> {
-        let architecture = serde_json::json!(self.network().architecture()).to_string();
+        let mut metadata = self.metadata.clone();
+        metadata.insert(ARCHITECTURE_KEY.into(), serde_json::json!(self.network().architecture()).to_string());
         schema::Model {
             ir_version: IR_VERSION,
             producer_name: "pessimist".into(),
             model_version: FORMAT_VERSION,
             graph: Some(build_graph(self)),
             opset_import: vec![schema::OperatorSet { domain: Some(String::new()), version: OPSET_VERSION }],
-            metadata_props: vec![schema::MetadataEntry { key: ARCHITECTURE_KEY.into(), value: architecture }],
+            metadata_props: metadata.into_iter().map(|(key, value)| schema::MetadataEntry { key, value }).collect(),
         }
         .encode_to_vec()
     }
@@ -39,7 +42,9 @@ impl Policy {
     /// Parses untrusted bytes. Only the graphs that [`Self::to_onnx`] writes are accepted.
     pub fn from_onnx(bytes: &[u8]) -> Result<Self, Error> {
         let model = schema::Model::decode(bytes).map_err(|error| Error::InvalidOnnx(error.to_string()))?;
-        let entry = model.metadata_props.iter().find(|entry| entry.key == ARCHITECTURE_KEY);
+        let mut metadata: BTreeMap<_, _> =
+            model.metadata_props.into_iter().map(|entry| (entry.key, entry.value)).collect();
+        let entry = metadata.remove(ARCHITECTURE_KEY);
         let entry = entry.ok_or_else(|| Error::InvalidOnnx(format!("metadata key {ARCHITECTURE_KEY:?} is missing")))?;
         if model.model_version != FORMAT_VERSION {
             return Err(Error::InvalidOnnx(format!(
@@ -47,8 +52,8 @@ impl Policy {
                 model.model_version
             )));
         }
-        let architecture: Architecture = serde_json::from_str(&entry.value)
-            .map_err(|error| Error::InvalidOnnx(format!("{ARCHITECTURE_KEY}: {error}")))?;
+        let architecture: Architecture =
+            serde_json::from_str(&entry).map_err(|error| Error::InvalidOnnx(format!("{ARCHITECTURE_KEY}: {error}")))?;
         let graph = model.graph.unwrap_or_default();
         let read_values = |prefix: &str| -> Vec<f32> {
             let tensors = graph.initializer.iter().filter(|tensor| tensor.name.starts_with(prefix));
@@ -59,7 +64,7 @@ impl Policy {
             let weights = &mut network.parameters_mut()[layer.weight_range()];
             weights.copy_from_slice(&transpose(weights, layer.input_width, layer.output_width));
         }
-        let policy = Self::new(
+        let mut policy = Self::new(
             network,
             read_values("observation_offset"),
             read_values("observation_scale"),
@@ -69,6 +74,7 @@ impl Policy {
         if build_graph(&policy) != graph {
             return Err(Error::InvalidOnnx("the graph was modified after export".into()));
         }
+        policy.metadata = metadata;
         Ok(policy)
     }
 }
