@@ -90,7 +90,6 @@ pub struct Bf16Kernels {
     /// Rounds `low[i]` and `high[i]` into `packed[i]`. A `high` that is shorter than `low` is extended with zeros.
     pub pack_pairs: fn(low: &[f32], high: &[f32], packed: &mut [f32]),
     pub multiply: fn(Product),
-    pub add_weight_gradient: fn(deltas: PanelRows, inputs: PanelRows, sums: &mut [f32]),
 }
 
 impl Kernels {

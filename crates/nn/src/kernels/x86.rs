@@ -6,7 +6,7 @@ use std::ops::{Add, Div, Mul, Sub};
 use bytemuck::{Pod, Zeroable, cast};
 
 use super::vector::Vector;
-use super::{Bf16Kernels, InstructionSet, Kernels, product, weight_gradient};
+use super::{Bf16Kernels, InstructionSet, Kernels, product};
 
 pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
     let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
@@ -16,11 +16,7 @@ pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
         InstructionSet::Avx2 if has_avx2 => Some(Kernels::new::<Avx2, 2, 3>()),
         InstructionSet::Avx512 if has_avx512 => Some(Kernels::new::<Avx512<false>, 4, 4>()),
         InstructionSet::Avx512Bf16 if has_bf16 => {
-            let bf16 = Bf16Kernels {
-                pack_pairs,
-                multiply: product::multiply::<Avx512<true>, 4>,
-                add_weight_gradient: weight_gradient::add_weight_gradient::<Avx512<true>, 4, 4>,
-            };
+            let bf16 = Bf16Kernels { pack_pairs, multiply: product::multiply::<Avx512<true>, 4> };
             Some(Kernels { bf16: Some(bf16), ..find_kernels(InstructionSet::Avx512)? })
         }
         _ => None,

@@ -133,9 +133,7 @@ impl Tape {
             let (linear_deltas, inputs) = (select_rows(deltas, &layout.linear), select_rows(values, &layout.input));
             let weight_sums = &mut sums[layer.weight_range()];
             match &layout.bf16 {
-                Some(bf16) => {
-                    self.packed.add_weight_gradient(bf16, kernels.panel_width, linear_deltas, inputs, weight_sums)
-                }
+                Some(bf16) => self.packed.add_weight_gradient(kernels, bf16, linear_deltas, inputs, weight_sums),
                 None => (kernels.add_weight_gradient)(linear_deltas, inputs, weight_sums),
             }
             (kernels.add_row_sums)(linear_deltas, None, &mut sums[layer.bias_range()]);

@@ -2,7 +2,7 @@
 //! Packing is then one elementwise pass over the two halves of a slice.
 
 use super::layout::{AlignedBuffer, LayerLayout};
-use crate::kernels::{Bf16Kernels, PanelRows, Product};
+use crate::kernels::{Bf16Kernels, Epilogue, Kernels, PanelRows, Product};
 
 /// The dimension of the weight matrix that a pass sums over.
 #[derive(Clone, Copy)]
@@ -17,6 +17,7 @@ pub struct PackedOperands {
     weights: Vec<AlignedBuffer>,
     inputs: AlignedBuffer,
     deltas: AlignedBuffer,
+    transposed: AlignedBuffer,
 }
 
 impl PackedOperands {
@@ -47,17 +48,36 @@ impl PackedOperands {
         (kernels.multiply)(Product { weights: self.weights[layer_index].as_slice(), row_stride, input, ..product });
     }
 
+    /// Adds the weight gradient, as a product of the deltas and the transposed inputs. The `f32` kernel sums over
+    /// lanes instead, which costs too much beside BF16's shorter sums.
     pub fn add_weight_gradient(
         &mut self,
-        kernels: &Bf16Kernels,
-        panel_width: usize,
+        kernels: &Kernels,
+        bf16: &Bf16Kernels,
         deltas: PanelRows,
         inputs: PanelRows,
         sums: &mut [f32],
     ) {
-        let deltas = pack_panel_pairs(kernels, deltas, panel_width, &mut self.deltas);
-        let inputs = pack_panel_pairs(kernels, inputs, panel_width, &mut self.inputs);
-        (kernels.add_weight_gradient)(deltas, inputs, sums);
+        let (panel_width, input_count) = (kernels.panel_width, inputs.row_count);
+        let transposed = self.transposed.reserve_slice(panel_width * panel_width);
+        for panel_index in (0..deltas.panel_count).step_by(2) {
+            let packed_deltas = pack_panel_pair(bf16, deltas, panel_index, panel_width, &mut self.deltas);
+            let packed_inputs = pack_panel_pair(bf16, inputs, panel_index, panel_width, &mut self.inputs);
+            for start in (0..input_count).step_by(panel_width) {
+                // The last block moves back to fit. Its rows that were already added are zeroed.
+                let block_start = start.min(input_count - panel_width);
+                packed_inputs[block_start * panel_width..start * panel_width].fill(0.0);
+                (kernels.load_panel)(&packed_inputs[block_start * panel_width..][..transposed.len()], transposed);
+                (bf16.multiply)(Product {
+                    weights: packed_deltas,
+                    row_stride: panel_width,
+                    term_stride: 1,
+                    input: transposed,
+                    output: &mut sums[block_start..],
+                    epilogue: Epilogue::Accumulate { stride: input_count },
+                });
+            }
+        }
     }
 }
 
@@ -74,19 +94,18 @@ fn pack_row_halves<'a>(
     packed
 }
 
-/// Pairs each even panel with the next one, for a sum over the samples.
-fn pack_panel_pairs<'a>(
+/// Pairs panel `panel_index` with the next one, or with zeros if it is the last, for a sum over the samples.
+fn pack_panel_pair<'a>(
     kernels: &Bf16Kernels,
     rows: PanelRows,
+    panel_index: usize,
     panel_width: usize,
     buffer: &'a mut AlignedBuffer,
-) -> PanelRows<'a> {
-    let (panel_count, panel_stride) = (rows.panel_count.div_ceil(2), rows.row_count * panel_width);
+) -> &'a mut [f32] {
+    let length = rows.row_count * panel_width;
     let get_panel =
-        |index| if index < rows.panel_count { &rows.values[index * rows.panel_stride..][..panel_stride] } else { &[] };
-    let values = buffer.reserve_slice(panel_count * panel_stride);
-    for (index, packed) in values.chunks_exact_mut(panel_stride).enumerate() {
-        (kernels.pack_pairs)(get_panel(2 * index), get_panel(2 * index + 1), packed);
-    }
-    PanelRows { values, row_count: rows.row_count, panel_count, panel_stride }
+        |index| if index < rows.panel_count { &rows.values[index * rows.panel_stride..][..length] } else { &[] };
+    let packed = buffer.reserve_slice(length);
+    (kernels.pack_pairs)(get_panel(panel_index), get_panel(panel_index + 1), packed);
+    packed
 }

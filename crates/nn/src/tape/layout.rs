@@ -7,7 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use crate::kernels::{Bf16Kernels, Kernels};
 use crate::{Activation, Architecture, Layer, Precision};
 
-/// Narrower layers gain little from BF16, and the first and last layers carry the most precision.
+/// Narrower layers gain little from BF16. The BF16 weight gradient also requires one panel width of inputs.
 const MIN_BF16_WIDTH: usize = 64;
 
 /// A layer's ranges within a panel. A panel of deltas has the same layout as a panel of values.
@@ -47,6 +47,7 @@ pub fn compute_layouts(
         let is_smooth = matches!(layer.activation, Activation::Tanh | Activation::Silu);
         let derivative = output.end..output.end + if is_smooth { length } else { 0 };
         end = derivative.end;
+        // The first layer stays in `f32` to resolve small changes of an input, and the last for those of an output.
         let is_wide = index > 0
             && index < architecture.hidden_widths.len()
             && layer.input_width.min(layer.output_width) >= MIN_BF16_WIDTH;
