@@ -12,18 +12,9 @@ use crate::{
 /// One entry of the replicated log. Add variants only at the end (see `encode`).
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// Replaces the voters and learners. The consensus layer applies this for every membership entry.
+    /// Replaces all nodes, workers included. The consensus layer applies this for every membership entry.
     SetReplicas {
         replicas: Vec<Node>,
-    },
-    /// Adds a worker, or replaces the one with the same name.
-    RegisterWorker {
-        id: NodeId,
-        name: String,
-        address: String,
-    },
-    RemoveWorker {
-        name: String,
     },
     /// Records repaired and lost copies of a live blob. Does nothing if the blob is no longer live.
     UpdateHolders {

@@ -67,8 +67,6 @@ impl Ledger<'_> {
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
         match command {
             Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
-            Command::RegisterWorker { id, name, address } => self.register_worker(id, name, address)?,
-            Command::RemoveWorker { name } => self.remove_worker(&name)?,
             Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
             Command::RegisterSites { sites } => self.register_sites(sites)?,
             Command::InviteSite { site, token } => return self.invite_site(site, token).map(Response::Site),

@@ -1,37 +1,11 @@
 //! Nodes and the copies that they hold.
 
-use super::{Ledger, Outcome, require};
+use super::{Ledger, Outcome};
 use crate::tables::{BLOB_KINDS, NODES, get_blob_table};
 use crate::{Blob, BlobKind, CommandError, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
 
 impl Ledger<'_> {
-    pub(super) fn set_replicas(&mut self, replicas: Vec<Node>) -> Outcome<()> {
-        require!(
-            replicas.iter().all(|node| node.role != NodeRole::Worker),
-            InvalidArgument,
-            "a worker is not a replica"
-        );
-        let mut workers = self.store.list_nodes()?;
-        workers.retain(|node| node.role == NodeRole::Worker && replicas.iter().all(|replica| replica.id != node.id));
-        self.save_nodes([replicas, workers].concat())
-    }
-
-    pub(super) fn register_worker(&mut self, id: NodeId, name: String, address: String) -> Outcome<()> {
-        let mut nodes = self.store.list_nodes()?;
-        nodes.retain(|node| node.role != NodeRole::Worker || node.name != name);
-        let is_unique = nodes.iter().all(|node| node.id != id && node.name != name);
-        require!(is_unique, InvalidArgument, "another node has the ID {id} or the name {name:?}");
-        nodes.push(Node { id, name, address, role: NodeRole::Worker });
-        self.save_nodes(nodes)
-    }
-
-    pub(super) fn remove_worker(&mut self, name: &str) -> Outcome<()> {
-        let mut nodes = self.store.list_nodes()?;
-        nodes.retain(|node| node.role != NodeRole::Worker || node.name != name);
-        self.save_nodes(nodes)
-    }
-
-    fn save_nodes(&mut self, mut nodes: Vec<Node>) -> Outcome<()> {
+    pub(super) fn set_replicas(&mut self, mut nodes: Vec<Node>) -> Outcome<()> {
         nodes.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
         Ok(NODES.put(self.store, &(), &nodes)?)
     }

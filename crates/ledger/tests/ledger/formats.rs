@@ -1,0 +1,149 @@
+//! Stability of the stored formats, and fuzzing of the parsers.
+
+use pessimist_ledger::*;
+use proptest::prelude::*;
+use serde_json::Value;
+
+use crate::harness::*;
+use crate::properties::create_config;
+
+fn create_sample() -> Harness {
+    let mut ledger = Harness::with_sites(3);
+    ledger.start_run("task", 2);
+    ledger.open_round();
+    ledger.complete_round(0..3, 101.0);
+    ledger.complete_round(0..2, 102.0);
+    ledger
+}
+
+/// Replicas of different builds must decode each other's data and compute the same manifests. If this test fails,
+/// follow the rules in `codec.rs` rather than updating the hashes.
+#[test]
+fn format_version_1_is_unchanged() {
+    let mut ledger = create_sample();
+    let start = ledger.create_start(create_spec("task", 1));
+    ledger.start_run("task", 1);
+    ledger.open_round();
+    ledger.record_uploads(0..3);
+    ledger.seal_round();
+    let upload = ledger.create_upload(ledger.create_header(0, 1));
+    let finish = Command::FinishRestore { force: true, now_ms: 1 };
+    let commands = [
+        start,
+        upload,
+        Command::Publish(ledger.create_publication(1.0)),
+        ledger.create_refusal(RefusalReason::BelowBest),
+        finish,
+    ];
+    let mut entries = ledger.store.scan(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+    // Compressed upload lists may differ between library versions. The manifests cover their contents.
+    entries.retain(|(key, _)| key[0] != 12);
+    assert_eq!(
+        format!("{:?}", [encode(&commands), encode(&entries)].map(|bytes| Hash::compute(&bytes))),
+        "[000613d1e8ab, 7df01629258f]"
+    );
+}
+
+#[test]
+fn newer_format_is_reported_and_not_misread() {
+    let mut bytes = encode(&Command::SetReleaseHold { held: true });
+    bytes[0] += 1;
+    assert_eq!(decode::<Command>(&bytes), Err(StoreError::NewerFormat { found: 2, supported: 1 }));
+}
+
+#[test]
+fn oversized_or_deeply_nested_manifest_is_refused() {
+    let mut padded = create_sample().store.get_manifest_bytes(1).unwrap().unwrap();
+    padded.resize(Manifest::MAX_BYTES + 1, b' ');
+    assert!(Manifest::parse(&padded).unwrap_err().to_string().contains("limit"));
+    assert!(Manifest::parse(format!("{{\"extra\":{}", "[".repeat(60_000)).as_bytes()).is_err());
+}
+
+fn mutate_bytes(mut bytes: Vec<u8>, edits: &[(prop::sample::Index, u8, u8)]) -> Vec<u8> {
+    for &(index, operation, byte) in edits {
+        let index = index.index(bytes.len());
+        match operation % 4 {
+            0 => bytes[index] = byte,
+            1 => bytes.insert(index, byte),
+            2 if bytes.len() > 1 => drop(bytes.remove(index)),
+            _ => bytes[index] = b"0189-e.\"{}[],:"[byte as usize % 14],
+        }
+    }
+    bytes
+}
+
+fn generate_edits() -> impl Strategy<Value = Vec<(prop::sample::Index, u8, u8)>> {
+    prop::collection::vec(any::<(prop::sample::Index, u8, u8)>(), 1..4)
+}
+
+fn generate_json_value() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        Just(Value::Null),
+        prop::sample::select(vec![0, 1, 2, 3, 1 << 52, 1 << 53, u64::MAX]).prop_map(Value::from),
+        any::<f64>().prop_map(Value::from),
+        prop::sample::select(vec!["", "initial", "restored", "merged"]).prop_map(Value::from),
+    ]
+}
+
+proptest! {
+    #![proptest_config(create_config(5000))]
+
+    #[test]
+    fn any_change_to_a_manifest_breaks_the_chain(edits in generate_edits()) {
+        let store = create_sample().store;
+        let original = store.get_manifest_bytes(1).unwrap().unwrap();
+        let bytes = mutate_bytes(original.clone(), &edits);
+        if let Ok(version) = Version::parse(&bytes) {
+            let child = store.get_version(2).unwrap().unwrap();
+            prop_assert_eq!(child.check_parent(Some(&version)).is_ok(), bytes == original);
+        }
+    }
+
+    #[test]
+    fn upload_list_with_a_matching_hash_is_still_validated(edits in generate_edits()) {
+        let store = create_sample().store;
+        let bytes = mutate_bytes(store.get_upload_list_bytes(2).unwrap().unwrap(), &edits);
+        let mut version = store.get_version(2).unwrap().unwrap();
+        version.manifest.upload_list_hash = Hash::compute(&bytes);
+        if let Ok(uploads) = version.parse_upload_list(&bytes) {
+            prop_assert!(uploads.len() == 2 && uploads[0].site < uploads[1].site);
+            prop_assert!(uploads.iter().all(|upload| upload.base_version <= 1));
+        }
+    }
+
+    #[test]
+    fn ledger_keeps_working_after_adopting_any_manifest(
+        changes in prop::collection::vec((any::<prop::sample::Index>(), generate_json_value()), 1..4),
+        has_model: bool,
+    ) {
+        let mut ledger = create_sample();
+        let parent = ledger.store.get_latest_version().unwrap().unwrap();
+        let model = Blob { hash: parent.manifest.model_hash, ..create_blob("") };
+        let child = Manifest { version: 3, parent_version: Some(2), parent_hash: Some(parent.hash), ..parent.manifest };
+        let Value::Object(mut fields) = serde_json::to_value(child).unwrap() else { unreachable!() };
+        for (index, value) in changes {
+            let index = index.index(fields.len());
+            *fields.values_mut().nth(index).unwrap() = value;
+        }
+        ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: ledger.now_ms });
+        let adoption = Command::AdoptVersion { manifest: serde_json::to_vec(&fields).unwrap(), model: has_model.then_some(model) };
+        ledger.apply_command(adoption).ok();
+        ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+        ledger.start_run("task", 1);
+        ledger.open_round();
+        ledger.complete_round(0..3, f64::MAX);
+        prop_assert!(ledger.store.get_upload_list(ledger.get_state().latest_version.unwrap()).unwrap().is_some());
+    }
+
+    #[test]
+    fn corrupt_command_is_an_error_or_applies_without_a_panic(edits in generate_edits()) {
+        let mut ledger = Harness::with_open_round(3);
+        ledger.record_uploads(0..2);
+        ledger.seal_round();
+        for command in [ledger.create_upload(ledger.create_header(2, 1)), Command::Publish(ledger.create_publication(101.0))] {
+            if let Ok(command) = decode::<Command>(&mutate_bytes(encode(&command), &edits)) {
+                prop_assert!(apply(&mut ledger.store, command).is_ok());
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! When rounds are sealed or refused. Sites 0 to 3 make the quorum after 10 s, and the tests vary site 4.
+
+use std::collections::BTreeMap;
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+
+const QUORUM_MS: u64 = 10_000;
+
+/// Returns the time from the opening of the round to the planner's first command, and that command.
+/// `describe_site` gives site 4's activity at each time since the opening.
+fn run_until_command(
+    ledger: &mut Harness,
+    describe_site: impl Fn(u64) -> Option<(u64, SiteProgress)>,
+) -> (u64, Command) {
+    let opened_at_ms = ledger.now_ms;
+    let mut planner = Planner::default();
+    for time_ms in (0..).step_by(100) {
+        ledger.now_ms = opened_at_ms + time_ms;
+        if time_ms == QUORUM_MS {
+            ledger.record_uploads(0..4);
+        }
+        let activity = BTreeMap::from_iter(describe_site(time_ms).map(|(seen_ms, progress)| {
+            (get_site_id(4), SiteActivity { seen_at_ms: opened_at_ms + seen_ms, progress: Some(progress) })
+        }));
+        let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &activity };
+        if let Action::Propose(command) = planner.plan_next_action(&ledger.store, &input).unwrap() {
+            return (time_ms, command);
+        }
+    }
+    unreachable!("the range is unbounded")
+}
+
+/// Returns when round 4, whose base is version 3, is sealed.
+fn measure_seal_time(describe_site: impl Fn(u64) -> Option<(u64, SiteProgress)>) -> u64 {
+    let mut ledger = Harness::with_open_round(5);
+    (0..3).for_each(|_| ledger.complete_round(0..4, 100.0));
+    let (time_ms, command) = run_until_command(&mut ledger, describe_site);
+    assert!(matches!(command, Command::SealRound { .. }), "{command:?}");
+    time_ms
+}
+
+/// Describes a site that began `round` `earlier_ms` before the opening, and expects to arrive at `arrival_ms`.
+fn describe_work(round: u64, earlier_ms: u64, arrival_ms: u64) -> impl Fn(u64) -> Option<(u64, SiteProgress)> {
+    move |time_ms| {
+        let remaining_ms = Some(arrival_ms.saturating_sub(time_ms));
+        Some((time_ms, SiteProgress { round, base_version: round - 1, elapsed_ms: earlier_ms + time_ms, remaining_ms }))
+    }
+}
+
+#[test]
+fn round_seals_at_once_when_all_sites_have_reported() {
+    assert_eq!(run_until_command(&mut Harness::with_open_round(4), |_| None).0, QUORUM_MS);
+}
+
+#[test]
+fn unknown_site_gets_the_minimum_grace_and_a_silent_one_gets_none() {
+    assert_eq!(measure_seal_time(|_| None), QUORUM_MS + 200);
+    assert_eq!(measure_seal_time(|_| describe_work(4, 0, 11_000)(0)), QUORUM_MS);
+}
+
+#[test]
+fn grace_is_spent_only_on_a_site_that_can_arrive_within_it() {
+    assert_eq!(measure_seal_time(describe_work(4, 0, 11_900)), 12_000);
+    assert_eq!(measure_seal_time(describe_work(4, 0, 12_100)), QUORUM_MS);
+}
+
+#[test]
+fn round_lasts_half_the_cycle_of_a_slow_site() {
+    assert_eq!(measure_seal_time(describe_work(4, 0, 80_000)), 40_000);
+}
+
+#[test]
+fn site_about_to_go_stale_is_awaited_up_to_the_cap() {
+    let cap_ms = QUORUM_MS + RoundTiming::default().straggler_cap_ms;
+    assert_eq!(measure_seal_time(describe_work(2, 20_000, 50_000)), cap_ms);
+    assert_eq!(measure_seal_time(describe_work(2, 0, cap_ms + 100)), QUORUM_MS);
+    assert_eq!(measure_seal_time(describe_work(1, 20_000, 50_000)), QUORUM_MS);
+}
+
+#[test]
+fn round_without_a_quorum_is_refused_at_the_timeout_or_once_the_roster_is_too_small() {
+    let mut ledger = Harness::with_open_round(10);
+    let mut small_ledger = ledger.clone();
+    (5..10).for_each(|site| small_ledger.set_site_status(site, SiteStatus::Suspended));
+    for (ledger, expected_ms) in [(&mut ledger, RoundTiming::default().quorum_timeout_ms), (&mut small_ledger, 0)] {
+        let (time_ms, command) = run_until_command(ledger, |_| None);
+        ledger.apply_valid(command);
+        assert_eq!((time_ms, ledger.get_last_round().reason), (expected_ms, Some(RefusalReason::NoQuorum)));
+    }
+}
+
+#[test]
+fn clock_skew_between_leaders_does_not_change_the_timing() {
+    for skew_ms in [-3_600_000, 3_600_000] {
+        let mut ledger = Harness::with_open_round(5);
+        ledger.now_ms = ledger.now_ms.strict_add_signed(skew_ms);
+        assert_eq!(run_until_command(&mut ledger, describe_work(1, 0, 11_000)).0, 12_000);
+    }
+}
+
+#[test]
+fn late_site_skips_the_round_that_merges_its_upload() {
+    let mut ledger = Harness::with_open_round(5);
+    ledger.complete_round(0..3, 100.0);
+    let [punctual, late] = [0, 4].map(|site| ledger.record_upload(site, 1).receipt);
+    assert_eq!([&punctual, &late].map(|receipt| should_train(&ledger.get_last_round(), Some(receipt))), [true, false]);
+    ledger.complete_round(0..3, 100.0);
+    assert!(should_train(&ledger.get_last_round(), Some(&late)));
+}

@@ -1,0 +1,108 @@
+//! Nightly starts across failovers and daylight-saving changes.
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+
+fn parse_instant(text: &str) -> u64 {
+    text.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64
+}
+
+fn create_schedule(start_time: &str, effective_from: &str) -> Schedule {
+    Schedule {
+        start_time: start_time.into(),
+        finish_by_time: Some("06:00".into()),
+        time_zone: "Europe/Helsinki".into(),
+        effective_from_ms: parse_instant(effective_from),
+        spec: create_spec("task", 40),
+    }
+}
+
+fn create_ledger(schedule: Schedule) -> Harness {
+    let mut ledger = Harness::with_sites(1);
+    ledger.now_ms = schedule.effective_from_ms;
+    ledger.apply_valid(Command::SetSchedule { schedule: Some(schedule) });
+    ledger
+}
+
+fn plan_action(ledger: &Harness) -> Action {
+    let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &Default::default() };
+    Planner::default().plan_next_action(&ledger.store, &input).unwrap()
+}
+
+/// Plans every ten minutes for three days with a new leader each time, and lists the starts.
+fn list_starts(schedule: Schedule) -> Vec<u64> {
+    let mut ledger = create_ledger(schedule);
+    for _ in 0..3 * 24 * 6 {
+        if let Action::Propose(start) = plan_action(&ledger) {
+            ledger.apply_valid(start.clone());
+            ledger.finish_run(RunStatus::Cancelled);
+            ledger.apply_valid(start);
+        }
+        ledger.now_ms += 600_000;
+    }
+    ledger.store.list_runs(None, 10).unwrap().iter().rev().map(|run| run.started_at_ms).collect()
+}
+
+#[test]
+fn night_starts_once_when_its_local_time_is_skipped() {
+    let expected = ["2027-03-27T01:30Z", "2027-03-28T01:30Z", "2027-03-29T00:30Z"].map(parse_instant);
+    assert_eq!(list_starts(create_schedule("03:30", "2027-03-26T12:00Z")), expected);
+}
+
+#[test]
+fn night_starts_once_when_its_local_time_is_repeated() {
+    let expected = ["2027-10-30T00:30Z", "2027-10-31T00:30Z", "2027-11-01T01:30Z"].map(parse_instant);
+    assert_eq!(list_starts(create_schedule("03:30", "2027-10-29T12:00Z")), expected);
+}
+
+#[test]
+fn missed_start_is_made_up_until_the_finish_by_time() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T21:00Z"));
+    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(parse_instant("2027-01-08T20:00Z")) });
+    ledger.now_ms = parse_instant("2027-01-09T04:00Z");
+    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(parse_instant("2027-01-09T20:00Z")) });
+    ledger.now_ms -= 1;
+    assert!(matches!(plan_action(&ledger), Action::Propose(Command::StartRun { .. })));
+}
+
+#[test]
+fn finish_by_time_ends_the_run_and_releases_its_best_version() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
+    let Action::Propose(start) = plan_action(&ledger) else { panic!("expected a start") };
+    ledger.apply_valid(start);
+    ledger.prepare_run();
+    ledger.open_round();
+    ledger.complete_round([0], 101.0);
+
+    let finish_by_ms = parse_instant("2027-01-08T04:00Z");
+    ledger.now_ms = finish_by_ms - 1;
+    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(finish_by_ms) });
+    ledger.now_ms = finish_by_ms;
+    let Action::Propose(finish) = plan_action(&ledger) else { panic!("expected the run to finish") };
+    ledger.apply_valid(finish);
+    let run = ledger.get_last_run();
+    assert_eq!((run.status, run.released_version), (RunStatus::DeadlineReached, Some(1)));
+}
+
+#[test]
+fn deposed_leader_cannot_start_a_run_after_the_schedule_is_removed() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
+    let Action::Propose(start) = plan_action(&ledger) else { panic!("expected a start") };
+    ledger.apply_valid(Command::SetSchedule { schedule: None });
+    ledger.assert_outdated(start);
+}
+
+#[test]
+fn invalid_schedule_names_the_field() {
+    let valid = create_schedule("22:00", "2027-01-07T20:00Z");
+    assert_eq!(valid.validate(), Ok(()));
+    for (schedule, field) in [
+        (Schedule { start_time: "25:00".into(), ..valid.clone() }, "start_time"),
+        (Schedule { finish_by_time: Some("6 am".into()), ..valid.clone() }, "finish_by_time"),
+        (Schedule { time_zone: "Helsinki".into(), ..valid.clone() }, "time_zone"),
+        (Schedule { spec: create_spec("task", 0), ..valid }, "round_count"),
+    ] {
+        assert!(schedule.validate().unwrap_err().to_string().starts_with(field), "{field}");
+    }
+}
