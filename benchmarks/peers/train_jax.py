@@ -98,7 +98,8 @@ def run_steps(state: State, log: jax.Array, seed: int) -> tuple[State, jax.Array
         actor = apply_gradient(actor, jax.grad(compute_actor_loss)(actor.online, critics[0].online, inputs))
         return (blend_target(actor), list(map(blend_target, critics))), loss
 
-    return jax.lax.scan(run_step_pair, state, jax.random.split(jax.random.key(seed), (PAIRS_PER_CALL, 2)))
+    state, losses = jax.lax.scan(run_step_pair, state, jax.random.split(jax.random.key(seed), (PAIRS_PER_CALL, 2)))
+    return state, losses
 
 
 def main() -> None:

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use safetensors::{Dtype, SafeTensors};
+use safetensors::Dtype;
+use safetensors::tensor::Metadata;
 use serde_json::json;
 
 use crate::kernels::get_kernels;
@@ -11,8 +12,9 @@ use crate::{Architecture, Error, Mlp, MlpView};
 
 const _: () = assert!(cfg!(target_endian = "little"), "tensor bytes are reinterpreted as little-endian f32");
 
-/// Parsing a header allocates several times its size, and the `safetensors` crate accepts 100 MB.
+/// Parsing a header allocates several times its size.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
+const MAX_MESSAGE_CHARS: usize = 300;
 const METADATA_KEY: &str = "__metadata__";
 
 /// A row-major tensor whose values are owned or borrowed.
@@ -60,16 +62,14 @@ impl<'a> TensorMap<'a> {
     }
 
     pub fn get_tensor(&self, name: &str) -> Result<&Tensor<'a>, Error> {
-        self.tensors.get(name).ok_or_else(|| Error::InvalidTensors(format!("tensor {name:?} is missing")))
+        self.tensors.get(name).ok_or_else(|| create_error(format!("tensor {name:?} is missing")))
     }
 
     /// Returns the values of tensor `name`, which must have `expected_shape`.
     pub fn get_values(&self, name: &str, expected_shape: &[usize]) -> Result<&[f32], Error> {
         let Tensor { shape, values } = self.get_tensor(name)?;
         if shape != expected_shape {
-            return Err(Error::InvalidTensors(format!(
-                "tensor {name:?} has shape {shape:?}, expected {expected_shape:?}"
-            )));
+            return Err(create_error(format!("tensor {name:?} has shape {shape:?}, expected {expected_shape:?}")));
         }
         Ok(values)
     }
@@ -82,7 +82,7 @@ impl<'a> TensorMap<'a> {
 
     pub fn get_metadata(&self, key: &str) -> Result<&str, Error> {
         let value = self.metadata.get(key).map(String::as_str);
-        value.ok_or_else(|| Error::InvalidTensors(format!("metadata key {key:?} is missing")))
+        value.ok_or_else(|| create_error(format!("metadata key {key:?} is missing")))
     }
 
     /// Returns the name of the first tensor that holds a NaN or an infinity.
@@ -121,20 +121,28 @@ impl<'a> TensorMap<'a> {
     /// Parses untrusted bytes with a header of at most 1 MiB. Tensors that are 4-byte aligned in memory are
     /// borrowed, and the others are copied. Values are not checked: see [`Self::find_non_finite`].
     pub fn from_bytes(bytes: &'a [u8]) -> Result<Self, Error> {
-        let declared_length = bytes.first_chunk().map_or(0, |prefix| u64::from_le_bytes(*prefix));
-        if declared_length > MAX_HEADER_BYTES {
-            return Err(Error::InvalidTensors(format!(
-                "header length {declared_length} exceeds the limit of {MAX_HEADER_BYTES} bytes"
+        let (length, rest) =
+            bytes.split_first_chunk().ok_or_else(|| create_error("the file is shorter than 8 bytes"))?;
+        let header_length = u64::from_le_bytes(*length);
+        if header_length > MAX_HEADER_BYTES {
+            return Err(create_error(format!(
+                "header length {header_length} exceeds the limit of {MAX_HEADER_BYTES} bytes"
             )));
         }
-        let (header_length, header) =
-            SafeTensors::read_metadata(bytes).map_err(|error| Error::InvalidTensors(error.to_string()))?;
-        // `read_metadata` has checked that the offsets match the shapes and cover exactly these bytes.
-        let data = &bytes[8 + header_length..];
+        let (header, data) = rest
+            .split_at_checked(header_length as usize)
+            .ok_or_else(|| create_error(format!("header length {header_length} exceeds the file")))?;
+        // Deserializing checks that the offsets are contiguous and match the shapes. `SafeTensors::read_metadata` is
+        // avoided because its own length check can overflow.
+        let header: Metadata =
+            serde_json::from_slice(header).map_err(|error| create_error(format!("header: {error}")))?;
+        if header.data_len() != data.len() {
+            return Err(create_error(format!("{} data bytes, expected {}", data.len(), header.data_len())));
+        }
         let mut map = Self { metadata: header.metadata().clone().into_iter().flatten().collect(), ..Self::default() };
         for (name, info) in header.tensors() {
             if info.dtype != Dtype::F32 {
-                return Err(Error::InvalidTensors(format!("tensor {name:?} has dtype {}, expected F32", info.dtype)));
+                return Err(create_error(format!("tensor {name:?} has dtype {}, expected F32", info.dtype)));
             }
             let data = &data[info.data_offsets.0..info.data_offsets.1];
             let values = bytemuck::try_cast_slice(data).map_or_else(|_| decode_floats(data).into(), Cow::Borrowed);
@@ -142,6 +150,11 @@ impl<'a> TensorMap<'a> {
         }
         Ok(map)
     }
+}
+
+/// Truncates `message`, because it may quote an untrusted header and callers store it.
+fn create_error(message: impl AsRef<str>) -> Error {
+    Error::InvalidTensors(message.as_ref().chars().take(MAX_MESSAGE_CHARS).collect())
 }
 
 pub(crate) fn decode_floats(bytes: &[u8]) -> Vec<f32> {

@@ -26,15 +26,21 @@ impl Policy {
     /// Serializes the policy with input `observation` `[N, observations]` and output `action` `[N, actions]`.
     /// Equal policies give equal bytes.
     pub fn to_onnx(&self) -> Vec<u8> {
-        let mut metadata = self.metadata.clone();
-        metadata.insert(ARCHITECTURE_KEY.into(), serde_json::json!(self.network().architecture()).to_string());
+        let architecture = serde_json::json!(self.network().architecture()).to_string();
+        // Protobuf has no end marker, so the required entry goes last: a truncated file then always lacks it.
+        let metadata = self
+            .metadata
+            .clone()
+            .into_iter()
+            .filter(|(key, _)| key != ARCHITECTURE_KEY)
+            .chain([(ARCHITECTURE_KEY.into(), architecture)]);
         schema::Model {
             ir_version: IR_VERSION,
             producer_name: "pessimist".into(),
             model_version: FORMAT_VERSION,
             graph: Some(build_graph(self)),
             opset_import: vec![schema::OperatorSet { domain: Some(String::new()), version: OPSET_VERSION }],
-            metadata_props: metadata.into_iter().map(|(key, value)| schema::MetadataEntry { key, value }).collect(),
+            metadata_props: metadata.map(|(key, value)| schema::MetadataEntry { key, value }).collect(),
         }
         .encode_to_vec()
     }
