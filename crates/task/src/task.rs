@@ -1,9 +1,11 @@
 //! The task file: the learning problem that all sites share.
 
-use std::collections::HashSet;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+use crate::schema::Schema;
 
 /// Why a task file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -19,12 +21,18 @@ pub enum TaskError {
 #[serde(deny_unknown_fields)]
 pub struct Task {
     pub name: String,
+    pub description: Option<String>,
     pub step_seconds: f64,
     pub discount: f64,
     #[serde(default)]
     pub columns: Columns,
+    /// Values that expressions use but the policy does not see.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inputs: Vec<Variable>,
     pub observations: Vec<Variable>,
     pub actions: Vec<Variable>,
+    /// Computes the reward instead of reading it from `columns.reward`.
+    pub reward: Option<Reward>,
     #[serde(default)]
     pub reference: Reference,
 }
@@ -45,17 +53,24 @@ impl Default for Columns {
     }
 }
 
-/// An observation or an action, with its valid range in raw units.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reward {
+    pub expression: String,
+}
+
+/// An input, observation or action, with its valid range in raw units.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Variable {
     pub name: String,
+    pub description: Option<String>,
     pub min: f32,
     pub max: f32,
     pub role: Option<Role>,
     /// The unit that sites convert their values to.
     pub unit: Option<String>,
-    /// Computes an observation from other columns instead of reading it from the log.
+    /// Computes the value from other columns instead of reading it from the log.
     pub expression: Option<String>,
 }
 
@@ -86,7 +101,7 @@ pub struct Reference {
 impl Task {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, TaskError> {
         let path = path.as_ref();
-        let text = std::fs::read_to_string(path).map_err(|source| TaskError::Read { path: path.into(), source })?;
+        let text = read_text_file(path).map_err(|source| TaskError::Read { path: path.into(), source })?;
         Self::parse(&text).map_err(|error| TaskError::Invalid(format!("{}: {error}", path.display())))
     }
 
@@ -98,9 +113,17 @@ impl Task {
 
     /// Returns the BLAKE3 hash, in hexadecimal, of what defines the learning problem.
     ///
-    /// Formatting, column names and the reference section do not affect it.
+    /// Formatting, descriptions, `[columns]` and the reference section do not affect it.
     pub fn compute_hash(&self) -> String {
-        let definition = (&self.name, self.step_seconds, self.discount, &self.observations, &self.actions);
+        let remove_spaces = |expression: &String| expression.replace(char::is_whitespace, "");
+        let variables = [&self.inputs, &self.observations, &self.actions].map(|variables| {
+            let definitions = variables.iter().map(|Variable { name, min, max, role, unit, expression, .. }| {
+                (name, min, max, role, unit, expression.as_ref().map(remove_spaces))
+            });
+            definitions.collect::<Vec<_>>()
+        });
+        let reward = self.reward.as_ref().map(|reward| remove_spaces(&reward.expression));
+        let definition = (&self.name, self.step_seconds, self.discount, variables, reward);
         blake3::hash(&serde_json::to_vec(&definition).expect("plain data serializes")).to_hex().to_string()
     }
 
@@ -114,15 +137,25 @@ impl Task {
         if self.observations.is_empty() || self.actions.is_empty() {
             return Err("a task needs at least one [[observations]] and one [[actions]] entry".into());
         }
-        let mut names = HashSet::new();
-        for Variable { name, min, max, .. } in self.observations.iter().chain(&self.actions) {
-            if !(min.is_finite() && max.is_finite() && min < max) {
-                return Err(format!("{name:?} needs finite bounds with min < max, not min = {min} and max = {max}"));
+        match &self.reference {
+            Reference { command: Some(_), builtin: Some(_), .. } => {
+                return Err("[reference] takes either command or builtin, not both".into());
             }
-            if !names.insert(name) {
-                return Err(format!("the name {name:?} is used twice"));
+            Reference { command: Some(command), .. } if command.is_empty() => {
+                return Err("reference.command is empty; give the program and its arguments".into());
             }
+            Reference { timeout_seconds: Some(timeout), .. } if !(1e-3..=1e6).contains(timeout) => {
+                return Err(format!("reference.timeout_seconds must be between 0.001 and 1e6, not {timeout}"));
+            }
+            _ => {}
         }
-        Ok(())
+        Schema::new(self).map(drop)
     }
+}
+
+/// Reads a text file that is UTF-8 or starts with a byte-order mark, as Windows editors write them.
+pub fn read_text_file(path: &Path) -> std::io::Result<String> {
+    let mut text = String::new();
+    encoding_rs_io::DecodeReaderBytes::new(std::fs::File::open(path)?).read_to_string(&mut text)?;
+    Ok(text)
 }

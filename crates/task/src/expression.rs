@@ -1,0 +1,197 @@
+//! Expressions in a task file. `exmex` parses and evaluates them; this module binds their names to columns.
+
+use std::sync::LazyLock;
+
+use exmex::{BinOp, Express, FlatEx, FloatOpsFactory, MakeOperators, MatchLiteral, Operator};
+use regex::{Captures, Regex};
+
+use crate::table::Slot;
+
+/// A week of one-minute steps. Live advice keeps this much history for each series.
+const MAX_STEP_COUNT: usize = 10_080;
+const MAX_EXPRESSION_BYTES: usize = 2_000;
+
+/// A value that an expression reads.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Term {
+    /// The value `step_count` steps earlier; 0 is the row itself.
+    Lag {
+        slot: Slot,
+        step_count: usize,
+    },
+    /// The mean of the last `step_count` rows, the row itself included.
+    Mean {
+        slot: Slot,
+        step_count: usize,
+    },
+    Next {
+        slot: Slot,
+    },
+    Clock(ClockPart),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ClockPart {
+    HourOfDay,
+    DayOfWeek,
+    DayOfYear,
+}
+
+/// The names that an expression may use.
+pub(crate) struct Scope<'a> {
+    /// All columns, in evaluation order.
+    pub columns: &'a [(&'a str, Slot)],
+    /// The index of the column being defined; `columns.len()` for the reward.
+    pub own_index: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Expression {
+    compiled: FlatEx<f64, Operators, Literal>,
+    pub terms: Vec<Term>,
+}
+
+static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x)
+        (?<number>(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?)
+        | (?<window>lag|mean|next) \s*\(\s* (?<column>\w+|\{[^}]*\}) \s* (?:,\s*(?<steps>[0-9]+)\s*)? \)
+        | (?<function>\w+) \s*\(
+        | (?<name>\w+|\{[^}]*\})
+        | \*\* | \S";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+impl Expression {
+    pub fn compile(text: &str, scope: &Scope) -> Result<Self, String> {
+        if text.len() > MAX_EXPRESSION_BYTES {
+            return Err(format!("it is longer than {MAX_EXPRESSION_BYTES} bytes; split it into [[inputs]]"));
+        }
+        let (mut rewritten, mut terms) = (String::new(), Vec::new());
+        for token in TOKEN.captures_iter(text) {
+            let previous = rewritten.trim_end().chars().last();
+            if let Some(term) = scope.bind_term(&token)? {
+                // exmex orders variables by name, so zero-padded indexes keep the order of `terms`.
+                rewritten += &format!("{{{:04}}}", terms.len());
+                terms.push(term);
+                continue;
+            }
+            rewritten += match &token[0] {
+                "pi" => "PI",
+                "**" => "^",
+                // exmex reads -x^2 as (-x)^2, which would silently flip the sign of a quadratic cost.
+                "-" if previous.is_none_or(|previous| "(,+-*/<>=".contains(previous)) => "0~",
+                other => other,
+            };
+            if token.name("number").is_some() {
+                rewritten.push(' ');
+            }
+        }
+        let compiled = FlatEx::parse(&rewritten).map_err(|_| {
+            "it is not a valid expression; check its parentheses, operators and argument counts".to_string()
+        })?;
+        Ok(Self { compiled, terms })
+    }
+
+    /// `values` holds one value for each of `self.terms`.
+    pub fn evaluate(&self, values: &[f64]) -> f64 {
+        self.compiled.eval(values).expect("there is one value for each term")
+    }
+}
+
+impl Scope<'_> {
+    /// Returns the term that `token` stands for, or `None` for a number, function, constant or operator.
+    fn bind_term(&self, token: &Captures) -> Result<Option<Term>, String> {
+        if let Some(window) = token.name("window") {
+            let (name, step_count) = (&token["column"], token.name("steps").map(|steps| steps.as_str().parse()));
+            return match (window.as_str(), step_count) {
+                ("next", None) if self.own_index == self.columns.len() => {
+                    Ok(Some(Term::Next { slot: self.find_column(name)?.1 }))
+                }
+                ("next", _) => Err("next(name) takes one column and is only available to the reward".into()),
+                ("lag", Some(Ok(step_count @ 1..=MAX_STEP_COUNT))) => match self.find_column(name)? {
+                    (index, _) if index == self.own_index => Err("it refers to its own past values".into()),
+                    (_, slot) => Ok(Some(Term::Lag { slot, step_count })),
+                },
+                ("mean", Some(Ok(step_count @ 1..=MAX_STEP_COUNT))) => {
+                    Ok(Some(Term::Mean { slot: self.find_earlier_column(name)?, step_count }))
+                }
+                (function, _) => Err(format!("{function}(name, steps) needs between 1 and {MAX_STEP_COUNT} steps")),
+            };
+        }
+        if let Some(function) = token.name("function").map(|function| function.as_str()) {
+            return match function {
+                "lag" | "mean" | "next" => Err(format!("{function} takes a column name, not an expression")),
+                _ if Operators::make().iter().any(|operator| operator.repr() == function) => Ok(None),
+                _ => Err(format!("the function {function:?} is unknown")),
+            };
+        }
+        let Some(name) = token.name("name").map(|name| name.as_str()) else { return Ok(None) };
+        // An observation may be named after the clock part that defines it.
+        match (name, self.find_earlier_column(name)) {
+            (_, Ok(slot)) => Ok(Some(Term::Lag { slot, step_count: 0 })),
+            ("pi", _) => Ok(None),
+            ("hour_of_day", _) => Ok(Some(Term::Clock(ClockPart::HourOfDay))),
+            ("day_of_week", _) => Ok(Some(Term::Clock(ClockPart::DayOfWeek))),
+            ("day_of_year", _) => Ok(Some(Term::Clock(ClockPart::DayOfYear))),
+            (_, Err(message)) => Err(message),
+        }
+    }
+
+    fn find_column(&self, name: &str) -> Result<(usize, Slot), String> {
+        let name = name.trim_matches(['{', '}']);
+        match self.columns.iter().position(|&(column_name, _)| column_name == name) {
+            Some(index) => Ok((index, self.columns[index].1)),
+            None => Err(format!("{name:?} is not an input, observation or action; declare it under [[inputs]]")),
+        }
+    }
+
+    fn find_earlier_column(&self, name: &str) -> Result<Slot, String> {
+        match self.find_column(name)? {
+            (index, slot) if index < self.own_index => Ok(slot),
+            _ => Err(format!(
+                "{name:?} is not known yet in the same row (the order is inputs, observations, actions); \
+                 move it up or use lag({name}, 1)"
+            )),
+        }
+    }
+}
+
+/// exmex's operators, plus comparisons that give 0 or 1, and `0~x` for negation that binds more loosely than `^`.
+#[derive(Clone, Debug)]
+struct Operators;
+
+impl MakeOperators<f64> for Operators {
+    fn make<'a>() -> Vec<Operator<'a, f64>> {
+        let binary = |symbol, prio, apply| Operator::make_bin(symbol, BinOp { apply, prio, is_commutative: false });
+        let mut operators = vec![
+            binary("<", 1, |left, right| f64::from(left < right)),
+            binary("<=", 1, |left, right| f64::from(left <= right)),
+            binary(">", 1, |left, right| f64::from(left > right)),
+            binary(">=", 1, |left, right| f64::from(left >= right)),
+            binary("==", 1, |left, right| f64::from(left == right)),
+            binary("+", 2, |left, right| left + right),
+            Operator::make_bin_unary(
+                "-",
+                BinOp { apply: |left, right| left - right, prio: 2, is_commutative: false },
+                |value: f64| -value,
+            ),
+            binary("*", 3, |left, right| left * right),
+            binary("/", 3, |left, right| left / right),
+            binary("~", 4, |left, right| left - right),
+            binary("^", 5, f64::powf),
+        ];
+        let is_named = |operator: &Operator<f64>| operator.repr().starts_with(char::is_alphabetic);
+        operators.extend(FloatOpsFactory::make().into_iter().filter(is_named));
+        operators
+    }
+}
+
+/// Numbers with an optional exponent, which exmex's default literals lack.
+#[derive(Clone, Debug)]
+struct Literal;
+
+impl MatchLiteral for Literal {
+    fn is_literal(text: &str) -> Option<&str> {
+        TOKEN.captures(text)?.name("number").filter(|number| number.start() == 0).map(|number| number.as_str())
+    }
+}

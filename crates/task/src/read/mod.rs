@@ -1,0 +1,138 @@
+//! Reads files into one table, in file order and in the task's units.
+
+mod cells;
+mod csv;
+mod daylight_saving;
+mod dialect;
+mod file_reader;
+mod layout;
+mod live;
+mod number;
+mod parquet;
+mod source;
+mod timestamp;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+
+use dialect::Dialect;
+use file_reader::FileReader;
+use layout::{ValueColumns, describe_names};
+pub(crate) use live::{LiveReader, LiveRow};
+use source::{FileLabel, Source};
+
+use crate::settings::Settings;
+use crate::table::{Slot, Table};
+use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
+
+/// The series index of a row that sorting removes.
+pub(crate) const SKIPPED_SERIES: u32 = u32::MAX;
+
+/// Table rows that come from consecutive lines of one file.
+struct Origin {
+    start_row: u32,
+    file_index: u32,
+    start_line: u64,
+}
+
+/// Maps a table row, before sorting, to its file and line.
+#[derive(Default)]
+pub(crate) struct Origins {
+    labels: Vec<FileLabel>,
+    runs: Vec<Origin>,
+}
+
+impl Origins {
+    /// Records that `row`, the table's newest, comes from the newest file.
+    fn push_row(&mut self, row: u32, line: u64) {
+        let file_index = self.labels.len() as u32 - 1;
+        let continues_run =
+            |run: &Origin| run.file_index == file_index && run.start_line + u64::from(row - run.start_row) == line;
+        if !self.runs.last().is_some_and(continues_run) {
+            self.runs.push(Origin { start_row: row, file_index, start_line: line });
+        }
+    }
+
+    pub fn describe_row(&self, row: u32) -> String {
+        let run = &self.runs[self.runs.partition_point(|run| run.start_row <= row) - 1];
+        self.labels[run.file_index as usize].describe_line(run.start_line + u64::from(row - run.start_row))
+    }
+}
+
+/// Everything that has been read so far.
+pub(crate) struct RawRows {
+    pub table: Table,
+    /// For each table row, an index into `series_names`, or [`SKIPPED_SERIES`].
+    pub series_indexes: Vec<u32>,
+    pub series_names: Vec<String>,
+    series_by_name: HashMap<String, u32>,
+    pub origins: Origins,
+    /// For each field, whether any file has its column or tag.
+    is_present: Vec<bool>,
+    pub report: ImportReport,
+}
+
+impl RawRows {
+    fn new(settings: &Settings) -> Self {
+        Self {
+            table: Table::new(&settings.task),
+            series_indexes: Vec::new(),
+            series_names: Vec::new(),
+            series_by_name: HashMap::new(),
+            origins: Origins::default(),
+            is_present: vec![false; settings.fields.len()],
+            report: ImportReport::default(),
+        }
+    }
+
+    fn intern_series(&mut self, name: &str) -> u32 {
+        self.series_by_name.get(name).copied().unwrap_or_else(|| {
+            let index = self.series_names.len() as u32;
+            self.series_names.push(name.into());
+            self.series_by_name.insert(name.into(), index);
+            index
+        })
+    }
+}
+
+/// `is_required` says for each field whether some file must have it.
+pub(crate) fn read_files(paths: &[PathBuf], settings: &Settings, is_required: &[bool]) -> Result<RawRows, ImportError> {
+    let mut rows = RawRows::new(settings);
+    let mut last_file_columns = String::new();
+    for (path, dialect) in paths.iter().zip(Dialect::detect_all(paths, settings)?) {
+        let Source { label, layout, header_line, batches } = Source::open(path, settings)?;
+        let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let default_series = if settings.format.series_from_file_name { &file_stem } else { "" };
+        let mut reader = FileReader::new(settings, dialect, label, layout, default_series, &mut rows);
+        reader.check_header_units(header_line)?;
+        for batch in batches {
+            reader.read_batch(&batch?, &mut rows)?;
+        }
+        last_file_columns = match reader.layout.values {
+            ValueColumns::Wide(_) => format!("The columns are {}", describe_names(&reader.layout.names)),
+            ValueColumns::Long { .. } => format!("Unused tags are {}", describe_names(&reader.list_other_tags())),
+        };
+        reader.resolve_daylight_saving(&mut rows);
+    }
+    check_columns(&mut rows, settings, is_required, &last_file_columns)?;
+    Ok(rows)
+}
+
+fn check_columns(rows: &mut RawRows, settings: &Settings, is_required: &[bool], hint: &str) -> Result<(), ImportError> {
+    let files = match &rows.origins.labels[..] {
+        [label] => label.name.clone(),
+        labels => format!("all {} files", labels.len()),
+    };
+    for (index, field) in settings.schema.get_logged_fields().filter(|&(index, _)| !rows.is_present[index]) {
+        let absence = format!("{files}: the column {:?} is missing", settings.fields[index].tag);
+        if field.slot == Slot::Terminal {
+            let message = || format!("{absence}, so no row is terminal");
+            rows.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), message);
+        } else if is_required[index] {
+            let remedy = format!("if it has another name, give that as format.columns.{}", field.name);
+            let error = ImportError::new(ImportErrorKind::MissingColumn, format!("{absence}; {remedy}. {hint}"));
+            return Err(error.with_task_column(&field.name));
+        }
+    }
+    Ok(())
+}

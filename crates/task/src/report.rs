@@ -1,0 +1,93 @@
+//! What import kept and dropped, and why. A report quotes the log, so it stays at the site.
+
+use jiff::Timestamp;
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ImportReport {
+    pub transition_count: usize,
+    /// Transitions without a successor.
+    pub terminal_count: usize,
+    /// Rows in the files, without headers and empty rows.
+    pub row_count: usize,
+    pub series_count: usize,
+    pub first_timestamp: Option<Timestamp>,
+    pub last_timestamp: Option<Timestamp>,
+    pub skipped_rows: SkippedRows,
+    pub dropped_transitions: DroppedTransitions,
+    pub columns: Vec<ColumnReport>,
+    pub warnings: Vec<Warning>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct SkippedRows {
+    /// Units, totals, repeated headers, truncated rows and rows without a timestamp.
+    pub not_data: usize,
+    /// Rows of a long layout whose tag the task does not use.
+    pub other_tag: usize,
+    pub duplicate: usize,
+    /// Local times that do not exist, or that occur twice and cannot be told apart.
+    pub daylight_saving: usize,
+    pub between_steps: usize,
+}
+
+/// Each dropped transition is counted once, under the first cause found.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct DroppedTransitions {
+    /// The series continues, but not one step later.
+    pub gap: usize,
+    /// A lag or mean reaches back past the start of the series or a gap.
+    pub history: usize,
+    pub missing_value: usize,
+    pub invalid_value: usize,
+    pub out_of_range: usize,
+}
+
+/// Counts and statistics of the rows that are on a step. The statistics are of usable values, in the task's unit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ColumnReport {
+    pub name: String,
+    pub missing_count: usize,
+    pub invalid_count: usize,
+    pub out_of_range_count: usize,
+    pub min: Option<f32>,
+    pub mean: Option<f32>,
+    pub max: Option<f32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WarningKind {
+    AbsentColumn,
+    SkippedRow,
+    StatusText,
+    OutOfRange,
+    DaylightSaving,
+    NoTimeZone,
+    Resampled,
+    FrozenSensor,
+    OutageZeros,
+    ConstantSetpoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Warning {
+    pub kind: WarningKind,
+    /// The task's name for the column.
+    pub column: Option<String>,
+    pub message: String,
+}
+
+impl ImportReport {
+    /// Keeps the first warning of each kind for each column, so that the report's size is bounded.
+    pub(crate) fn add_warning(&mut self, kind: WarningKind, column: Option<&str>, message: impl FnOnce() -> String) {
+        if !self.warnings.iter().any(|warning| warning.kind == kind && warning.column.as_deref() == column) {
+            self.warnings.push(Warning { kind, column: column.map(String::from), message: message() });
+        }
+    }
+}
+
+/// Converts a table's timestamp, which reading has checked to be in range.
+pub(crate) fn convert_timestamp(microseconds: i64) -> Timestamp {
+    Timestamp::from_microsecond(microseconds).expect("timestamps are checked when they are read")
+}

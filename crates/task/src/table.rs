@@ -1,0 +1,168 @@
+//! The rows of a log while it is imported.
+//!
+//! The table has the layout of [`crate::Log`], so the last stage hands over its buffers instead of copying them.
+//! A cell without a usable value holds a non-finite marker that says why.
+
+use std::ops::Range;
+
+use crate::Task;
+
+/// An empty cell. Another row with the same timestamp, or a held value, may still fill it.
+pub(crate) const MISSING: f64 = f64::NAN;
+/// Status text, a missing-value marker, a bad quality flag, or an expression without a finite result.
+pub(crate) const INVALID: f64 = f64::INFINITY;
+pub(crate) const OUT_OF_RANGE: f64 = f64::NEG_INFINITY;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slot {
+    Input(usize),
+    Observation(usize),
+    Action(usize),
+    Reward,
+    Terminal,
+}
+
+/// Consecutive table rows of one series.
+#[derive(Clone, Debug)]
+pub(crate) struct SeriesRows {
+    pub series_index: usize,
+    pub rows: Range<usize>,
+}
+
+/// The values that `Table::terminals` indexes.
+const TERMINAL_VALUES: [f64; 4] = [0.0, 1.0, MISSING, INVALID];
+
+#[derive(Clone, Default)]
+pub(crate) struct Table {
+    input_count: usize,
+    pub observation_count: usize,
+    pub action_count: usize,
+    /// Unix time in microseconds.
+    pub timestamps: Vec<i64>,
+    /// Double precision, because the difference of two readings of a cumulative meter needs it.
+    inputs: Vec<f64>,
+    pub observations: Vec<f32>,
+    pub actions: Vec<f32>,
+    pub rewards: Vec<f32>,
+    terminals: Vec<u8>,
+}
+
+impl Table {
+    pub fn new(task: &Task) -> Self {
+        Self {
+            input_count: task.inputs.len(),
+            observation_count: task.observations.len(),
+            action_count: task.actions.len(),
+            ..Self::default()
+        }
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.timestamps.len()
+    }
+
+    /// Appends a row of missing values and returns its index.
+    pub fn push_row(&mut self, timestamp: i64) -> usize {
+        self.resize(self.count_rows() + 1);
+        let row = self.count_rows() - 1;
+        self.timestamps[row] = timestamp;
+        row
+    }
+
+    /// Appends a copy of a row of `source` and returns its index.
+    pub fn append_row(&mut self, source: &Self, row: usize) -> usize {
+        self.timestamps.push(source.timestamps[row]);
+        self.inputs.extend(&source.inputs[row * self.input_count..][..self.input_count]);
+        self.observations.extend(source.get_observation(row));
+        self.actions.extend(source.get_action(row));
+        self.rewards.push(source.rewards[row]);
+        self.terminals.push(source.terminals[row]);
+        self.count_rows() - 1
+    }
+
+    pub fn remove_first_rows(&mut self, row_count: usize) {
+        (row_count..self.count_rows()).for_each(|row| self.copy_row(row, row - row_count));
+        self.resize(self.count_rows() - row_count);
+    }
+
+    /// Truncates the table, or extends it with rows of missing values.
+    pub fn resize(&mut self, row_count: usize) {
+        self.timestamps.resize(row_count, 0);
+        self.inputs.resize(row_count * self.input_count, MISSING);
+        self.observations.resize(row_count * self.observation_count, f32::NAN);
+        self.actions.resize(row_count * self.action_count, f32::NAN);
+        self.rewards.resize(row_count, f32::NAN);
+        self.terminals.resize(row_count, 2);
+    }
+
+    #[inline]
+    pub fn get_value(&self, row: usize, slot: Slot) -> f64 {
+        match slot {
+            Slot::Input(index) => self.inputs[row * self.input_count + index],
+            Slot::Observation(index) => self.observations[row * self.observation_count + index].into(),
+            Slot::Action(index) => self.actions[row * self.action_count + index].into(),
+            Slot::Reward => self.rewards[row].into(),
+            Slot::Terminal => TERMINAL_VALUES[usize::from(self.terminals[row])],
+        }
+    }
+
+    #[inline]
+    pub fn set_value(&mut self, row: usize, slot: Slot, value: f64) {
+        match slot {
+            Slot::Input(index) => self.inputs[row * self.input_count + index] = value,
+            Slot::Observation(index) => self.observations[row * self.observation_count + index] = value as f32,
+            Slot::Action(index) => self.actions[row * self.action_count + index] = value as f32,
+            Slot::Reward => self.rewards[row] = value as f32,
+            Slot::Terminal if value.is_nan() => self.terminals[row] = 2,
+            Slot::Terminal => self.terminals[row] = if value == 0.0 || value == 1.0 { value as u8 } else { 3 },
+        }
+    }
+
+    pub fn is_terminal(&self, row: usize) -> bool {
+        self.get_value(row, Slot::Terminal) == 1.0
+    }
+
+    pub fn get_observation(&self, row: usize) -> &[f32] {
+        &self.observations[row * self.observation_count..][..self.observation_count]
+    }
+
+    pub fn get_action(&self, row: usize) -> &[f32] {
+        &self.actions[row * self.action_count..][..self.action_count]
+    }
+
+    #[inline]
+    pub fn copy_row(&mut self, source: usize, destination: usize) {
+        if source != destination {
+            self.timestamps[destination] = self.timestamps[source];
+            copy_block_row(&mut self.inputs, self.input_count, source, destination);
+            copy_block_row(&mut self.observations, self.observation_count, source, destination);
+            copy_block_row(&mut self.actions, self.action_count, source, destination);
+            self.rewards[destination] = self.rewards[source];
+            self.terminals[destination] = self.terminals[source];
+        }
+    }
+
+    /// Moves row `order[index]` to `index`, in place. `order` must be a permutation of all rows.
+    pub fn permute_rows(&mut self, order: &[u32]) {
+        let spare_row = self.push_row(0);
+        let mut is_done = vec![false; order.len()];
+        for start in 0..order.len() {
+            if is_done[start] || order[start] as usize == start {
+                continue;
+            }
+            self.copy_row(start, spare_row);
+            let mut destination = start;
+            while !std::mem::replace(&mut is_done[destination], true) {
+                let source = order[destination] as usize;
+                self.copy_row(if source == start { spare_row } else { source }, destination);
+                destination = source;
+            }
+        }
+        self.resize(spare_row);
+    }
+}
+
+#[inline]
+pub(crate) fn copy_block_row<T: Copy>(block: &mut [T], width: usize, source: usize, destination: usize) {
+    block.copy_within(source * width..(source + 1) * width, destination * width);
+}

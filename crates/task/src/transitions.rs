@@ -1,0 +1,105 @@
+//! Keeps the rows that start or end a usable transition, and counts the transitions that it drops.
+
+use crate::align::AlignedRows;
+use crate::report::convert_timestamp;
+use crate::settings::Settings;
+use crate::table::{INVALID, Slot, Table, copy_block_row};
+use crate::{ImportReport, Log, Segment};
+
+pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {
+    let AlignedRows { mut table, chains, series_names, mut report, .. } = rows;
+    let history_step_count = settings.schema.count_history_steps().into_iter().max().unwrap_or(0);
+    let (mut segments, mut used_series_names) = (Vec::<Segment>::new(), Vec::<String>::new());
+    let (mut kept_count, dropped) = (0, &mut report.dropped_transitions);
+    for (chain_index, chain) in chains.iter().enumerate() {
+        let mut is_segment_open = false;
+        for row in chain.rows.clone() {
+            let is_terminal = table.is_terminal(row);
+            let has_successor = row + 1 < chain.rows.end;
+            let marker = (is_terminal || has_successor).then(|| find_marker(&table, row, is_terminal));
+            match marker {
+                None => {
+                    let continues =
+                        chains.get(chain_index + 1).is_some_and(|next| next.series_index == chain.series_index);
+                    dropped.gap += usize::from(continues);
+                }
+                Some(Some(marker)) if marker.is_nan() && row < chain.rows.start + history_step_count => {
+                    dropped.history += 1
+                }
+                Some(Some(marker)) if marker.is_nan() => dropped.missing_value += 1,
+                Some(Some(marker)) if marker > 0.0 => dropped.invalid_value += 1,
+                Some(Some(_)) => dropped.out_of_range += 1,
+                Some(None) => {}
+            }
+            let starts_transition = marker == Some(None);
+            if !starts_transition && !is_segment_open {
+                continue;
+            }
+            table.copy_row(row, kept_count);
+            if !is_segment_open {
+                let name = &series_names[chain.series_index];
+                if used_series_names.last() != Some(name) {
+                    used_series_names.push(name.clone());
+                }
+                let (series_index, start_microseconds) = (used_series_names.len() - 1, table.timestamps[kept_count]);
+                segments.push(Segment {
+                    series_index,
+                    start_microseconds,
+                    start_row: kept_count,
+                    end_row: 0,
+                    is_terminal,
+                });
+            }
+            if !starts_transition {
+                replace_unusable_outcome(&mut table, kept_count);
+            }
+            kept_count += 1;
+            let segment = segments.last_mut().expect("a segment is open");
+            (segment.end_row, segment.is_terminal) = (kept_count, starts_transition && is_terminal);
+            is_segment_open = starts_transition;
+        }
+    }
+    table.resize(kept_count);
+    report.first_timestamp = segments.iter().map(|segment| segment.start_microseconds).min().map(convert_timestamp);
+    report.last_timestamp =
+        segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
+
+    let Table { observation_count, action_count, mut observations, mut actions, mut rewards, .. } = table;
+    [&mut observations, &mut actions, &mut rewards].into_iter().for_each(Vec::shrink_to_fit);
+    let log = Log {
+        observation_count,
+        action_count,
+        observations,
+        actions,
+        rewards,
+        segments,
+        series_names: used_series_names,
+    };
+    report.transition_count = log.count_transitions();
+    report.terminal_count = log.segments.iter().filter(|segment| segment.is_terminal).count();
+    report.series_count = log.series_names.len();
+    (log, report)
+}
+
+/// Returns the first unusable value of the transition that starts at `row`.
+fn find_marker(table: &Table, row: usize, is_terminal: bool) -> Option<f32> {
+    let next_observation = if is_terminal { &[] } else { table.get_observation(row + 1) };
+    let blocks = [table.get_observation(row), table.get_action(row), &table.rewards[row..=row], next_observation];
+    // The fold has no early exit, so it is vectorized.
+    let is_usable = |block: &&[f32]| block.iter().fold(true, |is_usable, value| is_usable & value.is_finite());
+    let marker = blocks
+        .into_iter()
+        .find(|block| !is_usable(block))
+        .and_then(|block| block.iter().find(|value| !value.is_finite()));
+    marker.copied().or((table.get_value(row, Slot::Terminal) == INVALID).then_some(f32::INFINITY))
+}
+
+/// A row that is only a successor may lack an action and a reward, but a [`Log`] holds only finite values.
+fn replace_unusable_outcome(table: &mut Table, row: usize) {
+    if table.get_action(row).iter().any(|value| !value.is_finite()) {
+        copy_block_row(&mut table.actions, table.action_count, row - 1, row);
+    }
+    if !table.rewards[row].is_finite() {
+        table.rewards[row] = table.rewards[row - 1];
+    }
+}

@@ -1,0 +1,71 @@
+use std::path::PathBuf;
+
+use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, LogFormat, Task, import_log};
+use tempfile::TempDir;
+
+pub const TASK: &str = r#"
+name = "test"
+step_seconds = 300
+discount = 0.99
+columns = { series = "series", terminal = "terminal" }
+observations = [
+    { name = "outdoor_temperature", min = -40, max = 45, unit = "degC" },
+    { name = "load", min = 0, max = 5000, unit = "kW" },
+]
+actions = [{ name = "setpoint", min = 50, max = 120, unit = "degC" }]
+"#;
+
+/// 2024-03-14T10:00:00Z
+pub const START_SECONDS: i64 = 1_710_410_400;
+
+pub const ROWS: [[f32; 4]; 4] =
+    [[-1.5, 1200.5, 80.0, -0.25], [-2.5, 1300.25, 81.5, -0.5], [0.75, 900.0, 79.0, -1.0], [3.0, 850.5, 78.5, -2.0]];
+
+pub fn parse_task() -> Task {
+    Task::parse(TASK).unwrap()
+}
+
+/// Returns [`ROWS`] as one series without a name.
+pub fn build_clean_log() -> Log {
+    let mut builder = LogBuilder::new(&parse_task());
+    builder.start_segment("", START_SECONDS);
+    ROWS.iter().for_each(|row| builder.push_row(&row[..2], &row[2..3], row[3], false));
+    builder.build_log()
+}
+
+pub fn write_files(contents: &[impl AsRef<[u8]>]) -> (TempDir, Vec<PathBuf>) {
+    let directory = tempfile::tempdir().unwrap();
+    let paths: Vec<_> = (0..contents.len()).map(|index| directory.path().join(format!("log{index}.csv"))).collect();
+    paths.iter().zip(contents).for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    (directory, paths)
+}
+
+pub fn import_files(
+    task: &str,
+    contents: &[impl AsRef<[u8]>],
+    format: &str,
+) -> Result<(Log, ImportReport), ImportError> {
+    let format: LogFormat = toml::from_str(format).unwrap();
+    let (directory, _) = write_files(contents);
+    import_log(&Task::parse(task).unwrap(), &[directory.path()], &format)
+}
+
+pub fn import_file(content: impl AsRef<[u8]>, format: &str) -> Result<(Log, ImportReport), ImportError> {
+    import_files(TASK, &[content], format)
+}
+
+#[track_caller]
+pub fn assert_clean(content: impl AsRef<[u8]>, format: &str) -> ImportReport {
+    let context = String::from_utf8_lossy(content.as_ref()).into_owned();
+    let (log, report) = import_file(content, format).unwrap_or_else(|error| panic!("{error}\n{context}"));
+    assert_eq!(log, build_clean_log(), "{context}");
+    report
+}
+
+#[track_caller]
+pub fn assert_refused(content: impl AsRef<[u8]>, format: &str, expected_parts: &[&str]) {
+    let message = import_file(content, format).expect_err("the log should be refused").to_string();
+    for part in expected_parts {
+        assert!(message.contains(part), "{message:?} lacks {part:?}");
+    }
+}
