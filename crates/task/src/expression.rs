@@ -66,29 +66,51 @@ impl Expression {
         if text.len() > MAX_EXPRESSION_BYTES {
             return Err(format!("it is longer than {MAX_EXPRESSION_BYTES} bytes; split it into [[inputs]]"));
         }
+        const MALFORMED: &str = "it is not a valid expression; check its parentheses, operators and argument counts";
         let (mut rewritten, mut terms) = (String::new(), Vec::new());
+        // For each open parenthesis, the two-argument function that it belongs to, and whether its comma has passed.
+        let mut open_calls = Vec::new();
         for token in TOKEN.captures_iter(text) {
-            let previous = rewritten.trim_end().chars().last();
-            if let Some(term) = scope.bind_term(&token)? {
+            let starts_operand = rewritten.trim_end().chars().last().is_none_or(|last| "(+-*/<>=~".contains(last));
+            let function = token.name("function").map(|function| function.as_str());
+            let replacement = match (scope.bind_term(&token)?, &token[0]) {
                 // exmex orders variables by name, so zero-padded indexes keep the order of `terms`.
-                rewritten += &format!("{{{:04}}}", terms.len());
-                terms.push(term);
-                continue;
-            }
-            rewritten += match &token[0] {
-                "pi" => "PI",
-                "**" => "^",
+                (Some(term), _) => {
+                    terms.push(term);
+                    format!("{{{:04}}}", terms.len())
+                }
+                (_, "pi") => "PI".into(),
+                (_, "**") => "^".into(),
                 // exmex reads -x^2 as (-x)^2, which would silently flip the sign of a quadratic cost.
-                "-" if previous.is_none_or(|previous| "(,+-*/<>=".contains(previous)) => "0~",
-                other => other,
+                (_, "-") if starts_operand => "(-1)~".into(),
+                // exmex cannot parse max(a, min(b, c)), so calls are given to it as ((a) max (b)).
+                _ if matches!(function, Some("min" | "max" | "atan2")) => {
+                    open_calls.push((function, false));
+                    "((".into()
+                }
+                (_, text) if text.ends_with('(') => {
+                    open_calls.push((None, false));
+                    text.into()
+                }
+                (_, ",") => match open_calls.last_mut() {
+                    Some((Some(function), has_comma @ false)) => {
+                        *has_comma = true;
+                        format!("){function}(")
+                    }
+                    _ => return Err(MALFORMED.into()),
+                },
+                (_, ")") => match open_calls.pop() {
+                    Some((Some(_), true)) => "))".into(),
+                    Some((None, _)) => ")".into(),
+                    _ => return Err(MALFORMED.into()),
+                },
+                (_, text) if token.name("number").is_some() => format!("{text} "),
+                (_, text) if "+-*/^<>=".contains(text) => text.into(),
+                _ => return Err(MALFORMED.into()),
             };
-            if token.name("number").is_some() {
-                rewritten.push(' ');
-            }
+            rewritten += &replacement;
         }
-        let compiled = FlatEx::parse(&rewritten).map_err(|_| {
-            "it is not a valid expression; check its parentheses, operators and argument counts".to_string()
-        })?;
+        let compiled = FlatEx::parse(&rewritten).map_err(|_| MALFORMED)?;
         Ok(Self { compiled, terms })
     }
 
@@ -156,7 +178,7 @@ impl Scope<'_> {
     }
 }
 
-/// exmex's operators, plus comparisons that give 0 or 1, and `0~x` for negation that binds more loosely than `^`.
+/// exmex's operators, plus comparisons that give 0 or 1, and a product `~` that binds between `/` and `^`.
 #[derive(Clone, Debug)]
 struct Operators;
 
@@ -177,7 +199,7 @@ impl MakeOperators<f64> for Operators {
             ),
             binary("*", 3, |left, right| left * right),
             binary("/", 3, |left, right| left / right),
-            binary("~", 4, |left, right| left - right),
+            binary("~", 4, |left, right| left * right),
             binary("^", 5, f64::powf),
         ];
         let is_named = |operator: &Operator<f64>| operator.repr().starts_with(char::is_alphabetic);

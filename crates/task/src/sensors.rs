@@ -146,8 +146,7 @@ impl Statistics {
     fn check_sensor(&self, field: &Field, describe_row: impl Fn(usize) -> String, report: &mut ImportReport) {
         let name = &field.name;
         // A flag or a tariff rests most of the time. A measurement, even a coarse one, changes often.
-        let is_measurement =
-            10 * self.change_count >= self.step_count - self.frozen_step_count && self.change_count > 0;
+        let is_measurement = 10 * self.change_count >= (self.step_count - self.frozen_step_count).max(FROZEN_ROW_COUNT);
         let Run { start_row, row_count, value } = self.longest_run;
         if self.change_count == 0 && self.step_count >= FROZEN_ROW_COUNT {
             let message = || format!("{name} never changes within a series; if it is a sensor, it is frozen");

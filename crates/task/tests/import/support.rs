@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, LogFormat, Task, import_log};
+use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, LogFormat, Task, WarningKind, import_log};
 use tempfile::TempDir;
 
 pub const TASK: &str = r#"
@@ -68,4 +68,36 @@ pub fn assert_refused(content: impl AsRef<[u8]>, format: &str, expected_parts: &
     for part in expected_parts {
         assert!(message.contains(part), "{message:?} lacks {part:?}");
     }
+}
+
+pub const HEADER: &str = "timestamp,outdoor_temperature,load,setpoint,reward";
+
+/// [`ROWS`] as text.
+pub const CLEAN_CSV: &str = "\
+timestamp,outdoor_temperature,load,setpoint,reward
+2024-03-14T10:00:00Z,-1.5,1200.5,80,-0.25
+2024-03-14T10:05:00Z,-2.5,1300.25,81.5,-0.5
+2024-03-14T10:10:00Z,0.75,900,79,-1
+2024-03-14T10:15:00Z,3,850.5,78.5,-2
+";
+
+/// Returns [`CLEAN_CSV`] with `transform` applied to its data lines.
+pub fn transform_lines(transform: impl FnOnce(&mut Vec<String>)) -> String {
+    let mut lines: Vec<_> = CLEAN_CSV.lines().skip(1).map(String::from).collect();
+    transform(&mut lines);
+    format!("{HEADER}\n{}\n", lines.join("\n"))
+}
+
+/// Returns a log with a row for each timestamp, whose load is the row's index in the file.
+pub fn create_indexed_csv(timestamps: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
+    let lines = timestamps.into_iter().enumerate().map(|(index, timestamp)| format!("{timestamp},1,{index},80,-1\n"));
+    format!("{HEADER}\n{}", lines.collect::<String>())
+}
+
+pub fn list_loads(log: &Log) -> Vec<f32> {
+    (0..log.count_rows()).map(|row| log.get_observation(row)[1]).collect()
+}
+
+pub fn find_warning(report: &ImportReport, kind: WarningKind) -> Option<&str> {
+    report.warnings.iter().find(|warning| warning.kind == kind).map(|warning| warning.message.as_str())
 }

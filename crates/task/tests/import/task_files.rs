@@ -1,0 +1,50 @@
+use pessimist_task::Task;
+
+use crate::expressions::add_observation;
+use crate::support::*;
+
+fn compute_hash(text: &str) -> String {
+    Task::parse(text).unwrap().compute_hash()
+}
+
+#[test]
+fn the_hash_covers_the_learning_problem_only() {
+    let reformatted = toml::to_string(&parse_task()).unwrap().replace('\n', " # comment\r\n");
+    for text in
+        [reformatted, format!("{TASK}description = 'x'\nreference.builtin = 'log'"), TASK.replace("300", "300.0")]
+    {
+        assert_eq!(compute_hash(&text), compute_hash(TASK));
+    }
+    for (old, new) in [("300", "600"), ("0.99", "0.9"), ("5000", "6000"), ("kW", "MW"), ("load", "heat")] {
+        assert_ne!(compute_hash(&TASK.replace(old, new)), compute_hash(TASK));
+    }
+    assert_eq!(compute_hash(&add_observation("load+1")), compute_hash(&add_observation("load + 1")));
+    assert_ne!(compute_hash(&add_observation("load+1")), compute_hash(&add_observation("load + 2")));
+}
+
+#[test]
+fn files_saved_on_windows_are_read() {
+    let text = format!("\u{feff}{}", TASK.replace('\n', "\r\n"));
+    let (_directory, paths) =
+        write_files(&[text.clone().into_bytes(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()]);
+    paths.iter().for_each(|path| assert_eq!(Task::load(path).unwrap(), parse_task()));
+}
+
+#[test]
+fn invalid_tasks_are_refused() {
+    let cases = [
+        ("300", "0", "step_seconds"),
+        ("0.99", "1.5", "discount"),
+        ("0.99", "nan", "discount"),
+        ("5000", "-1", "\"load\" needs finite bounds"),
+        ("5000", "inf", "\"load\" needs finite bounds"),
+        ("\"load\"", "\"reward\"", "used twice"),
+        ("discount", "discont", "discont"),
+        ("unit = \"kW\"", "role = \"noise\"", "disturbance"),
+        ("name = \"test\"", "name = 'x'\nreference = { command = ['x'], builtin = 'y' }", "not both"),
+    ];
+    for (old, new, expected) in cases {
+        let message = Task::parse(&TASK.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -1,0 +1,195 @@
+use pessimist_task::WarningKind;
+use proptest::prelude::*;
+
+use crate::support::*;
+
+fn encode_utf_16(text: &str) -> Vec<u8> {
+    text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+}
+
+fn use_decimal_commas() -> String {
+    CLEAN_CSV.replace(',', ";").replace('.', ",")
+}
+
+#[test]
+fn delimiters_line_ends_and_quotes() {
+    for delimiter in [",", ";", "\t", "|", ", ", "\", \""] {
+        for line_end in ["\n", "\r\n", "\r"] {
+            let quote = if delimiter.contains('"') { "\"" } else { "" };
+            let lines = CLEAN_CSV.lines().map(|line| format!("{quote}{}{quote}", line.replace(',', delimiter)));
+            assert_clean(lines.collect::<Vec<_>>().join(line_end), "");
+        }
+    }
+    assert_clean(CLEAN_CSV.replace('\n', ",\n"), "");
+    assert_clean(CLEAN_CSV.replace('\n', ",\"two\nlines\"\n").replacen("\"two\nlines\"", "comment", 1), "");
+}
+
+#[test]
+fn number_spellings() {
+    assert_clean(use_decimal_commas(), "");
+    for spelling in ["1.200,5", "1 200,5", "1\u{a0}200,5", "1'200,5", "1,2005E+03", "+1200,5", "1200,5 kW"] {
+        assert_clean(use_decimal_commas().replace("1200,5", spelling), "");
+    }
+    assert_clean(CLEAN_CSV.replace("1200.5", "\"1,200.5\""), "");
+    for spelling in ["\u{2212}1.5", "1.5-", "(1.5)", "-1.5°C"] {
+        assert_clean(CLEAN_CSV.replace("-1.5", spelling), "");
+    }
+}
+
+#[test]
+fn ambiguous_numbers_are_refused_or_settled_by_the_file() {
+    let ambiguous = format!("{HEADER}\n0,1,2,80,-1\n300,1,\"1,200\",80,-1\n");
+    assert_refused(&ambiguous, "", &["log0.csv, line 3", "\"1,200\"", "decimal_mark"]);
+    assert_eq!(list_loads(&import_file(&ambiguous, "decimal_mark = ','").unwrap().0), [2.0, 1.2]);
+    assert_eq!(list_loads(&import_file(&ambiguous, "decimal_mark = '.'").unwrap().0), [2.0, 1200.0]);
+    assert_refused(use_decimal_commas().replace("81,5", "81.5"), "", &["line 3", "setpoint", "another decimal mark"]);
+
+    // Only the last row, several batches later, shows that the point separates thousands.
+    let lines: String = (0..5000).map(|step| format!("{};1;1.200;80;-1\n", 300 * step)).collect();
+    let text = format!("{}\n{lines}1500000;1;2,5;80;-1\n", HEADER.replace(',', ";"));
+    assert_eq!(list_loads(&import_file(text, "").unwrap().0)[4999..], [1200.0, 2.5]);
+}
+
+#[test]
+fn encodings() {
+    let text = CLEAN_CSV.replace("outdoor_temperature", "Außen °C");
+    let columns = "columns.outdoor_temperature = 'Außen °C'";
+    assert_clean(format!("\u{feff}{text}"), columns);
+    assert_clean(encode_utf_16(&format!("\u{feff}{text}")), columns);
+    assert_clean(encode_utf_16(&text), &format!("encoding = 'utf-16le'\n{columns}"));
+    let latin_1: Vec<_> = text.chars().map(|character| character as u8).collect();
+    assert_clean(&latin_1, &format!("encoding = 'latin1'\n{columns}"));
+    assert_refused(&latin_1, columns, &["Außen °C", "format.encoding"]);
+}
+
+#[test]
+fn header_spellings() {
+    assert_clean(CLEAN_CSV.to_uppercase(), "");
+    assert_clean(CLEAN_CSV.replace(HEADER, "# Timestamp , Outdoor Temperature [°C],Load (kW),setpoint,reward"), "");
+    assert_refused(CLEAN_CSV.replace("reward", "load"), "", &["line 1", "columns 3 and 5"]);
+}
+
+#[test]
+fn rows_that_are_not_data() {
+    assert_clean(format!("sep=,\nPlant 7 export\nFrom timestamp,2024-03-14\n\n,Sensors,,Control,\n{CLEAN_CSV}"), "");
+    let text = transform_lines(|lines| {
+        lines.insert(2, format!("\n   \n,,,,\n{HEADER}\n\0\u{1}junk"));
+        lines.insert(0, "UTC,°C,kW,°C,EUR".into());
+        lines.extend(["Total,0,4251.25,319,-3.75".into(), "2024-03-14T10:20:00Z,3,85".into()]);
+    });
+    let report = assert_clean(text, "");
+    assert_eq!(report.skipped_rows.not_data, 5);
+    assert!(find_warning(&report, WarningKind::SkippedRow).unwrap().contains("log0.csv, line"));
+}
+
+#[test]
+fn malformed_rows_are_refused_with_their_line() {
+    for line_end in ["\n", "\r\n", "\r"] {
+        let text = format!("title\n\n{}", CLEAN_CSV.replace("-0.5\n", "-0.5\n\n\n").replace("0.75", "0,75"));
+        assert_refused(text.replace('\n', line_end), "", &["log0.csv, line 8", "6 fields"]);
+    }
+    assert_refused(CLEAN_CSV.replace("1300", "\"1300"), "", &["line 3", "quote"]);
+    assert_refused(CLEAN_CSV.replace("1300", &"9".repeat(2 << 20)), "", &["line 3", "1 MiB"]);
+}
+
+#[test]
+fn tags_and_units() {
+    let text = "Zeit;TE101;QE7;SP1;Kosten\n\
+                2024-03-14T10:00Z;29,3;1,2005;353,15;25\n2024-03-14T10:05Z;27,5;1,30025;354,65;50\n\
+                2024-03-14T10:10Z;33,35;0,9;352,15;100\n2024-03-14T10:15Z;37,4;0,8505;351,65;200\n";
+    let format = "[columns]\n\
+                  timestamp = 'Zeit'\n\
+                  outdoor_temperature = { tag = 'TE101', unit = '°F' }\n\
+                  load = { tag = 'qe7', unit = 'MW' }\n\
+                  setpoint = { tag = 'SP1', unit = 'K' }\n\
+                  reward = { tag = 'Kosten', scale = -0.01 }";
+    assert_clean(text, format);
+    assert_refused(CLEAN_CSV, "columns.load.unit = 'bar'", &["format.columns.load", "cannot convert bar"]);
+    assert_refused(CLEAN_CSV, "columns.laod = 'x'", &["\"laod\"", "\"load\""]);
+}
+
+#[test]
+fn undeclared_units_are_refused() {
+    let expected_parts = ["load is in MW", "format.columns.load.unit"];
+    assert_refused(CLEAN_CSV.replace("load", "load [MW]"), "", &expected_parts);
+    assert_refused(transform_lines(|lines| lines.insert(0, ",°C,MW,°C,".into())), "", &expected_parts);
+    assert_refused(CLEAN_CSV.replace(",900,", ",0.9 MW,"), "", &expected_parts);
+}
+
+/// Returns the clean log as `(tag, time, value)` lines, ordered by time.
+fn list_long_lines() -> Vec<String> {
+    let lines = CLEAN_CSV.lines().skip(1).flat_map(|line| {
+        let (timestamp, values) = line.split_once(',').unwrap();
+        HEADER.split(',').skip(1).zip(values.split(',')).map(move |(tag, value)| format!("{tag};{timestamp};{value}"))
+    });
+    lines.collect()
+}
+
+#[test]
+fn long_layout() {
+    let mut lines = list_long_lines();
+    assert_clean(format!("tag;timestamp;value\n{}", lines.join("\n")), "");
+    lines.sort();
+    lines.extend([lines[0].clone(), "pump;2024-03-14T10:00:00Z;1".into(), "$RT_COUNT$;17;".into()]);
+    let text = format!("VarName;TimeString;VarValue\n{}", lines.join("\n"));
+    let format = "tag_column = 'VarName'\nvalue_column = 'VarValue'\ncolumns.timestamp = 'TimeString'";
+    let skipped = assert_clean(&text, format).skipped_rows;
+    assert_eq!((skipped.other_tag, skipped.duplicate), (2, 1));
+    assert_refused(text.replace("load", "heat"), format, &["\"load\" is missing", "\"heat\""]);
+    // Tags that are scanned one after another differ by a fraction of a second.
+    let skewed = text.lines().map(|line| line.replace('Z', if line.starts_with("load") { ".250Z" } else { "Z" }));
+    assert_clean(skewed.collect::<Vec<_>>().join("\n"), format);
+}
+
+#[test]
+fn quality_flags() {
+    let text = format!("tag;timestamp;value;quality\n{};Good", list_long_lines().join(";192\n"));
+    let format = "quality_column = 'quality'\ngood_quality = ['good', 192]";
+    assert_clean(&text, format);
+    let (log, report) = import_file(text.replace("1200.5;192", "1200.5;0"), format).unwrap();
+    assert_eq!((list_loads(&log), report.dropped_transitions.invalid_value), (vec![1300.25, 900.0, 850.5], 1));
+}
+
+#[test]
+fn several_files() {
+    let overlapping = [transform_lines(|lines| drop(lines.remove(0))), transform_lines(|lines| lines.truncate(2))];
+    assert_eq!(import_files(TASK, &overlapping, "").unwrap().0, build_clean_log());
+
+    let select_columns = |columns: &[usize]| {
+        let select = |line: &str| {
+            columns.iter().map(|&column| line.split(',').nth(column).unwrap()).collect::<Vec<_>>().join(",")
+        };
+        CLEAN_CSV.lines().map(select).collect::<Vec<_>>().join("\n")
+    };
+    let by_column = [select_columns(&[0, 1, 4]), select_columns(&[3, 2, 0])];
+    assert_eq!(import_files(TASK, &by_column, "").unwrap().0, build_clean_log());
+
+    let (log, _) = import_files(TASK, &[CLEAN_CSV, CLEAN_CSV], "series_from_file_name = true").unwrap();
+    assert_eq!((log.count_transitions(), log.series_names), (6, vec!["log0".into(), "log1".into()]));
+}
+
+#[test]
+fn missing_columns_and_empty_files() {
+    assert_refused(CLEAN_CSV.replace("load", "heat"), "", &["log0.csv", "\"load\" is missing", "\"heat\""]);
+    assert_refused(CLEAN_CSV.replace("timestamp", "time"), "", &["line 1", "\"timestamp\" is missing", "\"time\""]);
+    assert_refused("", "", &["log0.csv", "empty"]);
+    assert_refused("\n\n", "", &["log0.csv", "empty"]);
+    assert_refused(HEADER, "", &["log0.csv", "empty"]);
+    assert_refused(b"PK\x03\x04", "", &["save it as CSV"]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn damaged_text_never_panics(
+        edits in prop::collection::vec((0..CLEAN_CSV.len(), prop::sample::select(&b"09,;.\"\n-e:/ \xff"[..])), 1..6),
+        format in prop::sample::select(&["", "hold_seconds = 900", "time_zone = 'Europe/Berlin'"][..]),
+    ) {
+        let mut bytes = CLEAN_CSV.as_bytes().to_vec();
+        edits.into_iter().for_each(|(index, byte)| bytes[index] = byte);
+        if let Ok((log, _)) = import_file(bytes, format) {
+            prop_assert!([log.observations, log.actions, log.rewards].concat().iter().all(|value| value.is_finite()));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+use jiff::Timestamp;
+use pessimist_task::WarningKind;
+
+use crate::support::*;
+
+const BERLIN: &str = "time_zone = 'Europe/Berlin'";
+
+fn format_time(seconds: i64, zone: &str, pattern: &str) -> String {
+    Timestamp::from_second(seconds).unwrap().in_tz(zone).unwrap().strftime(pattern).to_string()
+}
+
+fn replace_timestamps(create_timestamp: impl Fn(i64) -> String) -> String {
+    transform_lines(|lines| {
+        for (step, line) in (0..).zip(lines) {
+            line.replace_range(..20, &format!("\"{}\"", create_timestamp(START_SECONDS + 300 * step)));
+        }
+    })
+}
+
+#[test]
+fn timestamp_spellings() {
+    let local_patterns = [
+        "%F %T",
+        "%FT%R",
+        "%F %T.000",
+        "%Y/%m/%d %R",
+        "%d.%m.%Y %T",
+        "%d.%m.%y %R",
+        "%-d.%-m.%Y %H.%M",
+        "%d/%m/%Y %R",
+        "%d-%m-%Y %T",
+        "%-m/%-d/%Y %-I:%M:%S %p",
+        "%m/%d/%y %R",
+        "%d %b %Y %R",
+        "%d-%b-%y %T",
+        "%B %d, %Y, %-I:%M %p",
+    ];
+    for pattern in local_patterns {
+        assert_clean(replace_timestamps(|seconds| format_time(seconds, "Europe/Berlin", pattern)), BERLIN);
+    }
+    for pattern in ["%FT%T%:z", "%F %T%z", "%F %T %z", "%d.%m.%Y %R %:z", "%s", "%s000", "%s.0"] {
+        assert_clean(replace_timestamps(|seconds| format_time(seconds, "Asia/Kolkata", pattern)), BERLIN);
+    }
+    assert_clean(replace_timestamps(|seconds| format_time(seconds, "UTC", "%F %T UTC")), BERLIN);
+    assert_clean(replace_timestamps(|seconds| ((seconds + 3600) as f64 / 86400.0 + 25569.0).to_string()), BERLIN);
+    let compact = replace_timestamps(|seconds| format_time(seconds, "UTC", "%Y%m%d%H%M"));
+    assert_clean(compact, "timestamp_format = '%Y%m%d%H%M'");
+    let separate = CLEAN_CSV.replace("timestamp", "day,time").replace("2024-03-14T", "14/03/2024,").replace('Z', "");
+    assert_clean(separate, "date_column = 'day'\ncolumns.timestamp = 'time'");
+}
+
+#[test]
+fn ambiguous_dates_are_refused_or_settled_by_the_log() {
+    let ambiguous = create_indexed_csv(["01/02/2024 10:00", "01/02/2024 10:05"]);
+    assert_refused(&ambiguous, "", &["log0.csv, line 2", "01/02/2024", "date_order"]);
+    let find_start =
+        |files: &[&str], format| import_files(TASK, files, format).unwrap().1.first_timestamp.unwrap().to_string();
+    assert_eq!(find_start(&[&ambiguous], "date_order = 'day_first'"), "2024-02-01T10:00:00Z");
+    assert_eq!(find_start(&[&ambiguous], "date_order = 'month_first'"), "2024-01-02T10:00:00Z");
+    assert_eq!(find_start(&[&ambiguous, &create_indexed_csv(["03/13/2024 10:00"])], ""), "2024-01-02T10:00:00Z");
+    // The first date that settles the order comes after 12 days, in the second batch.
+    let weeks = create_indexed_csv((0..4000).map(|step| format_time(1_706_745_600 + 300 * step, "UTC", "%d/%m/%Y %R")));
+    assert_eq!(find_start(&[&weeks], ""), "2024-02-01T00:00:00Z");
+    assert_refused(create_indexed_csv(["13/02/2024 10:00", "02/14/2024 10:00"]), "", &["line 3", "02/14/2024"]);
+}
+
+#[test]
+fn row_order_and_duplicates() {
+    assert_clean(transform_lines(|lines| lines.reverse()), "");
+    assert_clean(transform_lines(|lines| lines.swap(0, 2)), "");
+    assert_eq!(assert_clean(transform_lines(|lines| lines.extend(lines.clone())), "").skipped_rows.duplicate, 4);
+    let conflicting = transform_lines(|lines| lines.push(lines[1].replace("81.5", "90")));
+    assert_refused(&conflicting, "", &["log0.csv, line 6: setpoint is 90", "81.5", "log0.csv, line 3"]);
+    assert_clean(&conflicting, "duplicates = 'first'");
+    assert_eq!(import_file(&conflicting, "duplicates = 'last'").unwrap().0.actions, [80.0, 90.0, 79.0, 78.5]);
+}
+
+/// Returns Berlin's local times for the six hours from `start`.
+fn list_local_times(start: &str, interval_seconds: usize) -> Vec<String> {
+    let start = start.parse::<Timestamp>().unwrap().as_second();
+    let times = (start..start + 6 * 3600).step_by(interval_seconds);
+    times.map(|seconds| format_time(seconds, "Europe/Berlin", "%d.%m.%Y %R")).collect()
+}
+
+#[test]
+fn both_daylight_saving_changes_keep_the_chain() {
+    for start in ["2024-03-30T22:00Z", "2024-10-26T22:00Z"] {
+        for step_seconds in [300, 3600] {
+            let task = TASK.replace("300", &step_seconds.to_string());
+            let oldest_first = create_indexed_csv(list_local_times(start, step_seconds));
+            let newest_first: Vec<_> = oldest_first.lines().take(1).chain(oldest_first.lines().rev()).collect();
+            for text in [&oldest_first, &newest_first.join("\n")] {
+                let (log, report) = import_files(&task, &[text], BERLIN).unwrap();
+                assert_eq!(list_loads(&log), (0..6 * 3600 / step_seconds).map(|row| row as f32).collect::<Vec<_>>());
+                assert_eq!((log.segments.len(), report.first_timestamp), (1, start.parse().ok()));
+            }
+        }
+    }
+}
+
+#[test]
+fn autumn_change_in_a_long_layout_with_interleaved_series_and_two_years() {
+    let times = [list_local_times("2023-10-28T22:00Z", 300), list_local_times("2024-10-26T22:00Z", 300)].concat();
+    let mut text = String::from("series,tag,timestamp,value\n");
+    for (tag, offset) in [("outdoor_temperature", None), ("load", Some(0)), ("setpoint", Some(50)), ("reward", None)] {
+        for (index, time) in times.iter().enumerate() {
+            let value = offset.map_or(0, |offset| offset + index % 70);
+            text += &format!("a,{tag},{time},{value}\nb,{tag},{time},{value}\n");
+        }
+    }
+    let (log, _) = import_file(text, BERLIN).unwrap();
+    assert_eq!(list_loads(&log), (0..288).map(|row| (row % 144 % 70) as f32).collect::<Vec<_>>());
+    assert_eq!(log.segments.len(), 4);
+}
+
+#[test]
+fn undecidable_local_times_are_not_guessed() {
+    let mut times = list_local_times("2024-10-26T22:00Z", 300);
+    assert_refused(create_indexed_csv(&times), "", &["line 38", "line 26", "format.time_zone"]);
+    times.drain(24..36);
+    let (log, report) = import_file(create_indexed_csv(&times), BERLIN).unwrap();
+    assert_eq!((log.count_transitions(), report.skipped_rows.daylight_saving), (23 + 23, 12));
+    assert!(find_warning(&report, WarningKind::DaylightSaving).unwrap().contains("line 26"));
+
+    let spring = create_indexed_csv(["2024-03-31 01:55", "2024-03-31 02:30", "2024-03-31 03:00"]);
+    let (log, report) = import_file(spring, BERLIN).unwrap();
+    assert_eq!(list_loads(&log), [0.0, 2.0]);
+    assert!(find_warning(&report, WarningKind::DaylightSaving).unwrap().contains("line 3"));
+}
+
+#[test]
+fn faster_sampling_uses_the_rows_on_the_step() {
+    let text = transform_lines(|lines| {
+        let minutes = (-3..18).filter(|minute| minute % 5 != 0);
+        lines.extend(
+            minutes.map(|minute| format!("{},9,9,99,-1", Timestamp::from_second(START_SECONDS + 60 * minute).unwrap())),
+        );
+    });
+    let report = assert_clean(&text, "");
+    assert_eq!((report.skipped_rows.between_steps, report.dropped_transitions.gap), (17, 0));
+    assert!(find_warning(&report, WarningKind::Resampled).unwrap().contains("60 s"));
+    assert_eq!(import_file(&text, "reward_aggregation = 'sum'").unwrap().0.rewards[..3], [-4.25, -4.5, -5.0]);
+    assert_eq!(import_file(&text, "reward_aggregation = 'mean'").unwrap().0.rewards[..3], [-0.85, -0.9, -1.0]);
+
+    let changing_interval = create_indexed_csv([0, 300, 400, 500, 600, 750, 900, 1200]);
+    assert_eq!(list_loads(&import_file(changing_interval, "").unwrap().0), [0.0, 1.0, 4.0, 6.0, 7.0]);
+}
+
+#[test]
+fn jitter_is_tolerated_and_gaps_break_the_chain() {
+    let (log, report) = import_file(create_indexed_csv([17, 318, 616, 1217, 1517, 1830, 9000]), "").unwrap();
+    assert_eq!(list_loads(&log), [0.0, 1.0, 2.0, 3.0, 4.0]);
+    assert_eq!((log.count_transitions(), report.dropped_transitions.gap), (3, 3));
+}
+
+#[test]
+fn slower_sampling_needs_holding() {
+    let text = create_indexed_csv([0, 900, 1800, 9000, 9900]);
+    assert_refused(&text, "", &["log0.csv", "900 s apart", "step_seconds is 300", "hold_seconds"]);
+    let (log, _) = import_file(&text, "hold_seconds = 600").unwrap();
+    assert_eq!(list_loads(&log), [0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4].map(|load| load as f32));
+    assert_eq!(log.segments.len(), 2);
+}
+
+#[test]
+fn values_stored_on_change_are_held_until_they_expire_or_fail() {
+    let text = "tag,timestamp,value\nsetpoint,-50000,80\nreward,-7,-1\noutdoor_temperature,-20,1\nload,-1,10\n\
+                load,410,11\nload,590,12\nload,1000,Bad\nload,1400,13\nreward,1700,-1\nload,2400,14\n";
+    let (log, report) = import_file(text, "hold_seconds = 2000\ncolumns.setpoint.hold_seconds = 86400").unwrap();
+    assert_eq!(list_loads(&log), [10.0, 10.0, 12.0, 12.0, 13.0, 13.0]);
+    assert_eq!(report.dropped_transitions.invalid_value, 2);
+}
+
+#[test]
+fn relative_timestamps_with_fractional_steps() {
+    let task = TASK.replace("300", "0.05");
+    for (scale, format) in [(0.05, ""), (50.0, ""), (1.0, "timestamp_unit = 'steps'")] {
+        let text = create_indexed_csv((0..200).map(|step| step as f32 * scale));
+        assert_eq!(import_files(&task, &[text], format).unwrap().0.count_transitions(), 199);
+    }
+}
+
+#[test]
+fn terminal_rows_have_no_successor() {
+    let rows = ["0,1,0,80,-1,no", "300,1,1,80,-2,TRUE", "600,1,2,80,-3,1", "900,1,3,80,-4,", "1200,1,4,,,0"];
+    let (log, report) = import_file(format!("{HEADER},terminal\n{}", rows.join("\n")), "").unwrap();
+    let segments: Vec<_> = log.segments.iter().map(|segment| (segment.get_rows(), segment.is_terminal)).collect();
+    assert_eq!(segments, [(0..2, true), (2..3, true), (3..5, false)]);
+    assert_eq!((report.transition_count, log.rewards), (4, vec![-1.0, -2.0, -3.0, -4.0, -4.0]));
+}
