@@ -90,11 +90,14 @@ impl Form {
         };
         Task {
             name: name.into(),
+            description: None,
             step_seconds: STEP_SECONDS as f64,
             discount: 0.995,
             columns: Columns { series: Some("series".into()), ..Columns::default() },
+            inputs: Vec::new(),
             observations,
             actions,
+            reward: None,
             reference: Reference {
                 log: Some(REFERENCE_LOG_NAME.into()),
                 builtin: Some(BUILTIN_NAME.into()),

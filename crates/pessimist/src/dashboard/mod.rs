@@ -29,8 +29,9 @@ pub enum Command {
 pub async fn run_command(Command::Dashboard { credentials, port }: Command) -> Result<()> {
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(Credentials::load(&credentials)?, options)?;
-    let listener =
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await.with_context(|| format!("cannot listen on port {port}"))?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .await
+        .with_context(|| format!("cannot listen on port {port}"))?;
     let secret = format!("{:032x}", rand::random::<u128>());
     println!("http://{}/{secret}/", listener.local_addr()?);
     Ok(axum::serve(listener, pessimist_report::create_dashboard_router(client, &secret)).await?)

@@ -1,8 +1,16 @@
 //! Commands that read a plant's log.
 
+mod check_log;
+mod site_file;
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Report what import keeps and drops from a log, and why
+    CheckLog(check_log::Arguments),
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::CheckLog(arguments) => check_log::check_log(&arguments),
+    }
 }
