@@ -118,6 +118,15 @@ impl Table {
         }
     }
 
+    /// Sets one slot of the rows from `start_row`.
+    pub fn set_values(&mut self, start_row: usize, slot: Slot, values: &[f64]) {
+        let Slot::Observation(index) = slot else {
+            return (start_row..).zip(values).for_each(|(row, &value)| self.set_value(row, slot, value));
+        };
+        let rows = self.observations[start_row * self.observation_count..].chunks_exact_mut(self.observation_count);
+        rows.zip(values).for_each(|(row, &value)| row[index] = value as f32);
+    }
+
     pub fn is_terminal(&self, row: usize) -> bool {
         self.get_value(row, Slot::Terminal) == 1.0
     }

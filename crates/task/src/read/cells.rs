@@ -13,7 +13,7 @@ use crate::format::DecimalMark;
 use crate::schema::Field;
 use crate::settings::{FieldSettings, Settings};
 use crate::table::{INVALID, MISSING, OUT_OF_RANGE};
-use crate::units::{is_expected_unit, is_other_unit};
+use crate::units::{Conversion, is_expected_unit, is_other_unit};
 use crate::{ImportError, ImportReport, WarningKind};
 
 /// One column of a batch.
@@ -53,6 +53,17 @@ impl<'a> CellDecoder<'a> {
         Self { field, field_settings, decimal_mark: mark, label }
     }
 
+    /// Returns the column's values if decoding would leave every one unchanged, which is the usual case in Parquet.
+    pub fn find_clean_values<'b>(&self, cells: &'b Cells) -> Option<&'b [f64]> {
+        let (Cells::Numbers(numbers), Field { min, max, .. }) = (cells, self.field) else { return None };
+        let FieldSettings { conversion, numeric_markers, .. } = self.field_settings;
+        let is_clean = numbers.null_count() == 0
+            && *conversion == Conversion::IDENTITY
+            && numeric_markers.is_empty()
+            && numbers.values().iter().fold(true, |is_clean, value| is_clean & (min <= value) & (value <= max));
+        is_clean.then_some(numbers.values())
+    }
+
     #[inline(always)]
     pub fn decode_cell(
         &self,
@@ -73,7 +84,7 @@ impl<'a> CellDecoder<'a> {
         if number.is_nan() {
             return Ok(MISSING);
         }
-        if numeric_markers.contains(&(number as f32)) {
+        if !numeric_markers.is_empty() && numeric_markers.contains(&(number as f32)) {
             return Ok(INVALID);
         }
         let converted = number * conversion.scale + conversion.offset;

@@ -44,7 +44,8 @@ impl CsvSource {
     }
 
     fn read_batch(&mut self) -> Result<Option<Batch>, ImportError> {
-        let mut builders: Vec<_> = self.used_columns.iter().map(|_| StringBuilder::new()).collect();
+        let create_builder = || StringBuilder::with_capacity(BATCH_ROW_COUNT, 16 * BATCH_ROW_COUNT);
+        let mut builders: Vec<_> = self.used_columns.iter().map(|_| create_builder()).collect();
         let (mut batch, mut record) = (Batch::default(), csv::StringRecord::new());
         while batch.lines.len() + batch.truncated_lines.len() < BATCH_ROW_COUNT {
             let Some(line) = self.read_record(&mut record)? else { break };

@@ -282,8 +282,13 @@ impl<'a> FileReader<'a> {
         for (row, record) in (start_row..).zip(records) {
             self.assign_row(row, record, rows);
         }
+        let uses_all_cells = records.len() == batch.lines.len() && self.layout.quality.is_none();
         for &(field_index, column) in columns {
             let (cells, decoder) = (Cells::new(batch, column, &self.label)?, self.create_decoder(field_index));
+            if let Some(values) = decoder.find_clean_values(&cells).filter(|_| uses_all_cells) {
+                rows.table.set_values(start_row, decoder.field.slot, values);
+                continue;
+            }
             for (row, record) in (start_row..).zip(records) {
                 let value = decode_record(&decoder, &cells, record, rows)?;
                 rows.table.set_value(row, decoder.field.slot, value);

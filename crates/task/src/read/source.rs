@@ -73,6 +73,10 @@ pub(crate) fn get_cell(cells: &StringArray, index: usize) -> &str {
 /// A CSV parser leaves the quotes on a field that follows a delimiter and a space.
 #[inline]
 pub(crate) fn trim_cell(cell: &str) -> &str {
+    let is_plain = |byte: &u8| byte.is_ascii_graphic() && *byte != b'"';
+    if cell.as_bytes().first().is_some_and(is_plain) && cell.as_bytes().last().is_some_and(is_plain) {
+        return cell;
+    }
     let cell = cell.trim();
     cell.strip_prefix('"').and_then(|cell| cell.strip_suffix('"')).map_or(cell, str::trim)
 }
