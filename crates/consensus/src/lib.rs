@@ -1,3 +1,38 @@
 //! The ledger, replicated with Raft.
+//!
+//! [`Consensus`] is the handle that the coordinator uses. Behind it, one thread runs openraft, the mutual-TLS
+//! transport and the life cycle of the node, so that load on the HTTP API cannot delay a heartbeat:
+//!
+//! 1. `startup` opens the storage, and finds or creates the cluster.
+//! 2. `recovery` obtains the fence that [`rules`] defines, because the disk may have been rolled back.
+//! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
+//! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch.
+//!
+//! `supervisor` runs these steps, and repeats them after a storage fault.
 
+mod config;
+mod epoch;
+mod error;
+mod handle;
+mod joining;
+mod membership;
+mod monitor;
+mod network;
+mod node;
+mod poll;
+mod recovery;
 pub mod rules;
+mod startup;
+mod status;
+mod storage;
+mod supervisor;
+#[cfg(test)]
+mod tests;
+mod types;
+
+pub use config::{BlobHook, Config, Peer, Role};
+pub use epoch::{LedgerFile, download_ledger, override_quorum, restore_ledger};
+pub use error::Error;
+pub use handle::Consensus;
+pub use status::{Member, Phase, Status};
+pub use storage::LedgerView;

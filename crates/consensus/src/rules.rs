@@ -18,7 +18,7 @@
 pub struct Fence<V, L> {
     /// Persisted before the node handles any Raft message, unless its own vote is higher.
     pub vote: V,
-    /// The argument of [`may_vote_for`] until the node has caught up with a current leader.
+    /// The argument of [`may_vote_for`] until the node has applied a leader's read index and its log reaches this.
     pub last_log_id: L,
 }
 

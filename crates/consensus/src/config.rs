@@ -1,0 +1,53 @@
+//! What the coordinator supplies to start a node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use futures::future::BoxFuture;
+use pessimist_protocol::pki::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::{Consensus, Member};
+
+/// How other nodes reach a node. The name outlives a disk loss, unlike the node ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub name: String,
+    /// `host:port` of the HTTP API.
+    pub api_address: String,
+    /// `host:port` of the Raft transport.
+    pub consensus_address: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Voter,
+    /// A permanent Raft learner, which needs no admission.
+    Worker,
+}
+
+#[derive(Clone)]
+pub struct Config {
+    /// The Raft log and the ledger are in its subdirectory `consensus`.
+    pub data_directory: PathBuf,
+    /// Local socket of the Raft transport.
+    pub listen_address: SocketAddr,
+    pub node: Peer,
+    pub role: Role,
+    /// The voters of a new cluster. An existing cluster stores its membership, and these are only polled.
+    pub peers: Vec<Peer>,
+    /// Create a cluster if every node in `peers` reports that it has never been in one.
+    pub bootstrap: bool,
+    pub credentials: Credentials,
+}
+
+/// Lets the blob store take part in membership changes.
+pub trait BlobHook: Send + Sync + 'static {
+    /// Succeeds when every live blob has enough copies on `members`, the future voters and the workers.
+    ///
+    /// It is called on a joining node before its promotion, where an error is retried, and on the node that handles
+    /// a removal. The future is polled on the Raft thread, so it must not block.
+    fn prepare_voters(&self, consensus: Consensus, members: Vec<Member>) -> BoxFuture<'static, Result<(), String>>;
+}

@@ -1,0 +1,132 @@
+//! Backup, restore and the operator's override. The last two start a new epoch, which every other node then joins.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::future::join_all;
+use openraft::{EntryPayload, LogIdOptionExt};
+use pessimist_ledger::Command;
+
+use crate::network::{NodeReport, Transport};
+use crate::startup::{apply_initial_entries, create_membership};
+use crate::storage::{DataDirectory, Database, FaultLatch, StateMachine, StorageResult, run_blocking};
+use crate::types::{Cluster, Entry, Identity, Proposal, generate_id};
+use crate::{Config, Error, LedgerView};
+
+/// A ledger outside a data directory.
+pub struct LedgerFile(StateMachine);
+
+impl LedgerFile {
+    /// Opens the file that [`download_ledger`] wrote, and verifies every page.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        Ok(Self(StateMachine::new(Database::open(path)?, path, FaultLatch::default())))
+    }
+
+    pub fn create_view(&self) -> Result<LedgerView, Error> {
+        Ok(self.0.create_view()?)
+    }
+}
+
+async fn fetch_reports(config: &Config, transport: &Transport) -> Vec<NodeReport> {
+    let peers = [&config.node].into_iter().chain(config.peers.iter().filter(|peer| **peer != config.node));
+    join_all(peers.map(|peer| transport.fetch_report(&peer.consensus_address))).await.into_iter().flatten().collect()
+}
+
+/// Atomically replaces `path` with a linearizable copy of the running cluster's ledger. Returns the cluster ID.
+pub async fn download_ledger(config: &Config, path: &Path) -> Result<u64, Error> {
+    let transport = Transport::new(&config.credentials);
+    let mut last_error = Error::from_unavailable("no replica is running");
+    for report in fetch_reports(config, &transport).await {
+        let Some(target) = report.get_identity() else { continue };
+        match transport.download_ledger(&report.peer.consensus_address, target, path.into()).await {
+            Ok(staged) => {
+                let path = path.to_path_buf();
+                run_blocking(move || staged.persist(&path).map(drop)).await?;
+                return Ok(target.cluster.id);
+            }
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// Makes the stopped node of `config` the only voter of a new epoch with the ledger of a backup. Returns the epoch.
+pub async fn restore_ledger(config: &Config, cluster_id: u64, ledger: LedgerView) -> Result<u64, Error> {
+    let directory = DataDirectory::lock(&config.data_directory)?;
+    let reports = check_no_leader(config).await?;
+    let cluster = Cluster { id: cluster_id, epoch: select_epoch(&ledger, &reports)? };
+    let config = config.clone();
+    run_blocking(move || create_epoch(&config, &directory, cluster, &ledger, Vec::new())).await?;
+    Ok(cluster.epoch)
+}
+
+/// Makes the stopped node of `config` the only voter of a new epoch with its own ledger and log. Returns the epoch.
+pub async fn override_quorum(config: &Config) -> Result<u64, Error> {
+    let directory = DataDirectory::lock(&config.data_directory)?;
+    let reports = check_no_leader(config).await?;
+    let (directory, storage) =
+        run_blocking(move || directory.open_storage().map(|storage| (directory, storage))).await?;
+    let storage = storage.ok_or_else(|| {
+        Error::InvalidRequest(format!("{} has no Raft state; restore a backup", config.data_directory.display()))
+    })?;
+    let own_position = (storage.identity.cluster.epoch, storage.get_log_position()?.0);
+    let get_position = |report: &&NodeReport| (report.cluster.map_or(0, |cluster| cluster.epoch), report.last_log_id);
+    if let Some(report) = reports.iter().max_by_key(get_position).filter(|report| get_position(report) > own_position) {
+        let name = &report.peer.name;
+        return Err(Error::InvalidRequest(format!("replica {name:?} has a more recent log; run the override there")));
+    }
+    let ledger = storage.state_machine.create_view()?;
+    let cluster = Cluster { epoch: select_epoch(&ledger, &reports)?, ..storage.identity.cluster };
+    // Any entry of the log may have been acknowledged, so all of them are applied.
+    let entries = storage.log.list_entries(ledger.get_applied_state()?.last_log_id.next_index());
+    let config = config.clone();
+    run_blocking(move || create_epoch(&config, &directory, cluster, &ledger, entries)).await?;
+    Ok(cluster.epoch)
+}
+
+/// A new epoch replaces the state of every other node, so it must not start while they can still commit.
+async fn check_no_leader(config: &Config) -> Result<Vec<NodeReport>, Error> {
+    let reports = fetch_reports(config, &Transport::new(&config.credentials)).await;
+    match reports.iter().find(|report| report.is_leader && !report.is_leaderless) {
+        None => Ok(reports),
+        Some(leader) => Err(Error::InvalidRequest(format!(
+            "replica {:?} leads a working cluster; a replica that lost its disk rejoins when it is started, \
+             and to go back to a backup you must stop all replicas first",
+            leader.peer.name
+        ))),
+    }
+}
+
+fn get_unix_milliseconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// The clock orders two restores of the same backup, which know nothing of each other.
+fn select_epoch(ledger: &LedgerView, reports: &[NodeReport]) -> StorageResult<u64> {
+    use pessimist_ledger::Queries;
+    let known_epochs = reports.iter().filter_map(|report| report.cluster).map(|cluster| cluster.epoch);
+    Ok((known_epochs.fold(ledger.get_state()?.epoch, u64::max) + 1).max(get_unix_milliseconds() / 1000))
+}
+
+fn create_epoch(
+    config: &Config,
+    directory: &DataDirectory,
+    cluster: Cluster,
+    ledger: &LedgerView,
+    entries: Vec<Entry>,
+) -> StorageResult<()> {
+    let node_id = generate_id();
+    // The other configured replicas are admitted, and become voters when they have joined.
+    let others = config.peers.iter().filter(|peer| peer.name != config.node.name);
+    let mut replicas: BTreeMap<_, _> = others.map(|peer| (generate_id(), peer.clone())).collect();
+    replicas.insert(node_id, config.node.clone());
+    let membership = create_membership(BTreeSet::from([node_id]), replicas);
+    let command = Command::StartEpoch { epoch: cluster.epoch, now_ms: get_unix_milliseconds() };
+    directory.create_storage(Identity { cluster, node_id }, Some(ledger), |state_machine| {
+        state_machine.apply_entries(entries)?;
+        let origin_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
+        let proposal = Proposal { origin_index, nonce: 0, command: pessimist_ledger::encode(&command).into() };
+        apply_initial_entries(state_machine, [EntryPayload::Membership(membership), EntryPayload::Normal(proposal)])
+    })
+}

@@ -1,0 +1,130 @@
+//! The public handle of a node.
+
+use std::sync::Arc;
+
+use pessimist_ledger::{Command, Response};
+use pessimist_protocol::tls::{TlsListener, bind_listener};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::network::{Call, ProposalReply, serve_connections};
+use crate::node::{Node, Session};
+use crate::supervisor::supervise_node;
+use crate::types::Proposal;
+use crate::{BlobHook, Config, Error, LedgerView, Peer, Status};
+
+/// A running node. Clones share it, and it runs until [`Consensus::shutdown`].
+#[derive(Clone)]
+pub struct Consensus {
+    pub(crate) node: Arc<Node>,
+    pub(crate) hook: Arc<dyn BlobHook>,
+    pub(crate) stop_requested: CancellationToken,
+    stopped: CancellationToken,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Consensus {
+    /// Locks the data directory and binds the port. Recovery continues in the background.
+    pub fn start(config: Config, hook: Arc<dyn BlobHook>) -> Result<Self, Error> {
+        let address = config.listen_address;
+        let node = Arc::new(Node::new(config)?);
+        // One thread needs the fewest wake-ups per heartbeat, which matters when the machine is overloaded.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("raft-io").build();
+        let runtime = runtime.map_err(Error::from_unavailable)?;
+        let listener = {
+            let _context = runtime.enter();
+            bind_listener(address)
+        };
+        let listener = match listener {
+            Ok(listener) => TlsListener::new(listener, &node.config.credentials),
+            Err(error) => {
+                runtime.shutdown_background();
+                return Err(Error::InvalidRequest(format!("cannot listen on {address}: {error}")));
+            }
+        };
+        let (stop_requested, stopped) = Default::default();
+        let consensus = Self { node, hook, stop_requested, stopped, runtime: runtime.handle().clone() };
+        let handle = consensus.clone();
+        let run_thread = move || {
+            let _stopped_guard = handle.stopped.clone().drop_guard();
+            runtime.spawn(serve_connections(handle.node.clone(), listener));
+            runtime.block_on(supervise_node(&handle));
+            // This waits for the blocking threads, which close the files.
+            drop(runtime);
+            handle.node.directory.unlock();
+        };
+        std::thread::Builder::new().name("raft".into()).spawn(run_thread).map_err(Error::from_unavailable)?;
+        Ok(consensus)
+    }
+
+    /// Returns when the port and the data directory are free.
+    pub async fn shutdown(&self) {
+        self.stop_requested.cancel();
+        self.stopped.cancelled().await;
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.node.status.borrow().clone()
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// Commits `command` through the leader, at most once, and returns when this node has applied it.
+    pub async fn propose(&self, command: Command) -> Result<Response, Error> {
+        let command = pessimist_ledger::encode(&command).into();
+        let response = self.run_in_session(|node, session| async move {
+            let origin_index = node.status.borrow().applied_index;
+            let proposal = Proposal { origin_index, nonce: rand::random(), command };
+            let reply: ProposalReply = session.call_leader(&node, Call::Propose(proposal)).await?;
+            session.wait_until_applied(&node, reply.index).await?;
+            Ok(reply.response)
+        });
+        pessimist_ledger::decode(&response.await?).map_err(Error::from_unavailable)
+    }
+
+    /// After this returns, [`Consensus::read`] sees every command that was committed before the call.
+    pub async fn wait_for_read_barrier(&self) -> Result<(), Error> {
+        self.run_in_session(|node, session| async move { session.wait_for_read_barrier(&node).await }).await
+    }
+
+    /// Runs `query` on one consistent view of the local ledger. It may read from the disk.
+    pub fn read<T>(&self, query: impl FnOnce(&LedgerView) -> T) -> Result<T, Error> {
+        let view = self.node.get_current_session()?.storage.state_machine.create_view()?;
+        Ok(query(&view))
+    }
+
+    /// Allows a replica with a new name or address to join. It then replaces any replica with the same name.
+    pub async fn admit_replica(&self, peer: Peer) -> Result<(), Error> {
+        self.change_membership(Call::Admit(peer)).await
+    }
+
+    /// Removes the replica or worker `name`, after the blob hook has confirmed the copies on the remaining voters.
+    pub async fn remove_replica(&self, name: &str) -> Result<(), Error> {
+        self.wait_for_read_barrier().await?;
+        let mut members = self.get_status().members;
+        if !members.iter().any(|member| member.peer.name == name) {
+            return Err(Error::InvalidRequest(format!("the cluster has no node named {name:?}")));
+        }
+        members.retain(|member| member.is_holder() && member.peer.name != name);
+        if !members.iter().any(|member| member.is_voter) {
+            return Err(Error::InvalidRequest(format!("{name:?} is the only voter and cannot be removed")));
+        }
+        self.hook.prepare_voters(self.clone(), members).await.map_err(Error::Unavailable)?;
+        self.change_membership(Call::Remove { name: name.into() }).await
+    }
+
+    async fn change_membership(&self, call: Call) -> Result<(), Error> {
+        self.run_in_session(|node, session| async move { session.call_leader(&node, call).await }).await
+    }
+
+    /// Runs on the Raft thread, which owns the connections.
+    async fn run_in_session<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        create_future: impl FnOnce(Arc<Node>, Arc<Session>) -> F,
+    ) -> Result<T, Error> {
+        let future = create_future(self.node.clone(), self.node.get_current_session()?);
+        self.runtime.spawn(future).await.map_err(|_| Error::from_unavailable("the node has stopped"))?
+    }
+}

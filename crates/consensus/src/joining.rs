@@ -1,0 +1,65 @@
+//! Takes a node whose Raft instance has started to the phase `Ready`.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::network::Call;
+use crate::node::Session;
+use crate::poll::{POLL_INTERVAL, poll_nodes};
+use crate::recovery::{check_epoch, refresh_fence};
+use crate::supervisor::Restart;
+use crate::{Consensus, Error, Member, Phase, Role};
+
+const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Registers the node with the leader. From then on, the leader replicates to it.
+pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> Result<(), Restart> {
+    let node = &consensus.node;
+    let identity = session.storage.identity;
+    loop {
+        let poll = poll_nodes(node).await;
+        check_epoch(&poll, identity.cluster)?;
+        let call = Call::Register { id: identity.node_id, record: node.get_record() };
+        match poll.call_leader(node, identity.cluster, call).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => return Err(Restart::Removed),
+            Err(_) => node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(identity.cluster) }),
+        }
+        refresh_fence(node, &poll, identity.cluster).await;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) {
+    let node = &consensus.node;
+    node.set_phase(Phase::Joining);
+    // The read index alone is not sufficient: the leader can still count a forgotten acknowledgement above it.
+    while session.wait_for_read_barrier(node).await.is_err()
+        || node.check_fence(session.storage.log.get_last_log_id()).is_err()
+    {
+        sleep(POLL_INTERVAL).await;
+    }
+    node.set_fence(None);
+    session.has_caught_up.store(true, Ordering::Release);
+    while let Err(error) = request_promotion(consensus, session).await {
+        tracing::warn!(%error, "cannot become a voter yet");
+        sleep(PROMOTION_RETRY_DELAY).await;
+    }
+    node.set_phase(Phase::Ready);
+}
+
+async fn request_promotion(consensus: &Consensus, session: &Session) -> Result<(), Error> {
+    let config = &consensus.node.config;
+    let id = session.storage.identity.node_id;
+    let mut members = consensus.get_status().members;
+    if config.role == Role::Worker || members.iter().any(|member| member.id == id && member.is_voter) {
+        return Ok(());
+    }
+    members.retain(|member| member.is_holder() && member.peer.name != config.node.name);
+    members.push(Member { id, peer: config.node.clone(), role: Role::Voter, is_voter: true });
+    consensus.hook.prepare_voters(consensus.clone(), members).await.map_err(Error::Unavailable)?;
+    session.call_leader::<()>(&consensus.node, Call::Promote { id }).await?;
+    session.wait_for_read_barrier(&consensus.node).await
+}

@@ -1,0 +1,168 @@
+//! The leader's side of membership changes. Every function is idempotent, because callers retry.
+//!
+//! A replica may join if the membership has a node with its name and Raft address. That is either its own earlier
+//! ID, or a learner that an operator's admission created and that no process answers for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use openraft::{ChangeMembers, Instant, Precondition, ReadPolicy};
+use pessimist_ledger::NodeId;
+use tokio::sync::MutexGuard;
+
+use crate::network::BarrierReply;
+use crate::node::Session;
+use crate::rules::Barrier;
+use crate::types::{LogId, Membership, NodeRecord, generate_id};
+use crate::{Error, Peer, Role};
+
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn is_admitted(membership: &Membership, record: &NodeRecord) -> bool {
+    let mut namesakes = membership.nodes().map(|(_, other)| other).filter(|other| other.peer.name == record.peer.name);
+    match record.role {
+        Role::Worker => namesakes.all(|other| other.role == Role::Worker),
+        Role::Voter => namesakes.any(|other| other.peer.consensus_address == record.peer.consensus_address),
+    }
+}
+
+pub async fn commit_barrier(session: &Session, id: NodeId, record: &NodeRecord) -> Result<BarrierReply, Error> {
+    let log_id = session.raft.write_blank().await.map_err(Error::from_unavailable)?.log_id;
+    let metrics = session.get_metrics();
+    let progress = metrics.replication.filter(|_| *metrics.vote.leader_id() == log_id.leader_id);
+    let progress = progress.ok_or_else(|| Error::from_unavailable("the leader changed"))?;
+    let membership = metrics.membership_config.membership();
+    // An uncommitted removal can still be undone, so the node must not discard its log because of it.
+    if metrics.membership_config != metrics.committed_membership_config {
+        return Err(Error::from_unavailable("a membership change is in progress"));
+    }
+    let matched_log_id = membership.get_node(&id).map(|_| progress.get(&id).copied().flatten());
+    let barrier = Barrier { vote: Some(log_id.leader_id), log_id: Some(log_id), matched_log_id };
+    Ok(BarrierReply { barrier, is_admitted: is_admitted(membership, record) })
+}
+
+/// The current membership of a confirmed leader, locked against other changes.
+struct MembershipEditor<'a> {
+    session: &'a Session,
+    membership: Membership,
+    log_id: Option<LogId>,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl<'a> MembershipEditor<'a> {
+    async fn new(session: &'a Session) -> Result<Self, Error> {
+        let guard = session.membership_lock.lock().await;
+        session.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
+        let stored = session.raft.with_raft_state(|state| state.membership_state.effective().clone()).await;
+        let stored = stored.map_err(Error::from_unavailable)?;
+        Ok(Self { session, membership: stored.membership().clone(), log_id: *stored.log_id(), _guard: guard })
+    }
+
+    fn find_ids(&self, name: &str) -> BTreeSet<NodeId> {
+        self.membership.nodes().filter(|(_, record)| record.peer.name == name).map(|(&id, _)| id).collect()
+    }
+
+    fn find_learner_ids(&self, name: &str) -> BTreeSet<NodeId> {
+        &self.find_ids(name) - &self.membership.voter_ids().collect()
+    }
+
+    /// In a joint configuration, returns the set that it leads to.
+    fn get_voter_ids(&self) -> BTreeSet<NodeId> {
+        self.membership.get_joint_config().last().cloned().unwrap_or_default()
+    }
+
+    async fn commit_changes(self, changes: Vec<ChangeMembers<NodeId, NodeRecord>>) -> Result<(), Error> {
+        let precondition = Precondition::LastMembershipLogId { last_membership_log_id: self.log_id };
+        let result = self.session.raft.change_membership_if(ChangeMembers::Batch(changes), false, [precondition]).await;
+        result.map(drop).map_err(Error::from_unavailable)
+    }
+
+    /// Adds a learner in place of the other learners with its name.
+    async fn add_learner(self, id: NodeId, record: NodeRecord) -> Result<(), Error> {
+        let replaced = ChangeMembers::RemoveNodes(self.find_learner_ids(&record.peer.name));
+        self.commit_changes(vec![replaced, ChangeMembers::AddNodes(BTreeMap::from([(id, record)]))]).await
+    }
+
+    /// Refuses a voter set that could not commit, because Raft cannot take back a membership entry.
+    fn check_live_quorum(&self, voter_ids: &BTreeSet<NodeId>) -> Result<(), Error> {
+        let live_count = self.list_live_ids(voter_ids).len();
+        if 2 * live_count > voter_ids.len() {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!("only {live_count} of the {} future voters answer", voter_ids.len())))
+    }
+
+    fn list_live_ids(&self, ids: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let metrics = self.session.get_metrics();
+        let heartbeats = metrics.heartbeat.unwrap_or_default();
+        let has_replied =
+            |id| heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT);
+        ids.iter().filter(|&id| *id == metrics.id || has_replied(id)).copied().collect()
+    }
+}
+
+/// Returns whether the node is a member afterwards.
+pub async fn register_node(session: &Session, id: NodeId, record: NodeRecord) -> Result<bool, Error> {
+    let editor = MembershipEditor::new(session).await?;
+    match editor.membership.get_node(&id) {
+        Some(stored) if *stored == record => {}
+        Some(_) => editor.commit_changes(vec![ChangeMembers::SetNodes(BTreeMap::from([(id, record)]))]).await?,
+        None if is_admitted(&editor.membership, &record) => editor.add_learner(id, record).await?,
+        None => return Ok(false),
+    }
+    Ok(true)
+}
+
+pub async fn promote_learner(session: &Session, id: NodeId) -> Result<(), Error> {
+    let editor = MembershipEditor::new(session).await?;
+    let record = editor.membership.get_node(&id).ok_or(Error::InvalidRequest(format!("node {id} is not a member")))?;
+    let name = &record.peer.name;
+    let mut voter_ids = &editor.get_voter_ids() - &editor.find_ids(name);
+    voter_ids.insert(id);
+    tracing::info!(name, id, "promoting a learner to a voter");
+    replace_voters(editor, voter_ids, BTreeSet::new()).await
+}
+
+pub async fn admit_replica(session: &Session, peer: Peer) -> Result<(), Error> {
+    let editor = MembershipEditor::new(session).await?;
+    let record = NodeRecord { peer, role: Role::Voter };
+    if is_admitted(&editor.membership, &record) {
+        return Ok(());
+    }
+    editor.add_learner(generate_id(), record).await
+}
+
+pub async fn remove_node(session: &Session, name: &str) -> Result<(), Error> {
+    let editor = MembershipEditor::new(session).await?;
+    let voter_ids = &editor.get_voter_ids() - &editor.find_ids(name);
+    let learner_ids = editor.find_learner_ids(name);
+    tracing::info!(name, "removing a node");
+    replace_voters(editor, voter_ids, learner_ids).await
+}
+
+async fn replace_voters(
+    editor: MembershipEditor<'_>,
+    voter_ids: BTreeSet<NodeId>,
+    removed_learner_ids: BTreeSet<NodeId>,
+) -> Result<(), Error> {
+    editor.check_live_quorum(&voter_ids)?;
+    // Recovery polls only voters, so a leader must not remove itself.
+    if !voter_ids.contains(&editor.session.storage.identity.node_id) {
+        if let Some(&successor) = editor.list_live_ids(&(&voter_ids & &editor.get_voter_ids())).first() {
+            editor.session.raft.trigger().transfer_leader(successor).await.map_err(Error::from_unavailable)?;
+        }
+        return Err(Error::from_unavailable("the leader cannot remove itself until another voter leads"));
+    }
+    let changes = vec![ChangeMembers::ReplaceAllVoters(voter_ids), ChangeMembers::RemoveNodes(removed_learner_ids)];
+    editor.commit_changes(changes).await
+}
+
+/// Completes a change that a failover interrupted between its two entries.
+pub async fn leave_joint_configuration(session: &Session) -> Result<(), Error> {
+    let editor = MembershipEditor::new(session).await?;
+    if editor.membership.get_joint_config().len() == 1 {
+        return Ok(());
+    }
+    let voter_ids = editor.get_voter_ids();
+    replace_voters(editor, voter_ids, BTreeSet::new()).await
+}

@@ -1,0 +1,87 @@
+//! The messages between nodes. Postcard is positional, so enums may only gain variants at their end.
+
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use pessimist_ledger::NodeId;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::rules::Barrier;
+use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
+use crate::{Member, Peer};
+
+/// Every reply is a `Result<T, Error>`, where the variant's comment names `T`.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// `NodeReport`. The only request that a recovering node answers.
+    GetReport,
+    /// Refused unless the receiver has exactly this cluster ID, epoch and node ID.
+    Call { target: Identity, call: Call },
+    /// `()`, then the receiver sends its current ledger as chunks.
+    DownloadLedger { target: Identity },
+    /// `()`, then the sender sends chunks, then `SnapshotResponse`.
+    InstallSnapshot { target: Identity, vote: Vote, meta: SnapshotMeta },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Call {
+    /// `Result<Option<LogId>, StreamAppendError>`.
+    Append(AppendEntriesRequest<TypeConfig>),
+    /// `VoteResponse`.
+    Vote(VoteRequest<TypeConfig>),
+    /// `VoteResponse`.
+    PreVote(VoteRequest<TypeConfig>),
+    /// `TransferLeaderResponse`.
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+
+    // Only a leader accepts the remaining calls.
+    /// `ProposalReply`.
+    Propose(Proposal),
+    /// `u64`: the index that a linearizable read must wait for.
+    GetReadIndex,
+    /// `BarrierReply`.
+    CommitBarrier { id: NodeId, record: NodeRecord },
+    /// `bool`: whether the node is a member now. Adds an admitted node as a learner, or updates a member's addresses.
+    Register { id: NodeId, record: NodeRecord },
+    /// `()`. Makes a learner a voter, in place of any other with its name.
+    Promote { id: NodeId },
+    /// `()`.
+    Admit(Peer),
+    /// `()`.
+    Remove { name: String },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProposalReply {
+    pub index: u64,
+    pub response: ByteBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BarrierReply {
+    pub barrier: Barrier<Option<LeaderId>, Option<LogId>>,
+    /// Whether the node could join under a new ID.
+    pub is_admitted: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub peer: Peer,
+    /// Without a cluster, the ID that the node will take.
+    pub node_id: NodeId,
+    pub cluster: Option<Cluster>,
+    pub incarnation: u64,
+    pub has_history: bool,
+    pub has_bootstrap_flag: bool,
+    pub vote: Option<LeaderId>,
+    pub last_log_id: Option<LogId>,
+    pub voters: Vec<Member>,
+    pub is_leader: bool,
+    /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.
+    pub is_leaderless: bool,
+}
+
+impl NodeReport {
+    pub fn get_identity(&self) -> Option<Identity> {
+        Some(Identity { cluster: self.cluster?, node_id: self.node_id })
+    }
+}

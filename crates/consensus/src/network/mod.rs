@@ -1,0 +1,12 @@
+//! The transport between nodes: length-prefixed postcard messages over mutual TLS, one call at a time per connection.
+
+mod connection;
+mod message;
+mod raft_client;
+mod service;
+mod transport;
+
+pub use message::{BarrierReply, Call, NodeReport, ProposalReply};
+pub use raft_client::RaftClientFactory;
+pub use service::{handle_call, serve_connections};
+pub use transport::Transport;

@@ -1,0 +1,118 @@
+//! openraft's network traits on the transport.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use pessimist_ledger::NodeId;
+use serde::de::DeserializeOwned;
+
+use super::Call;
+use crate::node::Node;
+use crate::storage::{Snapshot, SnapshotData};
+use crate::types::{Cluster, Identity, NodeRecord, TypeConfig, Vote};
+use crate::{Error, Peer};
+
+/// openraft suggests the heartbeat interval, but a reply that is later than that still renews the lease.
+const RAFT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Entries also wait for the follower's fsync.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+
+type CallResult<T> = Result<T, RPCError<TypeConfig>>;
+
+pub struct RaftClientFactory {
+    pub node: Arc<Node>,
+    pub cluster: Cluster,
+}
+
+impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
+    type Network = RaftClient;
+
+    async fn new_client(&mut self, node_id: NodeId, record: &NodeRecord) -> RaftClient {
+        let target = Identity { cluster: self.cluster, node_id };
+        RaftClient { node: self.node.clone(), target, peer: record.peer.clone() }
+    }
+}
+
+pub struct RaftClient {
+    node: Arc<Node>,
+    target: Identity,
+    peer: Peer,
+}
+
+impl RaftClient {
+    fn get_address(&self) -> String {
+        self.node.transport.get_address(self.target.node_id, &self.peer)
+    }
+
+    async fn send_call<T: DeserializeOwned>(&self, call: Call, duration: Duration) -> CallResult<T> {
+        self.node.transport.send_call(&self.get_address(), self.target, call, duration).await.map_err(convert_error)
+    }
+}
+
+fn convert_error<E: From<Unreachable<TypeConfig>>>(error: Error) -> E {
+    Unreachable::new(&error).into()
+}
+
+impl RaftNetworkV2<TypeConfig> for RaftClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<AppendResult<TypeConfig>> {
+        let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT };
+        let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request), duration).await?;
+        Ok(result.map_err(Into::into))
+    }
+
+    // A candidate counts its own vote, so the fence also applies to the requests that it sends.
+
+    async fn vote(&mut self, request: VoteRequest<TypeConfig>, _: RPCOption) -> CallResult<VoteResponse<TypeConfig>> {
+        self.node.check_fence(request.last_log_id).map_err(convert_error::<RPCError<_>>)?;
+        self.send_call(Call::Vote(request), RAFT_CALL_TIMEOUT).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<VoteResponse<TypeConfig>> {
+        self.node.check_fence(request.last_log_id).map_err(convert_error::<RPCError<_>>)?;
+        self.send_call(Call::PreVote(request), RAFT_CALL_TIMEOUT).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> CallResult<TransferLeaderResponse<TypeConfig>> {
+        self.send_call(Call::TransferLeader(request), RAFT_CALL_TIMEOUT).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let SnapshotData::Local(view) = snapshot.snapshot else {
+            unreachable!("get_current_snapshot returns only local snapshots");
+        };
+        let address = self.get_address();
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = self.node.transport.send_snapshot(&address, self.target, vote, snapshot.meta, *view) => {
+                result.map_err(convert_error)
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The server side of the transport.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::serve::Listener;
+use openraft::ReadPolicy;
+use openraft::raft::{SnapshotResponse, StreamAppendError};
+use pessimist_ledger::Command;
+use pessimist_protocol::pki;
+use pessimist_protocol::tls::TlsListener;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use super::connection::{Connection, decode_message, encode_message};
+use super::message::{Call, ProposalReply, Request};
+use super::transport::IDLE_TIMEOUT;
+use crate::node::{Node, Session};
+use crate::storage::{LedgerView, Snapshot, SnapshotData};
+use crate::types::{Identity, Proposal, SnapshotMeta, TypeConfig, Vote};
+use crate::{Error, membership};
+
+pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
+    loop {
+        let (stream, peer) = listener.accept().await;
+        let identity = &peer.certificate.identity;
+        if identity.role == pki::Role::Node {
+            tokio::spawn(serve_connection(node.clone(), Connection::new(stream)));
+        } else {
+            let role = identity.role.as_str();
+            tracing::warn!(address = %peer.address, role, name = identity.name, "refused a Raft connection");
+        }
+    }
+}
+
+async fn serve_connection(node: Arc<Node>, mut connection: Connection) -> io::Result<()> {
+    loop {
+        let reply = match timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await?? {
+            Request::GetReport => encode_message(&node.create_report()),
+            // Without a quorum, a leader holds a call indefinitely. The caller has given up by this timeout.
+            Request::Call { target, call } => timeout(IDLE_TIMEOUT, create_reply(&node, target, call)).await?,
+            Request::InstallSnapshot { target, vote, meta } => {
+                encode_message(&receive_snapshot(&node, &mut connection, target, vote, meta).await)
+            }
+            Request::DownloadLedger { target } => match create_current_view(&node, target).await {
+                Ok(view) => {
+                    accept_transfer(&mut connection).await?;
+                    return connection.send_ledger(view).await.map_err(io::Error::other);
+                }
+                Err(error) => encode_error(error),
+            },
+        };
+        connection.send_encoded(reply).await?;
+    }
+}
+
+fn encode_error(error: Error) -> Vec<u8> {
+    encode_message(&Err::<(), _>(error))
+}
+
+fn encode_success(value: impl Serialize) -> Vec<u8> {
+    encode_message(&Ok::<_, Error>(value))
+}
+
+async fn accept_transfer(connection: &mut Connection) -> io::Result<()> {
+    connection.send_encoded(encode_success(())).await
+}
+
+async fn create_current_view(node: &Node, target: Identity) -> Result<LedgerView, Error> {
+    let session = node.get_addressed_session(target)?;
+    session.wait_for_read_barrier(node).await?;
+    Ok(session.storage.state_machine.create_view()?)
+}
+
+async fn receive_snapshot(
+    node: &Node,
+    connection: &mut Connection,
+    target: Identity,
+    vote: Vote,
+    meta: SnapshotMeta,
+) -> Result<SnapshotResponse<TypeConfig>, Error> {
+    let destination = node.get_addressed_session(target)?.storage.state_machine.get_path().to_path_buf();
+    accept_transfer(connection).await.map_err(Error::from_unavailable)?;
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(connection.receive_ledger(destination).await?) };
+    node.get_addressed_session(target)?
+        .raft
+        .install_full_snapshot(vote, snapshot)
+        .await
+        .map_err(Error::from_unavailable)
+}
+
+/// Handles a call that this node makes to itself.
+pub async fn handle_call<T: DeserializeOwned>(node: &Node, target: Identity, call: Call) -> Result<T, Error> {
+    decode_message(&create_reply(node, target, call).await).expect("the caller names the reply type of the call")
+}
+
+async fn create_reply(node: &Node, target: Identity, call: Call) -> Vec<u8> {
+    dispatch_call(node, target, call).await.unwrap_or_else(encode_error)
+}
+
+async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<u8>, Error> {
+    let session = node.get_addressed_session(target)?;
+    let raft = &session.raft;
+    Ok(match call {
+        Call::Append(request) => {
+            let result = raft.append_entries(request).await.map_err(Error::from_unavailable)?;
+            encode_success(result.map_err(StreamAppendError::from))
+        }
+        Call::Vote(request) => {
+            node.check_fence(request.last_log_id)?;
+            encode_success(raft.vote(request).await.map_err(Error::from_unavailable)?)
+        }
+        Call::PreVote(request) => {
+            node.check_fence(request.last_log_id)?;
+            encode_success(raft.pre_vote(request).await.map_err(Error::from_unavailable)?)
+        }
+        Call::TransferLeader(request) => {
+            encode_success(raft.handle_transfer_leader(request).await.map_err(Error::from_unavailable)?)
+        }
+        Call::Propose(proposal) => encode_success(commit_proposal(&session, proposal).await?),
+        Call::GetReadIndex => {
+            let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
+            encode_success(linearizer.read_log_id().index())
+        }
+        Call::CommitBarrier { id, record } => encode_success(membership::commit_barrier(&session, id, &record).await?),
+        Call::Register { id, record } => {
+            node.transport.record_address(id, &record.peer);
+            encode_success(membership::register_node(&session, id, record).await?)
+        }
+        Call::Promote { id } => encode_success(membership::promote_learner(&session, id).await?),
+        Call::Admit(peer) => encode_success(membership::admit_replica(&session, peer).await?),
+        Call::Remove { name } => encode_success(membership::remove_node(&session, &name).await?),
+    })
+}
+
+async fn commit_proposal(session: &Session, proposal: Proposal) -> Result<ProposalReply, Error> {
+    // During a rolling upgrade, a newer node's command would otherwise stop this node when it is applied.
+    pessimist_ledger::decode::<Command>(&proposal.command)
+        .map_err(|error| Error::InvalidRequest(format!("the leader cannot decode the command: {error}")))?;
+    let reply = session.raft.client_write(proposal).await.map_err(Error::from_unavailable)?;
+    let response = reply.data.ok_or_else(|| Error::from_unavailable("the proposing node lags too far behind"))?;
+    Ok(ProposalReply { index: reply.log_id.index, response })
+}

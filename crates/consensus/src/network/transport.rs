@@ -1,0 +1,157 @@
+//! The client side of the transport.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use openraft::raft::SnapshotResponse;
+use pessimist_ledger::NodeId;
+use pessimist_protocol::pki::{Credentials, NODE_SERVER_NAME};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use super::connection::{Connection, encode_message};
+use super::message::{Call, NodeReport, Request};
+use crate::storage::{LedgerView, StagedLedger};
+use crate::types::{Identity, SnapshotMeta, TypeConfig, Vote};
+use crate::{Error, Peer};
+
+/// The server closes a connection after twice this time.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers a read barrier before a download, and the fsync of a large snapshot.
+const TRANSFER_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Transport {
+    connector: TlsConnector,
+    idle_connections: Mutex<HashMap<String, Vec<(Instant, Connection)>>>,
+    /// Addresses that nodes reported themselves. They override the membership, which a moved node can only update
+    /// after an election that may need its vote.
+    announced_addresses: Mutex<HashMap<NodeId, String>>,
+    #[cfg(test)]
+    pub faults: crate::tests::NetworkFaults,
+}
+
+impl Transport {
+    pub fn new(credentials: &Credentials) -> Self {
+        Self {
+            connector: Arc::new(pessimist_protocol::tls::create_client_config(credentials)).into(),
+            idle_connections: Mutex::default(),
+            announced_addresses: Mutex::default(),
+            #[cfg(test)]
+            faults: Default::default(),
+        }
+    }
+
+    pub fn record_address(&self, id: NodeId, peer: &Peer) {
+        self.announced_addresses.lock().expect("no holder panics").insert(id, peer.consensus_address.clone());
+    }
+
+    pub fn get_address(&self, id: NodeId, peer: &Peer) -> String {
+        self.announced_addresses.lock().expect("no holder panics").get(&id).unwrap_or(&peer.consensus_address).clone()
+    }
+
+    async fn get_connection(&self, address: &str) -> io::Result<Connection> {
+        if let Some(connections) = self.idle_connections.lock().expect("no holder panics").get_mut(address) {
+            connections.retain(|(idle_since, _)| idle_since.elapsed() < IDLE_TIMEOUT);
+            if let Some((_, connection)) = connections.pop() {
+                return Ok(connection);
+            }
+        }
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let server_name = NODE_SERVER_NAME.try_into().expect("the constant is a DNS name");
+        Ok(Connection::new(self.connector.connect(server_name, stream).await?))
+    }
+
+    /// Returns the connection with the reply. A cancelled exchange closes its connection.
+    async fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        duration: Duration,
+    ) -> io::Result<(Connection, Result<T, Error>)> {
+        let exchange = async {
+            #[cfg(test)]
+            self.faults.wait_until_request_passes(address).await;
+            let mut connection = self.get_connection(address).await?;
+            connection.send_encoded(encode_message(request)).await?;
+            let reply = connection.receive_message().await?;
+            #[cfg(test)]
+            self.faults.wait_until_reply_passes(address).await;
+            Ok((connection, reply))
+        };
+        timeout(duration, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|_| {
+            // After a restart or a partition, the other connections to this address are broken too.
+            self.idle_connections.lock().expect("no holder panics").remove(address);
+        })
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        duration: Duration,
+    ) -> io::Result<Result<T, Error>> {
+        let (connection, reply) = self.exchange_messages(address, request, duration).await?;
+        let mut idle_connections = self.idle_connections.lock().expect("no holder panics");
+        idle_connections.entry(address.into()).or_default().push((Instant::now(), connection));
+        Ok(reply)
+    }
+
+    pub async fn send_call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        target: Identity,
+        call: Call,
+        duration: Duration,
+    ) -> Result<T, Error> {
+        let result = self.send_request(address, &Request::Call { target, call }, duration).await;
+        result.map_err(|error| describe_error(address, &error))?
+    }
+
+    pub async fn fetch_report(&self, address: &str) -> io::Result<NodeReport> {
+        let reply = self.send_request::<NodeReport>(address, &Request::GetReport, REPORT_TIMEOUT).await?;
+        reply.inspect(|report| self.record_address(report.node_id, &report.peer)).map_err(io::Error::other)
+    }
+
+    async fn start_transfer(&self, address: &str, request: &Request, duration: Duration) -> Result<Connection, Error> {
+        let result = self.exchange_messages::<()>(address, request, duration).await;
+        let (connection, reply) = result.map_err(|error| describe_error(address, &error))?;
+        reply.map(|()| connection)
+    }
+
+    pub async fn send_snapshot(
+        &self,
+        address: &str,
+        target: Identity,
+        vote: Vote,
+        meta: SnapshotMeta,
+        view: LedgerView,
+    ) -> Result<SnapshotResponse<TypeConfig>, Error> {
+        let request = Request::InstallSnapshot { target, vote, meta };
+        let mut connection = self.start_transfer(address, &request, TRANSFER_START_TIMEOUT).await?;
+        connection.send_ledger(view).await?;
+        let reply = timeout(TRANSFER_REPLY_TIMEOUT, connection.receive_message()).await;
+        reply.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| describe_error(address, &error))?
+    }
+
+    pub async fn download_ledger(
+        &self,
+        address: &str,
+        target: Identity,
+        destination: PathBuf,
+    ) -> Result<StagedLedger, Error> {
+        let request = Request::DownloadLedger { target };
+        self.start_transfer(address, &request, TRANSFER_REPLY_TIMEOUT).await?.receive_ledger(destination).await
+    }
+}
+
+fn describe_error(address: &str, error: &io::Error) -> Error {
+    Error::Unavailable(format!("cannot reach {address}: {error}"))
+}

@@ -1,0 +1,84 @@
+//! Asks the other nodes for their reports.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+
+use crate::network::{Call, NodeReport};
+use crate::node::Node;
+use crate::types::Cluster;
+use crate::{Error, Member};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The reports of the nodes that answered, this node included.
+pub struct Poll {
+    pub reports: Vec<NodeReport>,
+}
+
+/// Asks the configured peers and this node's voters, and then any other voter that their reports name.
+pub async fn poll_nodes(node: &Node) -> Poll {
+    let mut reports = Vec::from_iter(node.create_report().ok());
+    let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
+    loop {
+        let voters = reports.iter().flat_map(|report| &report.voters);
+        let addresses: Vec<_> = voters
+            .map(|voter| node.transport.get_address(voter.id, &voter.peer))
+            .chain(node.config.peers.iter().map(|peer| peer.consensus_address.clone()))
+            .filter(|address| polled_addresses.insert(address.clone()))
+            .collect();
+        if addresses.is_empty() {
+            return Poll { reports };
+        }
+        let results = join_all(addresses.iter().map(|address| node.transport.fetch_report(address))).await;
+        reports.extend(results.into_iter().flatten());
+    }
+}
+
+impl Poll {
+    pub fn list_reports(&self, cluster: Cluster) -> impl Iterator<Item = &NodeReport> {
+        self.reports.iter().filter(move |report| report.cluster == Some(cluster))
+    }
+
+    pub fn has_newer_epoch(&self, cluster: Cluster) -> bool {
+        let mut clusters = self.reports.iter().filter_map(|report| report.cluster);
+        clusters.any(|other| other.id == cluster.id && other.epoch > cluster.epoch)
+    }
+
+    /// Returns the voters according to the most recent log, since an old disk also has an old membership.
+    pub fn get_voters(&self, cluster: Cluster) -> &[Member] {
+        self.list_reports(cluster).max_by_key(|report| report.last_log_id).map_or(&[], |report| &report.voters)
+    }
+
+    /// A node with another ID at the voter's address proves that the voter's process and disk are gone.
+    pub fn find_report(&self, voter: &Member) -> Option<&NodeReport> {
+        let by_address = || self.reports.iter().find(|report| report.peer == voter.peer);
+        self.reports.iter().find(|report| report.node_id == voter.id).or_else(by_address)
+    }
+
+    pub fn list_silent_voters(&self, cluster: Cluster) -> Vec<String> {
+        let silent_voters = self.get_voters(cluster).iter().filter(|voter| self.find_report(voter).is_none());
+        let names: BTreeSet<_> = silent_voters.map(|voter| voter.peer.name.clone()).collect();
+        names.into_iter().collect()
+    }
+
+    /// Sends `call` once to the leader with the highest vote.
+    pub async fn call_leader<T: DeserializeOwned>(
+        &self,
+        node: &Node,
+        cluster: Cluster,
+        call: Call,
+    ) -> Result<T, Error> {
+        let leader = self.list_reports(cluster).filter(|report| report.is_leader).max_by_key(|report| report.vote);
+        let leader = leader.ok_or_else(|| Error::from_unavailable("no node reports that it leads"))?;
+        let target = leader.get_identity().expect("the report has a cluster");
+        if leader.peer == node.config.node {
+            let reply = tokio::time::timeout(LEADER_CALL_TIMEOUT, crate::network::handle_call(node, target, call));
+            return reply.await.map_err(Error::from_unavailable)?;
+        }
+        node.transport.send_call(&leader.peer.consensus_address, target, call, LEADER_CALL_TIMEOUT).await
+    }
+}

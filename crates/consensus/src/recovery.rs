@@ -1,0 +1,86 @@
+//! Collects the inputs of [`rules`] after a start.
+
+use tokio::time::sleep;
+
+use crate::Phase;
+use crate::network::{BarrierReply, Call, NodeReport};
+use crate::node::Node;
+use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
+use crate::rules::{self, BarrierDecision, Fence, Report};
+use crate::storage::Storage;
+use crate::supervisor::Restart;
+use crate::types::{Cluster, Identity, LeaderId, LogId, Vote};
+
+type NodeFence = Fence<Option<LeaderId>, Option<LogId>>;
+
+/// Returns when the node may handle Raft messages under its stored ID.
+pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
+    let cluster = storage.identity.cluster;
+    let (last_log_id, _) = storage.get_log_position()?;
+    let fence = loop {
+        let poll = poll_nodes(node).await;
+        check_epoch(&poll, cluster)?;
+        if let Some(reply) = request_barrier(node, &poll, storage.identity).await? {
+            match rules::decide_after_barrier(last_log_id, reply.barrier) {
+                BarrierDecision::Resume(fence) => break fence,
+                BarrierDecision::Rejoin => return Err(Restart::Discard("its log was rolled back".into())),
+            }
+        }
+        if let Some(fence) = repeat_poll(node, &poll, cluster).await {
+            break fence;
+        }
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(cluster) });
+        sleep(POLL_INTERVAL).await;
+    };
+    if let Some(leader_id) = fence.vote.filter(|&vote| Some(vote) > storage.log.get_vote().map(|own| *own.leader_id()))
+    {
+        // An uncommitted vote is only a promise. It cannot make this node a leader again.
+        storage.log.write_vote(Vote::new(leader_id.term, leader_id.node_id)).await?;
+    }
+    node.set_fence(fence.last_log_id);
+    Ok(())
+}
+
+pub fn check_epoch(poll: &Poll, cluster: Cluster) -> Result<(), Restart> {
+    if poll.has_newer_epoch(cluster) {
+        return Err(Restart::Discard("a restore or an override started a newer epoch".into()));
+    }
+    Ok(())
+}
+
+/// Returns `None` if no leader can commit, and an error if the leader's membership lacks this node's ID.
+pub async fn request_barrier(node: &Node, poll: &Poll, identity: Identity) -> Result<Option<BarrierReply>, Restart> {
+    let call = Call::CommitBarrier { id: identity.node_id, record: node.get_record() };
+    match poll.call_leader::<BarrierReply>(node, identity.cluster, call).await {
+        Ok(reply) if reply.barrier.matched_log_id.is_some() => Ok(Some(reply)),
+        Ok(reply) if reply.is_admitted => Err(Restart::Discard("its ID is no longer a member".into())),
+        Ok(_) => Err(Restart::Removed),
+        Err(_) => Ok(None),
+    }
+}
+
+/// A fence can name an uncommitted entry whose only holder lost its disk later, and would then block every election.
+pub async fn refresh_fence(node: &Node, poll: &Poll, cluster: Cluster) {
+    if let Some(fence) = repeat_poll(node, poll, cluster).await {
+        node.lower_fence(fence.last_log_id);
+    }
+}
+
+async fn repeat_poll(node: &Node, first_poll: &Poll, cluster: Cluster) -> Option<NodeFence> {
+    if !first_poll.list_silent_voters(cluster).is_empty() {
+        return None;
+    }
+    let second_poll = &poll_nodes(node).await;
+    let list_reports = |poll: &Poll| -> Vec<_> {
+        let convert_report = |report: &NodeReport| {
+            let is_same_history = report.cluster == Some(cluster);
+            Report {
+                incarnation: report.incarnation,
+                vote: report.vote.filter(|_| is_same_history),
+                last_log_id: report.last_log_id.filter(|_| is_same_history),
+            }
+        };
+        second_poll.get_voters(cluster).iter().map(|voter| poll.find_report(voter).map(convert_report)).collect()
+    };
+    rules::decide_from_reports(&list_reports(first_poll), &list_reports(second_poll))
+}

@@ -1,0 +1,79 @@
+//! Gives a node with an empty disk an identity, in an existing cluster or a new one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use openraft::{EntryPayload, LogIdOptionExt};
+use pessimist_ledger::NodeId;
+use tokio::time::sleep;
+
+use crate::node::{Node, State};
+use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
+use crate::storage::{StateMachine, StorageResult, run_blocking};
+use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, generate_id};
+use crate::{Config, Peer, Phase, Role};
+
+/// Polls until it finds a cluster or may create one, and then creates the Raft state under a new node ID.
+pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
+    let node_id = generate_id();
+    node.replace_state(State::Empty { node_id, has_history: node.directory.has_history()? });
+    let (cluster, membership) = loop {
+        let poll = poll_nodes(node).await;
+        if let Some(cluster) =
+            poll.reports.iter().filter_map(|report| report.cluster).max_by_key(|cluster| cluster.epoch)
+        {
+            break (cluster, None);
+        }
+        if let Some(membership) = decide_bootstrap(&node.config, &poll) {
+            tracing::info!("creating a cluster");
+            break (Cluster { id: generate_id(), epoch: 0 }, Some(membership));
+        }
+        let is_silent = |peer: &&Peer| poll.reports.iter().all(|report| report.peer.name != peer.name);
+        let waiting_for = node.config.peers.iter().filter(is_silent).map(|peer| peer.name.clone()).collect();
+        node.set_phase(Phase::Recovering { waiting_for });
+        sleep(POLL_INTERVAL).await;
+    };
+    let node = node.clone();
+    run_blocking(move || {
+        node.directory.create_storage(Identity { cluster, node_id }, None, |state_machine| match membership {
+            Some(membership) => apply_initial_entries(state_machine, [EntryPayload::Membership(membership)]),
+            None => Ok(()),
+        })
+    })
+    .await
+}
+
+/// Returns the first membership if no listed voter has ever been in a cluster, and this node is the first by name
+/// among those that were started with the bootstrap flag.
+fn decide_bootstrap(config: &Config, poll: &Poll) -> Option<Membership> {
+    let reports: Vec<_> = config
+        .peers
+        .iter()
+        .chain([&config.node])
+        .map(|peer| poll.reports.iter().find(|report| report.peer.name == peer.name && !report.has_history))
+        .collect::<Option<_>>()?;
+    let creator = reports.iter().filter(|report| report.has_bootstrap_flag).map(|report| &report.peer.name).min()?;
+    (config.role == Role::Voter && *creator == config.node.name).then(|| {
+        let peers: BTreeMap<_, _> = reports.iter().map(|report| (report.node_id, report.peer.clone())).collect();
+        create_membership(peers.keys().copied().collect(), peers)
+    })
+}
+
+pub fn create_membership(voters: BTreeSet<NodeId>, replicas: BTreeMap<NodeId, Peer>) -> Membership {
+    let records: BTreeMap<_, _> =
+        replicas.into_iter().map(|(id, peer)| (id, NodeRecord { peer, role: Role::Voter })).collect();
+    Membership::new(vec![voters], records).expect("every voter has a record")
+}
+
+/// Begins a history with entries that are in the ledger but in no log, so that other nodes receive them in a snapshot.
+pub fn apply_initial_entries(
+    state_machine: &StateMachine,
+    payloads: impl IntoIterator<Item = openraft::alias::EntryPayloadOf<crate::types::TypeConfig>>,
+) -> StorageResult<()> {
+    let first_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
+    // This sorts below every vote.
+    let leader_id = LeaderId { term: 0, node_id: 0 };
+    let entries =
+        (first_index..).zip(payloads).map(|(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload });
+    state_machine.apply_entries(entries.collect()).map(drop)
+}

@@ -1,0 +1,74 @@
+//! Applies log entries to the ledger's table.
+
+use openraft::EntryPayload;
+use pessimist_ledger::{Command, Node, NodeRole, Response, StoreError};
+use serde_bytes::ByteBuf;
+
+use super::fault::{Fault, StorageResult};
+use super::table::{ReadRows, create_index_key, delete_rows, encode_record, put_row};
+use super::view::{APPLIED_KEY, LedgerWriter, RESPONSE_PREFIX, read_applied_state};
+use crate::Role;
+use crate::types::{Entry, Membership, Proposal, StoredMembership, list_members};
+
+/// For this many entries after its origin index, a repeated proposal gets its first response. Later it is ignored.
+const PROPOSAL_LIFETIME: u64 = 20_000;
+const RESPONSE_DELETION_INTERVAL: u64 = 1_000;
+
+impl From<StoreError> for Fault {
+    fn from(error: StoreError) -> Self {
+        Self::Other(error.to_string())
+    }
+}
+
+impl LedgerWriter<'_, '_> {
+    /// Returns one response per entry.
+    pub fn apply_entries(&mut self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
+        let mut applied = read_applied_state(self.table)?;
+        let mut responses = Vec::with_capacity(entries.len());
+        for Entry { log_id, payload } in entries {
+            let oldest_origin_index = log_id.index.saturating_sub(PROPOSAL_LIFETIME);
+            responses.push(match payload {
+                EntryPayload::Normal(proposal) if proposal.origin_index >= oldest_origin_index => {
+                    Some(self.apply_proposal(&proposal)?)
+                }
+                EntryPayload::Normal(_) | EntryPayload::Blank => None,
+                EntryPayload::Membership(membership) => {
+                    self.apply_membership(&membership)?;
+                    applied.last_membership = StoredMembership::new(Some(log_id), membership);
+                    None
+                }
+            });
+            if log_id.index.is_multiple_of(RESPONSE_DELETION_INTERVAL) {
+                delete_rows(self.table, &[RESPONSE_PREFIX], &create_index_key(RESPONSE_PREFIX, oldest_origin_index))?;
+            }
+            applied.last_log_id = Some(log_id);
+        }
+        put_row(self.table, APPLIED_KEY, &encode_record(&applied))?;
+        Ok(responses)
+    }
+
+    fn apply_proposal(&mut self, proposal: &Proposal) -> StorageResult<ByteBuf> {
+        let mut key = create_index_key(RESPONSE_PREFIX, proposal.origin_index);
+        key.extend(proposal.nonce.to_be_bytes());
+        if let Some(response) = self.table.get_row(&key)? {
+            return Ok(response.into());
+        }
+        let command = pessimist_ledger::decode(&proposal.command)?;
+        let response = pessimist_ledger::encode(&pessimist_ledger::apply(self, command)?);
+        put_row(self.table, &key, &response)?;
+        Ok(response.into())
+    }
+
+    /// The ledger checks the holders of each blob against these nodes.
+    fn apply_membership(&mut self, membership: &Membership) -> StorageResult<Response> {
+        let replicas = list_members(membership).into_iter().map(|member| {
+            let role = match member.role {
+                Role::Worker => NodeRole::Worker,
+                Role::Voter if member.is_voter => NodeRole::Voter,
+                Role::Voter => NodeRole::Learner,
+            };
+            Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
+        });
+        Ok(pessimist_ledger::apply(self, Command::SetReplicas { replicas: replicas.collect() })?)
+    }
+}

@@ -1,0 +1,213 @@
+//! The Raft log, the vote and the node's identity.
+//!
+//! Compaction bounds the log, so all of it is also in memory and reads never touch the disk. One task writes, and
+//! commits everything that was queued during the previous fsync in one transaction.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use redb::Durability;
+use tokio::sync::{mpsc, oneshot};
+
+use super::fault::{Fault, FaultLatch, StorageResult};
+use super::table::{Database, ReadRows, Row, create_index_key, decode_record, delete_rows, encode_record, put_row};
+use crate::types::{Entry, Identity, LogId, StoredMembership, TypeConfig, Vote};
+
+const IDENTITY_KEY: &[u8] = b"identity";
+const VOTE_KEY: &[u8] = b"vote";
+const PURGED_KEY: &[u8] = b"purged";
+const ENTRY_PREFIX: u8 = 0;
+/// Bounds a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct LogContents {
+    vote: Option<Vote>,
+    last_purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+struct Write {
+    /// A half-open range of entry indexes.
+    deleted: Option<(u64, u64)>,
+    rows: Vec<Row>,
+    on_durable: Box<dyn FnOnce(StorageResult<()>) + Send>,
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    contents: Arc<Mutex<LogContents>>,
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+impl LogStore {
+    pub fn create(path: &Path, identity: Identity) -> StorageResult<()> {
+        Database::create(path)?
+            .write(Durability::Immediate, |table| put_row(table, IDENTITY_KEY, &encode_record(&identity)))
+    }
+
+    /// Blocks while it loads the log. The file closes when the last clone is dropped.
+    pub fn open(path: &Path, faults: FaultLatch) -> StorageResult<(Self, Identity)> {
+        let database = Database::open(path)?;
+        let table = database.read()?;
+        let identity = table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
+        let mut contents = LogContents {
+            vote: table.get_record(VOTE_KEY)?,
+            last_purged: table.get_record(PURGED_KEY)?,
+            entries: BTreeMap::new(),
+        };
+        for row in table.scan_rows(&[ENTRY_PREFIX], &[ENTRY_PREFIX + 1])? {
+            let entry: Entry = decode_record(&row?.1)?;
+            contents.entries.insert(entry.log_id.index, entry);
+        }
+        drop(table);
+        let (writes, queue) = mpsc::unbounded_channel();
+        tokio::task::spawn_blocking(move || run_writer(&database, queue, &faults));
+        Ok((Self { contents: Arc::new(Mutex::new(contents)), writes }, identity))
+    }
+
+    fn lock_contents(&self) -> MutexGuard<'_, LogContents> {
+        self.contents.lock().expect("no holder panics")
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.lock_contents().vote
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let contents = self.lock_contents();
+        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
+    }
+
+    /// Returns the last membership entry at `start_index` or later.
+    pub fn find_membership(&self, start_index: u64) -> Option<StoredMembership> {
+        self.lock_contents().entries.range(start_index..).rev().find_map(|(_, entry)| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(StoredMembership::new(Some(entry.log_id), membership.clone())),
+            _ => None,
+        })
+    }
+
+    /// Returns copies of the entries from `start_index` on.
+    pub fn list_entries(&self, start_index: u64) -> Vec<Entry> {
+        self.lock_contents().entries.range(start_index..).map(|(_, entry)| entry.clone()).collect()
+    }
+
+    pub async fn write_vote(&self, vote: Vote) -> StorageResult<()> {
+        self.lock_contents().vote = Some(vote);
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue_write(None, vec![(VOTE_KEY.into(), encode_record(&vote))], |result| drop(sender.send(result)))?;
+        receiver.await.map_err(|_| create_stopped_fault())?
+    }
+
+    fn enqueue_write(
+        &self,
+        deleted: Option<(u64, u64)>,
+        rows: Vec<Row>,
+        on_durable: impl FnOnce(StorageResult<()>) + Send + 'static,
+    ) -> StorageResult<()> {
+        self.writes.send(Write { deleted, rows, on_durable: Box::new(on_durable) }).map_err(|_| create_stopped_fault())
+    }
+}
+
+fn create_stopped_fault() -> Fault {
+    Fault::Other("the log writer has stopped".into())
+}
+
+/// Stops at the first failure, because a later write would leave a hole in the log.
+fn run_writer(database: &Database, mut queue: mpsc::UnboundedReceiver<Write>, faults: &FaultLatch) {
+    let mut batch = Vec::new();
+    while queue.blocking_recv_many(&mut batch, usize::MAX) > 0 {
+        let result = faults.record_failure(database.write(Durability::Immediate, |table| {
+            for write in &batch {
+                if let Some((start, end)) = write.deleted {
+                    delete_rows(table, &create_index_key(ENTRY_PREFIX, start), &create_index_key(ENTRY_PREFIX, end))?;
+                }
+                write.rows.iter().try_for_each(|(key, value)| put_row(table, key, value))?;
+            }
+            Ok(())
+        }));
+        batch.drain(..).for_each(|write| (write.on_durable)(result.clone()));
+        if result.is_err() {
+            return;
+        }
+    }
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        let contents = self.lock_contents();
+        // `BTreeMap::range` panics on an inverted range, so only the start bound is passed to it.
+        let entries = contents.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
+        for (&index, entry) in self.lock_contents().entries.range(start..) {
+            if index >= end || byte_count >= MAX_BATCH_BYTES {
+                break;
+            }
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                byte_count += proposal.command.len();
+            }
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let last_log_id = self.get_last_log_id();
+        Ok(LogState { last_purged_log_id: self.lock_contents().last_purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        Ok(self.write_vote(*vote).await?)
+    }
+
+    async fn append<I: IntoIterator<Item = Entry>>(
+        &mut self,
+        entries: I,
+        callback: IOFlushed<TypeConfig>,
+    ) -> io::Result<()> {
+        let mut rows = Vec::new();
+        let mut contents = self.lock_contents();
+        for entry in entries {
+            rows.push((create_index_key(ENTRY_PREFIX, entry.log_id.index), encode_record(&entry)));
+            contents.entries.insert(entry.log_id.index, entry);
+        }
+        Ok(self.enqueue_write(None, rows, |result| callback.io_completed(result.map_err(Into::into)))?)
+    }
+
+    // Truncation and purge do not wait for the disk: the queue orders them before every later acknowledgement.
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.lock_contents().entries.split_off(&last_log_id.next_index());
+        Ok(self.enqueue_write(Some((last_log_id.next_index(), u64::MAX)), Vec::new(), drop)?)
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let mut contents = self.lock_contents();
+        contents.entries = contents.entries.split_off(&(log_id.index + 1));
+        contents.last_purged = Some(log_id);
+        Ok(self.enqueue_write(Some((0, log_id.index + 1)), vec![(PURGED_KEY.into(), encode_record(&log_id))], drop)?)
+    }
+}

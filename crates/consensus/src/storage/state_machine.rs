@@ -1,0 +1,178 @@
+//! The ledger as openraft's state machine.
+//!
+//! Applying needs no fsync, because the log can replay it. A snapshot is not a copy: building one makes the table
+//! durable so that the log can be compacted, and sending one streams a read transaction.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock};
+
+use futures::{Stream, StreamExt};
+use openraft::RaftSnapshotBuilder;
+use openraft::alias::SnapshotOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use redb::Durability;
+use serde_bytes::ByteBuf;
+use tempfile::TempPath;
+
+use super::fault::{FaultLatch, StorageResult, run_blocking};
+use super::table::{Database, Row, put_row};
+use super::view::{LedgerView, LedgerWriter};
+use super::{TEMPORARY_PREFIX, sync_parent_directory};
+use crate::types::{Entry, LogId, SnapshotMeta, StoredMembership, TypeConfig};
+
+const MAX_APPLY_BATCH: usize = 1024;
+
+pub enum SnapshotData {
+    /// This node's ledger.
+    Local(Box<LedgerView>),
+    Received(StagedLedger),
+}
+
+pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
+
+/// A durable ledger file that is deleted unless it is persisted.
+pub struct StagedLedger {
+    database: Database,
+    path: TempPath,
+}
+
+impl StagedLedger {
+    /// Writes the rows that `produce_chunks` passes to its argument into a new file next to `destination`.
+    pub fn create(
+        destination: &Path,
+        produce_chunks: impl FnOnce(&mut dyn FnMut(Vec<Row>) -> bool) -> StorageResult<()>,
+    ) -> StorageResult<Self> {
+        let directory = destination.parent().expect("destination is a file");
+        let path = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?.into_temp_path();
+        let database = Database::create(&path)?;
+        database.write(Durability::Immediate, |table| {
+            let mut result = Ok(());
+            produce_chunks(&mut |chunk| {
+                result = chunk.iter().try_for_each(|(key, value)| put_row(table, key, value));
+                result.is_ok()
+            })?;
+            result
+        })?;
+        Ok(Self { database, path })
+    }
+
+    /// Atomically replaces `destination`.
+    pub fn persist(self, destination: &Path) -> StorageResult<Database> {
+        self.path.persist(destination).map_err(io::Error::from)?;
+        sync_parent_directory(destination)?;
+        Ok(self.database)
+    }
+}
+
+#[derive(Clone)]
+pub struct StateMachine {
+    database: Arc<RwLock<Arc<Database>>>,
+    path: PathBuf,
+    faults: FaultLatch,
+}
+
+impl StateMachine {
+    pub fn new(database: Database, path: &Path, faults: FaultLatch) -> Self {
+        Self { database: Arc::new(RwLock::new(Arc::new(database))), path: path.into(), faults }
+    }
+
+    fn get_database(&self) -> Arc<Database> {
+        self.database.read().expect("no holder panics").clone()
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn create_view(&self) -> StorageResult<LedgerView> {
+        LedgerView::new(self.get_database(), self.faults.clone())
+    }
+
+    pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
+        let faults = &self.faults;
+        self.get_database().write(Durability::None, |table| LedgerWriter { table, faults }.apply_entries(entries))
+    }
+
+    pub fn make_durable(&self) -> StorageResult<()> {
+        self.get_database().write(Durability::Immediate, |_| Ok(()))
+    }
+
+    fn create_snapshot(&self) -> StorageResult<Snapshot> {
+        let view = self.create_view()?;
+        Ok(Snapshot { meta: view.get_applied_state()?, snapshot: SnapshotData::Local(Box::new(view)) })
+    }
+
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Self) -> StorageResult<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let state_machine = self.clone();
+        Ok(self.faults.record_failure(run_blocking(move || operation(&state_machine)).await)?)
+    }
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.run_operation(|state_machine| {
+            // The view precedes the fsync, so that the log is never compacted past the durable state.
+            let snapshot = state_machine.create_snapshot()?;
+            state_machine.make_durable()?;
+            Ok(snapshot)
+        })
+        .await
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let meta = self.run_operation(Self::create_snapshot).await?.meta;
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let mut batches = entries.ready_chunks(MAX_APPLY_BATCH);
+        while let Some(batch) = batches.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) = batch.into_iter().collect::<io::Result<_>>()?;
+            let responses = self.run_operation(|state_machine| state_machine.apply_entries(entries)).await?;
+            for (responder, response) in responders.into_iter().zip(responses) {
+                if let Some(responder) = responder {
+                    responder.send(response);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _meta: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
+        self.run_operation(|state_machine| {
+            let staged = match data {
+                SnapshotData::Received(staged) => staged,
+                SnapshotData::Local(view) => StagedLedger::create(&state_machine.path, |sink| view.visit_chunks(sink))?,
+            };
+            let database = Arc::new(staged.persist(&state_machine.path)?);
+            let replaced = std::mem::replace(&mut *state_machine.database.write().expect("no holder panics"), database);
+            // Closing writes to the disk, so it happens after the lock is released.
+            drop(replaced);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.run_operation(Self::create_snapshot).await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}

@@ -1,0 +1,108 @@
+//! The ledger's storage traits on a redb table.
+
+use std::sync::Arc;
+
+use pessimist_ledger::{Order, ReadStore, Store, StoreError, StoreResult};
+
+use super::fault::{FaultLatch, StorageResult};
+use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
+use crate::types::SnapshotMeta;
+
+/// The last applied entry and membership.
+pub const APPLIED_KEY: &[u8] = &[0];
+/// Prefix of the responses to recent proposals.
+pub const RESPONSE_PREFIX: u8 = 1;
+const LEDGER_PREFIX: u8 = 2;
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// The ledger at one log index. Later entries do not change it.
+pub struct LedgerView {
+    table: ReadTable,
+    faults: FaultLatch,
+    /// Keeps the file open after a snapshot has replaced it.
+    _database: Arc<Database>,
+}
+
+impl LedgerView {
+    pub(super) fn new(database: Arc<Database>, faults: FaultLatch) -> StorageResult<Self> {
+        Ok(Self { table: faults.record_failure(database.read())?, faults, _database: database })
+    }
+
+    pub(crate) fn get_applied_state(&self) -> StorageResult<SnapshotMeta> {
+        self.faults.record_failure(read_applied_state(&self.table))
+    }
+
+    /// Passes every row to `consume_chunk`, in key order, until that returns false.
+    pub(crate) fn visit_chunks(&self, mut consume_chunk: impl FnMut(Vec<Row>) -> bool) -> StorageResult<()> {
+        let mut rows = self.faults.record_failure(self.table.scan_rows(APPLIED_KEY, &[LEDGER_PREFIX + 1]))?;
+        loop {
+            let mut chunk = Vec::new();
+            let mut byte_count = 0;
+            while byte_count < CHUNK_BYTES
+                && let Some((key, value)) = self.faults.record_failure(rows.next().transpose())?
+            {
+                byte_count += key.len() + value.len();
+                chunk.push((key, value));
+            }
+            if chunk.is_empty() || !consume_chunk(chunk) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+pub fn read_applied_state(table: &impl ReadRows) -> StorageResult<SnapshotMeta> {
+    Ok(table.get_record(APPLIED_KEY)?.unwrap_or_default())
+}
+
+pub struct LedgerWriter<'a, 'transaction> {
+    pub table: &'a mut WriteTable<'transaction>,
+    pub faults: &'a FaultLatch,
+}
+
+fn add_prefix(key: &[u8]) -> Vec<u8> {
+    [&[LEDGER_PREFIX], key].concat()
+}
+
+fn convert_result<T>(faults: &FaultLatch, result: StorageResult<T>) -> StoreResult<T> {
+    faults.record_failure(result).map_err(|fault| StoreError::Backend(fault.to_string()))
+}
+
+fn scan_ledger(table: &impl ReadRows, start: &[u8], end: &[u8], order: Order, limit: usize) -> StorageResult<Vec<Row>> {
+    let (start, end) = (add_prefix(start), add_prefix(end));
+    let rows = table.scan_rows(&start, &end)?.map(|row| row.map(|(key, value)| (key[1..].to_vec(), value)));
+    match order {
+        Order::Ascending => rows.take(limit).collect(),
+        Order::Descending => rows.rev().take(limit).collect(),
+    }
+}
+
+impl ReadStore for LedgerView {
+    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        convert_result(&self.faults, self.table.get_row(&add_prefix(key)))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
+        convert_result(&self.faults, scan_ledger(&self.table, start, end, order, limit))
+    }
+}
+
+impl ReadStore for LedgerWriter<'_, '_> {
+    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        convert_result(self.faults, self.table.get_row(&add_prefix(key)))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
+        convert_result(self.faults, scan_ledger(self.table, start, end, order, limit))
+    }
+}
+
+impl Store for LedgerWriter<'_, '_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
+        convert_result(self.faults, put_row(self.table, &add_prefix(key), value))
+    }
+
+    fn delete(&mut self, key: &[u8]) -> StoreResult<()> {
+        convert_result(self.faults, self.table.remove(add_prefix(key).as_slice()).map(drop).map_err(Into::into))
+    }
+}

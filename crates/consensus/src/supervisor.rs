@@ -1,0 +1,160 @@
+//! The life cycle of a node, which starts again after every storage fault or loss of identity.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use openraft::SnapshotPolicy;
+use tokio::time::sleep;
+
+use crate::network::RaftClientFactory;
+use crate::node::{HEARTBEAT_INTERVAL, Node, Session, State};
+use crate::storage::{Fault, Storage, StorageResult, run_blocking};
+use crate::types::Raft;
+use crate::{Consensus, Phase, Status, joining, monitor, recovery, startup};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After a full disk, the node resumes when this much is free.
+const MIN_AVAILABLE_BYTES: u64 = 4 << 20;
+/// A node that misses more entries than this, which is about four nights, receives a snapshot.
+pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
+pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
+
+/// Why the node has to start again.
+#[derive(Debug)]
+pub enum Restart {
+    Fault(Fault),
+    /// The Raft state is unusable for the given reason. The node joins under a new ID.
+    Discard(String),
+    /// The node is neither a member nor admitted. It keeps its state, and asks again.
+    Removed,
+}
+
+impl From<Fault> for Restart {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+/// See `journal/leader-failover.md` for the timeouts. A follower campaigns after the maximum plus a random timeout.
+fn create_raft_config() -> openraft::Config {
+    let election_timeout_max = 1_200;
+    let config = openraft::Config {
+        heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
+        election_timeout_min: 800,
+        election_timeout_max,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not receive must fall silent, or its heartbeats would prevent an election.
+        quorum_loss_probe_interval: Some(2 * election_timeout_max),
+        // A node can resume with a rolled-back log when no barrier can commit. Its fence keeps that safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("20ms 40ms ...200ms".into()),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(CHECKPOINT_ENTRY_COUNT),
+        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+        max_payload_entries: 1_024,
+        ..Default::default()
+    };
+    config.validate().expect("the constants are valid")
+}
+
+pub async fn supervise_node(consensus: &Consensus) {
+    let node = &consensus.node;
+    let run_forever = async {
+        let mut has_fence = false;
+        loop {
+            let Err(restart) = run_node(consensus, &mut has_fence).await;
+            // A write that failed for lack of space was never acknowledged, so the disk has forgotten nothing.
+            has_fence &= matches!(restart, Restart::Fault(Fault::DiskFull));
+            prepare_restart(node, restart).await;
+        }
+    };
+    consensus.stop_requested.run_until_cancelled(run_forever).await;
+    close_node(node, Phase::Failed { cause: "the node has stopped".into() }).await;
+}
+
+async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infallible, Restart> {
+    let node = &consensus.node;
+    let storage = loop {
+        let directory_owner = node.clone();
+        if let Some(storage) = run_blocking(move || directory_owner.directory.open_storage()).await? {
+            break storage;
+        }
+        startup::create_identity(node).await?;
+        // A new ID has made no promises.
+        node.set_fence(None);
+        *has_fence = true;
+    };
+    let identity = storage.identity;
+    node.replace_state(State::Recovering(storage.clone()));
+    node.status.send_modify(|status| {
+        (status.cluster_id, status.epoch) = (Some(identity.cluster.id), identity.cluster.epoch);
+        status.node_id = Some(identity.node_id);
+    });
+    if !*has_fence {
+        recovery::recover_node(node, &storage).await?;
+        *has_fence = true;
+    }
+    let session = Arc::new(Session::new(storage.clone(), start_raft(node, &storage).await?));
+    node.replace_state(State::Running(session.clone()));
+    let take_part = async {
+        joining::register_with_leader(consensus, &session).await?;
+        let become_ready = async {
+            joining::catch_up_and_promote(consensus, &session).await;
+            Ok(())
+        };
+        tokio::try_join!(become_ready, monitor::watch_membership(node, &session)).map(|((), never)| never)
+    };
+    tokio::select! {
+        biased;
+        fault = storage.faults.wait_for_fault() => Err(fault.into()),
+        restart = monitor::publish_status(node, &session) => Err(restart),
+        result = take_part => result,
+        never = monitor::accelerate_elections(node, &session) => Ok(never),
+    }
+}
+
+async fn start_raft(node: &Arc<Node>, storage: &Storage) -> StorageResult<Raft> {
+    let network = RaftClientFactory { node: node.clone(), cluster: storage.identity.cluster };
+    let (log, state_machine) = (storage.log.clone(), storage.state_machine.clone());
+    let result = Raft::new(storage.identity.node_id, Arc::new(create_raft_config()), network, log, state_machine).await;
+    // Unless an I/O error was recorded, openraft found that the log and the ledger contradict each other.
+    result.map_err(|error| storage.faults.wait_for_fault().now_or_never().unwrap_or(Fault::Corrupt(error.to_string())))
+}
+
+async fn close_node(node: &Node, phase: Phase) {
+    let state = node.replace_state(State::Closed);
+    node.set_phase(phase.clone());
+    node.status.send_replace(Status::from_phase(phase));
+    if let State::Running(session) = &state {
+        session.raft.shutdown().await.ok();
+    }
+}
+
+async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
+    match restart {
+        Restart::Removed => {
+            close_node(node, Phase::Removed).await;
+            sleep(RETRY_DELAY).await;
+        }
+        Restart::Discard(cause) | Restart::Fault(Fault::Corrupt(cause)) => {
+            tracing::warn!(cause, "discarding the Raft state; the node joins again under a new ID");
+            close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await;
+            let directory_owner = node.clone();
+            if let Err(fault) = run_blocking(move || directory_owner.directory.discard_storage()).await {
+                Box::pin(prepare_restart(node, Fault::Other(fault.to_string()).into())).await;
+            }
+        }
+        Restart::Fault(Fault::DiskFull) => {
+            close_node(node, Phase::DiskFull).await;
+            sleep(RETRY_DELAY).await;
+            while node.directory.get_available_bytes().is_ok_and(|byte_count| byte_count < MIN_AVAILABLE_BYTES) {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        Restart::Fault(Fault::Other(cause)) => {
+            close_node(node, Phase::Failed { cause }).await;
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}

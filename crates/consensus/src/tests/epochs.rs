@@ -1,0 +1,59 @@
+//! Restore and override.
+
+use pessimist_ledger::Queries;
+
+use super::cluster::TestCluster;
+use crate::{LedgerFile, download_ledger, override_quorum, restore_ledger};
+
+async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
+    for index in cluster.list_running_indexes() {
+        cluster.wait_for_status(index, |status| status.epoch == epoch).await;
+    }
+    cluster.wait_for_complete_membership().await;
+    assert_eq!(cluster.get_node(0).read(|ledger| ledger.get_state()).unwrap().unwrap().epoch, epoch);
+}
+
+#[tokio::test]
+async fn restore_replaces_the_state_of_every_replica() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.commit_site(0, "saved").await;
+    let path = cluster.directory.path().join("backup.redb");
+    let cluster_id = download_ledger(&cluster.configs[1], &path).await.unwrap();
+    cluster.commit_site(0, "unsaved").await;
+    let backup = LedgerFile::open(&path).unwrap();
+    let config = cluster.configs[0].clone();
+    let restore = async || restore_ledger(&config, cluster_id, backup.create_view().unwrap()).await;
+
+    assert!(restore().await.unwrap_err().to_string().contains("a running replica uses"));
+    cluster.stop_node(0).await;
+    cluster.commit_site(1, "unsaved").await;
+    assert!(restore().await.unwrap_err().to_string().contains("leads a working cluster"));
+
+    cluster.stop_all_nodes().await;
+    cluster.wipe_disk(1);
+    let epoch = restore().await.unwrap();
+    cluster.start_stopped_nodes();
+    assert_epoch_everywhere(&cluster, epoch).await;
+    cluster.assert_sites_everywhere(&["saved"]).await;
+}
+
+#[tokio::test]
+async fn override_continues_from_the_most_recent_log() {
+    let mut cluster = TestCluster::start(3).await;
+    let [holder, lost, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
+    cluster.stop_node(lagging).await;
+    cluster.commit_site(holder, "acknowledged").await;
+    cluster.stop_all_nodes().await;
+    cluster.start_node(holder);
+    cluster.wait_for_status(holder, |status| status.node_id.is_some()).await;
+    assert!(override_quorum(&cluster.configs[lagging]).await.unwrap_err().to_string().contains("more recent log"));
+
+    cluster.stop_node(holder).await;
+    cluster.start_node(lagging);
+    let epoch = override_quorum(&cluster.configs[holder]).await.unwrap();
+    cluster.start_node(holder);
+    cluster.commit_site(lagging, "later").await;
+    cluster.start_node(lost);
+    assert_epoch_everywhere(&cluster, epoch).await;
+    cluster.assert_sites_everywhere(&["acknowledged", "later"]).await;
+}

@@ -1,0 +1,92 @@
+//! Adding, replacing and removing nodes.
+
+use super::cluster::TestCluster;
+use crate::{Error, Phase, Role};
+
+#[tokio::test]
+async fn replica_joins_after_admission_and_votes_after_the_hook() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.commit_site(0, "site").await;
+    let index = cluster.add_config(Role::Voter);
+    cluster.start_node(index);
+    cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
+
+    cluster.hook.is_blocked.send_replace(true);
+    cluster.get_node(1).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+    let voters = cluster.wait_until("the hook is called", async || cluster.hook.calls.lock().unwrap().pop()).await;
+    assert_eq!(voters, ["node-0", "node-1", "node-2", "node-3"]);
+    cluster.assert_sites_everywhere(&["site"]).await;
+    assert_eq!(cluster.get_node(index).get_status().phase, Phase::Joining);
+    assert_eq!(cluster.get_node(0).get_status().get_voters().len(), 3);
+
+    cluster.hook.is_blocked.send_replace(false);
+    cluster.wait_for_complete_membership().await;
+}
+
+#[tokio::test]
+async fn leader_is_removed_and_stays_out() {
+    let mut cluster = TestCluster::start(3).await;
+    let order = cluster.sort_by_leadership().await;
+    let name = cluster.configs[order[0]].node.name.clone();
+    cluster
+        .wait_until("the removal commits", async || cluster.get_node(order[0]).remove_replica(&name).await.ok())
+        .await;
+    assert!(cluster.hook.calls.lock().unwrap().iter().all(|voters| voters.len() == 2 && !voters.contains(&name)));
+    cluster.wait_for_status(order[0], |status| status.phase == Phase::Removed).await;
+
+    cluster.stop_node(order[0]).await;
+    cluster.wait_for_complete_membership().await;
+    cluster.wipe_disk(order[0]);
+    cluster.start_node(order[0]);
+    cluster.wait_for_status(order[0], |status| status.phase == Phase::Removed).await;
+    cluster.commit_site(order[1], "site").await;
+}
+
+#[tokio::test]
+async fn replica_at_a_new_address_replaces_its_running_namesake() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.commit_site(0, "site").await;
+    let replaced = cluster.sort_by_leadership().await[0];
+    let index = cluster.add_config(Role::Voter);
+    cluster.configs[index].node.name = cluster.configs[replaced].node.name.clone();
+    cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+    cluster.start_node(index);
+    cluster.wait_for_status(replaced, |status| status.phase == Phase::Removed).await;
+    cluster.stop_node(replaced).await;
+    cluster.wait_for_complete_membership().await;
+    cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+#[tokio::test]
+async fn unsafe_removals_are_refused() {
+    let single = TestCluster::start(1).await;
+    for name in ["node-0", "unknown"] {
+        assert!(matches!(single.get_node(0).remove_replica(name).await, Err(Error::InvalidRequest(_))));
+    }
+
+    let mut cluster = TestCluster::start(3).await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.stop_node(order[2]).await;
+    tokio::time::sleep(2 * crate::membership::LIVENESS_TIMEOUT).await;
+    let remove_node =
+        async |index: usize| cluster.get_node(order[0]).remove_replica(&cluster.configs[index].node.name).await;
+    assert!(remove_node(order[1]).await.unwrap_err().to_string().contains("only 1 of the 2 future voters"));
+    remove_node(order[2]).await.unwrap();
+    cluster.wait_for_complete_membership().await;
+}
+
+#[tokio::test]
+async fn worker_joins_by_itself_and_never_votes() {
+    let mut cluster = TestCluster::start(1).await;
+    let index = cluster.add_config(Role::Worker);
+    cluster.start_node(index);
+    cluster.commit_site(index, "site").await;
+    cluster.stop_node(index).await;
+    cluster.wipe_disk(index);
+    cluster.start_node(index);
+    cluster.wait_for_complete_membership().await;
+    cluster.assert_sites_everywhere(&["site"]).await;
+    cluster.stop_node(index).await;
+    cluster.get_node(0).remove_replica("node-1").await.unwrap();
+    cluster.wait_for_complete_membership().await;
+}

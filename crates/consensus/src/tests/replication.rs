@@ -1,0 +1,149 @@
+//! Bootstrap, proposals, reads and failover.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use pessimist_ledger::{Command, Queries, Response, SiteStatus};
+use pessimist_protocol::pki;
+
+use super::cluster::{TestCluster, read_sites, register_site};
+use crate::network::{Call, ProposalReply, Transport};
+use crate::supervisor::{CHECKPOINT_ENTRY_COUNT, RETAINED_ENTRY_COUNT};
+use crate::types::{Cluster, Identity, Proposal};
+use crate::{Consensus, Error};
+
+#[tokio::test]
+async fn every_replica_commits_and_reads() {
+    for voter_count in [1, 3, 5] {
+        let cluster = TestCluster::start(voter_count).await;
+        for index in 0..voter_count {
+            let name = format!("site-{index}");
+            cluster.commit_site(index, &name).await;
+            let local_site = cluster.get_node(index).read(|ledger| ledger.get_site(&name.parse().unwrap()));
+            assert!(local_site.unwrap().unwrap().is_some(), "propose returns after the local apply");
+            assert_eq!(cluster.read_sites((index + 1) % voter_count).await.len(), index + 1);
+        }
+        let ledger_nodes = cluster.get_node(0).read(|ledger| ledger.list_nodes()).unwrap().unwrap();
+        assert_eq!(ledger_nodes.len(), voter_count);
+    }
+}
+
+#[tokio::test]
+async fn bootstrap_needs_every_peer_and_only_one_flag() {
+    let mut cluster = TestCluster::new(3);
+    cluster.configs[0].bootstrap = false;
+    cluster.configs[2].bootstrap = false;
+    cluster.start_node(0);
+    cluster.start_node(1);
+    cluster.wait_until_waiting_for(1, 2).await;
+    assert_eq!(cluster.get_node(1).get_status().cluster_id, None);
+    cluster.start_node(2);
+    cluster.wait_for_complete_membership().await;
+}
+
+#[tokio::test]
+async fn stopped_leader_is_replaced() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.commit_site(0, "before").await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.stop_node(order[0]).await;
+    cluster.commit_site(order[1], "during").await;
+    cluster.start_node(order[0]);
+    cluster.assert_sites_everywhere(&["before", "during"]).await;
+}
+
+#[tokio::test]
+async fn isolated_leader_serves_no_stale_read() {
+    let cluster = TestCluster::start(3).await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.isolate_node(order[0]);
+    cluster.commit_site(order[1], "majority").await;
+    let old_leader = cluster.get_node(order[0]);
+    let (read, write) = tokio::join!(read_sites(old_leader), register_site(old_leader, "minority"));
+    assert!(matches!((read, write), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
+    cluster.heal_network();
+    cluster.assert_sites_everywhere(&["majority"]).await;
+}
+
+#[tokio::test]
+async fn leader_that_cannot_receive_is_replaced() {
+    let cluster = TestCluster::start(3).await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.block_link(order[1], order[0]);
+    cluster.block_link(order[2], order[0]);
+    cluster.commit_site(order[1], "site").await;
+    cluster.heal_network();
+    cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+#[tokio::test]
+async fn repeated_proposal_is_applied_once() {
+    let cluster = TestCluster::start(1).await;
+    cluster.commit_site(0, "site").await;
+    let consensus = cluster.get_node(0);
+    let create_command = |status| Command::SetSiteStatus { site: "site".parse().unwrap(), status };
+    let command = pessimist_ledger::encode(&create_command(SiteStatus::Suspended)).into();
+    let call = Call::Propose(Proposal { origin_index: 1, nonce: 1, command });
+    let session = consensus.node.get_current_session().unwrap();
+    let first: ProposalReply = session.call_leader(&consensus.node, call.clone()).await.unwrap();
+    assert!(matches!(consensus.propose(create_command(SiteStatus::Active)).await, Ok(Response::Site(_))));
+    let second: ProposalReply = session.call_leader(&consensus.node, call).await.unwrap();
+    assert_eq!(first.response, second.response);
+    let site = consensus.read(|ledger| ledger.get_site(&"site".parse().unwrap())).unwrap().unwrap().unwrap();
+    assert_eq!(site.status, SiteStatus::Active);
+}
+
+#[tokio::test]
+async fn node_behind_the_compacted_log_receives_a_snapshot() {
+    let mut cluster = TestCluster::start(3).await;
+    let order = cluster.sort_by_leadership().await;
+    let node_id = cluster.get_node_id(order[2]);
+    cluster.stop_node(order[2]).await;
+    let entry_count = RETAINED_ENTRY_COUNT + 2 * CHECKPOINT_ENTRY_COUNT;
+    let commit_site = async |index| cluster.commit_site(order[0], &format!("site-{}", index % 5_000)).await;
+    futures::stream::iter(0..entry_count).for_each_concurrent(1_000, commit_site).await;
+    for &index in &order[..2] {
+        let session = cluster.get_node(index).node.get_current_session().unwrap();
+        let is_compacted = async || session.get_metrics().purged.filter(|log_id| log_id.index > 100);
+        cluster.wait_until("the log is compacted", is_compacted).await;
+    }
+    cluster.start_node(order[2]);
+    assert_eq!(cluster.read_sites(order[2]).await.len(), 5_000);
+    assert_eq!(cluster.get_node_id(order[2]), node_id);
+    cluster.stop_all_nodes().await;
+    cluster.start_stopped_nodes();
+    assert_eq!(cluster.read_sites(order[2]).await.len(), 5_000);
+}
+
+#[tokio::test]
+async fn calls_need_the_exact_identity_and_a_node_certificate() {
+    let cluster = TestCluster::start(1).await;
+    let address = &cluster.configs[0].node.consensus_address;
+    let transport = Transport::new(&cluster.configs[0].credentials);
+    let identity = transport.fetch_report(address).await.unwrap().get_identity().unwrap();
+    let send_call = async |target| transport.send_call::<u64>(address, target, Call::GetReadIndex, Duration::MAX).await;
+    send_call(identity).await.unwrap();
+    for target in [
+        Identity { node_id: identity.node_id + 1, ..identity },
+        Identity { cluster: Cluster { id: identity.cluster.id + 1, ..identity.cluster }, ..identity },
+        Identity { cluster: Cluster { epoch: 1, ..identity.cluster }, ..identity },
+    ] {
+        assert!(send_call(target).await.unwrap_err().to_string().contains("the call is for"));
+    }
+    for credentials in [
+        cluster.issue_credentials(pki::Role::Site, "site"),
+        cluster.issue_credentials(pki::Role::Operator, "operator"),
+        TestCluster::new(1).configs[0].credentials.clone(),
+    ] {
+        assert!(Transport::new(&credentials).fetch_report(address).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn data_directory_and_port_are_exclusive() {
+    let mut cluster = TestCluster::start(1).await;
+    let start = |config| Consensus::start(config, cluster.hook.clone()).err().unwrap().to_string();
+    assert!(start(cluster.configs[0].clone()).contains("a running replica uses"));
+    cluster.configs[0].data_directory.push("other");
+    assert!(start(cluster.configs[0].clone()).contains("cannot listen on"));
+}
