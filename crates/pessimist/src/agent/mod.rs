@@ -1,8 +1,84 @@
 //! Commands that enrol and run a site.
 
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key};
+use pessimist_protocol::{Client, ClientOptions};
+use pessimist_site::{SiteConfig, run_agent};
+use serde_json::json;
+
+use crate::operator::{Output, run_to_completion};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Exchange a one-time token for this site's certificate; the private key stays on this machine
+    Enrol {
+        /// The site's site.toml
+        #[arg(long)]
+        config: PathBuf,
+        /// A file that holds the token [default: standard input]
+        #[arg(long)]
+        token_file: Option<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Run a site's agent: train in every round and keep the released policy
+    Site {
+        /// The site's site.toml
+        #[arg(long)]
+        config: PathBuf,
+    },
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Enrol { config, token_file, output } => {
+            let config = SiteConfig::load(&config)?;
+            run_to_completion(enrol_site(config, read_token(token_file)?, output))
+        }
+        Command::Site { config } => run_to_completion(run_agent(SiteConfig::load(&config)?)),
+    }
+}
+
+/// The token is never an argument, which other users could read in the process list.
+fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
+    let text = match path {
+        Some(path) => {
+            pessimist_task::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?
+        }
+        None => {
+            if std::io::stdin().is_terminal() {
+                eprintln!("Paste the token, then press Enter and Ctrl-D.");
+            }
+            std::io::read_to_string(std::io::stdin())?
+        }
+    };
+    Ok(EnrolmentToken::decode(&text)?)
+}
+
+async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Output) -> anyhow::Result<()> {
+    let directory = &config.credentials_directory;
+    let site = token.get_certificate_info()?.identity.name;
+    if let Ok(existing) = Credentials::load(directory) {
+        let identity = existing.get_identity();
+        ensure!(
+            identity.name == site,
+            "{} holds the credentials of {identity}, but the token is for site {site}",
+            directory.display()
+        );
+    }
+    if let Some(addresses) = config.replica_addresses {
+        token.replica_addresses = addresses;
+    }
+    // The key is stored first, so that a retry after a lost reply presents the same key and succeeds.
+    let signing_request = SigningRequest::create_pem(&load_or_create_key(directory)?)?;
+    let options = ClientOptions { proxy: config.proxy, ..ClientOptions::default() };
+    let certificate = Client::new(Credentials::from_token(&token)?, options)?.enrol_site(signing_request).await?;
+    let credentials = Credentials::create(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
+    let expires_at = credentials.get_certificate_info().not_after;
+    output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {
+        format!("Enrolled site {site}. Its agent renews the certificate, which is valid until {expires_at}.")
+    })
 }

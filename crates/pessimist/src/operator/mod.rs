@@ -1,8 +1,125 @@
 //! Commands that set up and operate a cluster.
 
+mod audit;
+mod nodes;
+mod output;
+mod releases;
+mod runs;
+mod setup;
+mod sites;
+mod status;
+mod versions;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+pub use output::Output;
+use pessimist_protocol::pki::Credentials;
+use pessimist_protocol::{Client, ClientOptions};
+
+/// Long enough for an election, and short enough for a person at a terminal.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Create a cluster's certificate authority, and the directories of its nodes and operators
+    Cluster(setup::Arguments),
+    /// Show whether the last run worked, whether the policy improved, and which sites need attention
+    Status(Session),
+    /// List, add and remove replicas and workers
+    Nodes(Group<nodes::Command>),
+    /// Invite, list, suspend, resume and revoke sites
+    Sites(Group<sites::Command>),
+    /// Start, cancel and inspect runs
+    Runs(Group<runs::Command>),
+    /// Set the time of the nightly run
+    Schedule(Group<runs::ScheduleCommand>),
+    /// List, inspect and export versions
+    Versions(Group<versions::Command>),
+    /// List the uploads of a site or a round with their outcomes
+    Uploads(versions::UploadsArguments),
+    /// Choose the version that plants use: list, hold, resume, create and roll back releases
+    Releases(Group<releases::Command>),
+    /// Verify the manifest chain, the hashes and the upload lists, or a site's own receipts
+    Audit(audit::Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Group<C: clap::Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    session: Session,
+}
+
+#[derive(clap::Args)]
+pub struct Session {
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// How an operator's command reaches the cluster.
+#[derive(clap::Args)]
+pub struct Connection {
+    /// The operator's credentials directory
+    #[arg(
+        long,
+        global = true,
+        value_name = "DIRECTORY",
+        env = "PESSIMIST_CREDENTIALS",
+        default_value = "cluster/operator"
+    )]
+    credentials: PathBuf,
+    /// A proxy that supports CONNECT, as http://[user:password@]host:port
+    #[arg(long, global = true, value_name = "URL", env = "PESSIMIST_PROXY", hide_env_values = true)]
+    proxy: Option<String>,
+}
+
+impl Connection {
+    /// Also renews the operator's certificate if that is due.
+    pub async fn create_client(&self) -> anyhow::Result<Client> {
+        let credentials = Credentials::load(&self.credentials)
+            .context("no operator credentials; set --credentials or PESSIMIST_CREDENTIALS")?;
+        let client =
+            Client::new(credentials, ClientOptions { proxy: self.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?;
+        if let Err(error) = client.renew_certificate_if_due().await {
+            tracing::warn!("cannot renew the operator's certificate: {error}");
+        }
+        Ok(client)
+    }
+}
+
+impl Session {
+    fn run_with_client(self, run: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        run_to_completion(async { run(&self.connection.create_client().await?, self.output).await })
+    }
+}
+
+impl<C: clap::Subcommand> Group<C> {
+    fn run_subcommand(self, run: impl AsyncFnOnce(C, &Client, Output) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.session.run_with_client(async |client, output| run(self.command, client, output).await)
+    }
+}
+
+/// Runs `future` on a single-threaded runtime.
+pub fn run_to_completion(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Cluster(arguments) => setup::run_command(arguments),
+        Command::Status(session) => session.run_with_client(status::print_status),
+        Command::Nodes(group) => group.run_subcommand(nodes::run_command),
+        Command::Sites(group) => group.run_subcommand(sites::run_command),
+        Command::Runs(group) => group.run_subcommand(runs::run_command),
+        Command::Schedule(group) => group.run_subcommand(runs::run_schedule_command),
+        Command::Versions(group) => group.run_subcommand(versions::run_command),
+        Command::Uploads(arguments) => versions::list_uploads(arguments),
+        Command::Releases(group) => group.run_subcommand(releases::run_command),
+        Command::Audit(arguments) => run_to_completion(audit::run_audit(arguments)),
+    }
 }

@@ -70,6 +70,7 @@ pub struct Client {
     http: reqwest::Client,
     options: ClientOptions,
     failed_at: Arc<Mutex<BTreeMap<String, Instant>>>,
+    pinned_address: Option<String>,
 }
 
 impl Client {
@@ -88,11 +89,17 @@ impl Client {
             })?);
         }
         let http = builder.build().map_err(|error| ClientError::Configuration(error.to_string()))?;
-        Ok(Self { credentials, http, options, failed_at: Arc::default() })
+        Ok(Self { credentials, http, options, failed_at: Arc::default(), pinned_address: None })
     }
 
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
+    }
+
+    /// Returns a client that asks only the node at `address`, and does not retry.
+    pub fn pin_address(&self, address: &str) -> Self {
+        let options = ClientOptions { retry_timeout: Duration::ZERO, ..self.options.clone() };
+        Self { options, pinned_address: Some(address.to_owned()), ..self.clone() }
     }
 
     /// Nodes that have not failed lately come first, in an order that spreads clients evenly (rendezvous hashing).
@@ -117,7 +124,7 @@ impl Client {
         let mut backoff = MIN_BACKOFF;
         loop {
             let mut may_recover = false;
-            for address in self.rank_addresses() {
+            for address in self.pinned_address.clone().map_or_else(|| self.rank_addresses(), |pinned| vec![pinned]) {
                 let cause = match attempt(address.clone()).await {
                     Ok(value) => {
                         self.failed_at.lock().expect("lock is not poisoned").remove(&address);

@@ -1,0 +1,250 @@
+//! `pessimist runs` and `pessimist schedule`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use jiff::Timestamp;
+use pessimist_learn::Settings;
+use pessimist_ledger::{Round, RoundTiming, Run, RunStatus, Schedule};
+use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery, RunParameters, ScheduleRequest};
+use pessimist_protocol::{Client, ClientError};
+use serde_json::json;
+
+use super::Output;
+use super::output::{format_option, format_reason, format_score, format_table, format_time, format_variant};
+use super::setup::parse_duration;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a run now
+    Start {
+        #[command(flatten)]
+        parameters: ParameterArguments,
+        /// Stop after this long and release the best version so far
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        finish_within: Option<Duration>,
+        /// Wait for the end of the run, and fail unless it published a version
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Cancel a run without releasing anything
+    Cancel {
+        /// [default: the active run]
+        run: Option<u64>,
+    },
+    /// Show a run and its rounds
+    Show {
+        /// [default: the last run]
+        run: Option<u64>,
+    },
+    /// Wait for the end of a run, which may not have started yet, and fail unless it published a version
+    Wait {
+        /// [default: the active run, or else the next one]
+        run: Option<u64>,
+    },
+    /// List the runs, newest first
+    List {
+        #[arg(long, default_value_t = 20)]
+        limit: usize,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum ScheduleCommand {
+    /// Start a run every day
+    Set {
+        /// Local time, HH:MM
+        start_time: String,
+        /// An IANA name, such as Europe/Helsinki
+        #[arg(long)]
+        time_zone: String,
+        /// Stop at this local time and release the best version so far
+        #[arg(long, value_name = "HH:MM")]
+        finish_by: Option<String>,
+        #[command(flatten)]
+        parameters: ParameterArguments,
+    },
+    /// Show the schedule and its next start
+    Show,
+    /// Start no more scheduled runs
+    Clear,
+}
+
+#[derive(clap::Args)]
+pub struct ParameterArguments {
+    /// The number of rounds, refused ones included
+    #[arg(long, default_value_t = 40)]
+    rounds: u32,
+    /// The task file [default: task.toml in the replicas' task directory]
+    #[arg(long, value_name = "FILE")]
+    task: Option<PathBuf>,
+    /// A TOML file with the learner's settings
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
+    /// Refuse a round that has no quorum after this long [default: 15m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    quorum_timeout: Option<Duration>,
+    /// Wait at most this long after the quorum for slower sites [default: 2m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    straggler_cap: Option<Duration>,
+    /// A site stops training after this long and uploads what it has [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    training_timeout: Option<Duration>,
+}
+
+impl ParameterArguments {
+    fn load_parameters(self) -> anyhow::Result<RunParameters> {
+        let read_file = |path: &Path| {
+            pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let load_settings = |path: &Path| -> anyhow::Result<String> {
+            let settings = toml::from_str::<Settings>(&read_file(path)?);
+            Ok(serde_json::to_string(&settings.with_context(|| format!("invalid settings in {}", path.display()))?)?)
+        };
+        let mut timing = RoundTiming::default();
+        for (field, value) in [
+            (&mut timing.quorum_timeout_ms, self.quorum_timeout),
+            (&mut timing.straggler_cap_ms, self.straggler_cap),
+            (&mut timing.training_timeout_ms, self.training_timeout),
+        ] {
+            *field = value.map_or(*field, |duration| duration.as_millis() as u64);
+        }
+        Ok(RunParameters {
+            task_text: self.task.as_deref().map(read_file).transpose()?,
+            learner_settings: self.settings.as_deref().map(load_settings).transpose()?,
+            round_count: self.rounds,
+            timing,
+        })
+    }
+}
+
+pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Start { parameters, finish_within, wait } => {
+            let finish_by_ms = finish_within.map(|duration| get_now_ms() + duration.as_millis() as u64);
+            let run = client.start_run(parameters.load_parameters()?, finish_by_ms).await?;
+            if wait { wait_for_run(client, run.run, output).await } else { print_run(client, run, output).await }
+        }
+        Command::Cancel { run } => {
+            let run = run.or(client.get_status().await?.state.active_run).context("no run is active")?;
+            print_run(client, client.cancel_run(run).await?, output).await
+        }
+        Command::Show { run: Some(run) } => print_run(client, client.get_run(run).await?, output).await,
+        Command::Show { run: None } => {
+            print_run(client, client.get_status().await?.run.context("no run has started yet")?, output).await
+        }
+        Command::Wait { run } => {
+            let state = client.get_status().await?.state;
+            wait_for_run(client, run.or(state.active_run).unwrap_or(state.last_run + 1), output).await
+        }
+        Command::List { limit } => {
+            let runs = client.list_runs(PageQuery { from: None, limit: Some(limit) }).await?;
+            output.print_result(&runs, || format_runs(&runs))
+        }
+    }
+}
+
+pub async fn run_schedule_command(command: ScheduleCommand, client: &Client, output: Output) -> anyhow::Result<()> {
+    let schedule = match command {
+        ScheduleCommand::Set { start_time, time_zone, finish_by, parameters } => {
+            let parameters = parameters.load_parameters()?;
+            let request = ScheduleRequest { start_time, finish_by_time: finish_by, time_zone, parameters };
+            Some(client.set_schedule(&request).await?)
+        }
+        ScheduleCommand::Show => client.get_status().await?.schedule,
+        ScheduleCommand::Clear => client.clear_schedule().await.map(|()| None)?,
+    };
+    let next_start_ms = schedule.as_ref().and_then(find_next_start_ms);
+    output.print_result(&json!({"schedule": schedule, "next_start_ms": next_start_ms}), || {
+        describe_schedule(schedule.as_ref())
+    })
+}
+
+pub fn get_now_ms() -> u64 {
+    Timestamp::now().as_millisecond() as u64
+}
+
+fn find_next_start_ms(schedule: &Schedule) -> Option<u64> {
+    schedule.find_next_start(get_now_ms()).ok().map(|start| start.start_at_ms)
+}
+
+pub fn describe_schedule(schedule: Option<&Schedule>) -> String {
+    let Some(schedule) = schedule else { return "No run is scheduled.".into() };
+    format!(
+        "{} rounds run daily from {}{} in {}. The next start is {}.",
+        schedule.spec.round_count,
+        schedule.start_time,
+        schedule.finish_by_time.as_ref().map_or_else(String::new, |time| format!(" to at most {time}")),
+        schedule.time_zone,
+        format_option(find_next_start_ms(schedule).map(format_time)),
+    )
+}
+
+async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::Result<()> {
+    let mut applied_index = 0;
+    loop {
+        match client.wait_for_status(applied_index, Duration::from_secs(5)).await {
+            Ok(status) if status.state.last_run >= number && status.state.active_run != Some(number) => break,
+            Ok(status) => applied_index = status.applied_index,
+            // The run outlasts an outage of the cluster, so the wait does too.
+            Err(error @ ClientError::Unavailable(_)) => tracing::warn!("{error}"),
+            Err(error) => return Err(error.into()),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let run = client.get_run(number).await?;
+    let (status, published_count) = (run.status, run.published_count);
+    print_run(client, run, output).await?;
+    ensure!(
+        matches!(status, RunStatus::Completed | RunStatus::DeadlineReached) && published_count > 0,
+        "run {number} ended as {} with {published_count} published versions",
+        format_variant(status)
+    );
+    Ok(())
+}
+
+async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<()> {
+    let mut rounds: Vec<Round> = Vec::new();
+    loop {
+        let from = Some(run.first_round + rounds.len() as u64);
+        let page = client.list_rounds(PageQuery { from, limit: None }).await?;
+        let previous_count = rounds.len();
+        rounds.extend(page.into_iter().filter(|round| round.run == run.run));
+        if rounds.len() < previous_count + MAX_PAGE_SIZE {
+            break;
+        }
+    }
+    let rows = rounds.iter().map(|round| {
+        let duration_ms = round.closed_at_ms.map(|closed_at_ms| closed_at_ms.saturating_sub(round.opened_at_ms));
+        [
+            round.round.to_string(),
+            format_variant(round.status),
+            format!("{}/{}", round.reported_count, round.roster_size),
+            format_option(duration_ms.map(|duration_ms| format!("{:.1}", duration_ms as f64 / 1000.0))),
+            format_option(round.candidate_score.map(format_score)),
+            format_option(round.version),
+            format_reason(round.reason, round.detail.as_ref()),
+        ]
+    });
+    let header = ["round", "status", "sites", "seconds", "score", "version", "reason"];
+    output.print_result(&json!({"run": run, "rounds": rounds}), || {
+        let table = if rounds.is_empty() { String::new() } else { format_table(header, rows) };
+        format!("{}\n{table}", format_runs(std::slice::from_ref(&run)))
+    })
+}
+
+pub fn format_runs(runs: &[Run]) -> String {
+    let rows = runs.iter().map(|run| {
+        [
+            run.run.to_string(),
+            format_time(run.started_at_ms),
+            format!("{}/{}", run.published_count + run.refused_count, run.round_count),
+            run.refused_count.to_string(),
+            format_option(run.best.map(|best| format_score(best.score))),
+            format_option(run.released_version),
+            format_reason(run.status, run.detail.as_ref()),
+        ]
+    });
+    format_table(["run", "started", "rounds", "refused", "best score", "released version", "status"], rows)
+}

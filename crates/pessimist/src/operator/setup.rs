@@ -1,0 +1,239 @@
+//! Writes a cluster directory: `authority/`, `operator/`, and `nodes/NAME/` to copy to each machine. It needs no network.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use jiff::{Span, SpanRelativeTo};
+use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
+use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
+use pessimist_task::Task;
+use serde_json::json;
+
+use super::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The cluster directory, which holds the certificate authority's key
+    #[arg(long, global = true, default_value = "cluster")]
+    directory: PathBuf,
+    /// How long each certificate is valid; holders renew it after a third of this
+    #[arg(long, global = true, value_name = "DURATION", default_value = "365d", value_parser = parse_duration)]
+    certificate_lifetime: Duration,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create the authority, the operator's credentials and a directory for each replica
+    Create {
+        /// Three or five replicas. Sites connect to PORT, and the replicas to each other also on PORT+1
+        #[arg(value_name = "NAME=HOST:PORT", required = true)]
+        replicas: Vec<NodeAddress>,
+        /// The directory with task.toml and the reference files; each node gets a copy, without sites/
+        #[arg(long, value_name = "DIRECTORY")]
+        task: PathBuf,
+    },
+    /// Create the directory of one more node, to start before `pessimist nodes add`
+    CreateNode {
+        #[arg(value_name = "NAME=HOST:PORT")]
+        node: NodeAddress,
+        /// The directory with task.toml and the reference files
+        #[arg(long, value_name = "DIRECTORY")]
+        task: PathBuf,
+        /// A worker stores and scores uploads, never votes, and does not get the authority's key
+        #[arg(long)]
+        worker: bool,
+    },
+    /// Issue credentials to another operator, or to an operator or node whose certificate has expired
+    Issue {
+        name: String,
+        /// The credentials directory to write; an existing key in it is kept
+        #[arg(long, value_name = "DIRECTORY")]
+        credentials: PathBuf,
+        /// Issue them to a node instead of an operator
+        #[arg(long)]
+        node: bool,
+    },
+}
+
+/// Parses a duration such as `90s`, `12h` or `7d`.
+pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = text.parse::<Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?;
+    ensure!(duration.as_secs() > 0, "the duration must be at least 1s");
+    Ok(duration.unsigned_abs())
+}
+
+#[derive(Clone)]
+pub struct NodeAddress {
+    name: String,
+    host: String,
+    port: u16,
+}
+
+impl FromStr for NodeAddress {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parts = text.split_once('=').and_then(|(name, address)| Some((name, address.rsplit_once(':')?)));
+        let (name, (host, port)) = parts.context("expected NAME=HOST:PORT, such as a=replica-a.example.org:7400")?;
+        let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
+        ensure!(
+            (1..=64).contains(&name.len()) && name.chars().all(is_name_character) && !name.starts_with('-'),
+            "NAME must be 1 to 64 letters, digits, '-' or '_'"
+        );
+        let is_dns_name = !host.is_empty() && host.chars().all(|c| is_name_character(c) || c == '.');
+        ensure!(
+            is_dns_name || format!("{host}:1").parse::<SocketAddr>().is_ok(),
+            "HOST must be a DNS name, an IPv4 address, or an IPv6 address in brackets"
+        );
+        let port = port.parse().ok().filter(|port| (1..u16::MAX).contains(port));
+        Ok(Self { name: name.into(), host: host.into(), port: port.context("PORT must be between 1 and 65534")? })
+    }
+}
+
+impl NodeAddress {
+    pub fn to_config(&self, worker: bool) -> NodeConfig {
+        let Self { name, host, port } = self;
+        let (api_address, raft_address) = (format!("{host}:{port}"), format!("{host}:{}", port + 1));
+        NodeConfig { name: name.clone(), api_address, raft_address, worker }
+    }
+
+    /// A node with a loopback address listens only there. Any other listens on all interfaces.
+    fn choose_listen_ip(&self) -> IpAddr {
+        match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+}
+
+struct ClusterDirectory {
+    path: PathBuf,
+    authority: Authority,
+    certificate_lifetime: Duration,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
+    let authority = match command {
+        Command::Create { .. } => Authority::generate()?,
+        _ => Authority::load(&path.join("authority")).context("no cluster directory; set --directory")?,
+    };
+    let cluster = ClusterDirectory { path, authority, certificate_lifetime };
+    let directories = match command {
+        Command::Create { replicas, task } => cluster.create_cluster(&replicas, &task)?,
+        Command::CreateNode { node, task, worker } => {
+            Task::load(task.join("task.toml"))?;
+            let mut nodes = cluster.list_current_nodes()?;
+            nodes.push(node.to_config(worker));
+            check_distinct(&nodes)?;
+            vec![cluster.create_node(&node, &nodes, &task)?]
+        }
+        Command::Issue { name, credentials, node } => {
+            let identity = Identity::new(if node { Role::Node } else { Role::Operator }, name);
+            cluster.issue_credentials(&credentials, &identity, &cluster.list_current_nodes()?)?;
+            vec![credentials]
+        }
+    };
+    output.print_result(&json!({"directories": directories}), || {
+        directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
+    })
+}
+
+impl ClusterDirectory {
+    fn create_cluster(&self, replicas: &[NodeAddress], task_directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+        Task::load(task_directory.join("task.toml"))?;
+        let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
+        check_distinct(&nodes)?;
+        ensure!(
+            !fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some()),
+            "{} is not empty; choose another --directory",
+            self.path.display()
+        );
+        let mut directories = vec![self.path.join("authority"), self.path.join("operator")];
+        self.authority.save(&directories[0])?;
+        self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &nodes)?;
+        for replica in replicas {
+            directories.push(self.create_node(replica, &nodes, task_directory)?);
+        }
+        Ok(directories)
+    }
+
+    fn create_node(&self, node: &NodeAddress, nodes: &[NodeConfig], task_directory: &Path) -> anyhow::Result<PathBuf> {
+        let directory = self.path.join("nodes").join(&node.name);
+        ensure!(!directory.exists(), "{} exists; choose another name", directory.display());
+        let credentials_directory = directory.join("credentials");
+        self.issue_credentials(&credentials_directory, &Identity::new(Role::Node, &node.name), nodes)?;
+        if nodes.iter().any(|config| config.name == node.name && !config.worker) {
+            self.authority.save(&credentials_directory)?;
+        }
+        // The task directory may hold the sites' logs, or this cluster directory with its keys.
+        let excluded = [task_directory.canonicalize()?.join("sites"), self.path.canonicalize()?];
+        copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)?;
+        let config = json!({
+            "name": node.name,
+            "data_directory": "data",
+            "credentials_directory": "credentials",
+            "task_directory": "task",
+            "api_listen_address": SocketAddr::new(node.choose_listen_ip(), node.port),
+            "raft_listen_address": SocketAddr::new(node.choose_listen_ip(), node.port + 1),
+            "certificate_lifetime_seconds": self.certificate_lifetime.as_secs(),
+            "nodes": nodes,
+        });
+        fs::write(directory.join("coordinator.toml"), toml::to_string(&config)?)?;
+        Ok(directory)
+    }
+
+    fn issue_credentials(&self, directory: &Path, identity: &Identity, nodes: &[NodeConfig]) -> anyhow::Result<()> {
+        let addresses: Vec<_> = nodes.iter().map(|node| node.api_address.clone()).collect();
+        self.authority.issue_credentials(directory, identity, &addresses, self.certificate_lifetime)?;
+        Ok(())
+    }
+
+    /// The nodes under `nodes/` that are in the operator's address list, which `nodes add` and `nodes remove` maintain.
+    fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeConfig>> {
+        let addresses = Credentials::load(&self.path.join("operator"))?.get_replica_addresses();
+        let mut nodes = Vec::new();
+        for entry in fs::read_dir(self.path.join("nodes"))? {
+            nodes.push(CoordinatorConfig::load(&entry?.path().join("coordinator.toml"))?.get_own_node()?.clone());
+        }
+        nodes.retain(|node| addresses.contains(&node.api_address));
+        nodes.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(nodes)
+    }
+}
+
+fn check_distinct(nodes: &[NodeConfig]) -> anyhow::Result<()> {
+    let mut seen = BTreeSet::new();
+    for value in nodes.iter().flat_map(|node| [&node.name, &node.api_address, &node.raft_address]) {
+        ensure!(seen.insert(value), "two nodes use {value}; each needs its own name, PORT and PORT+1");
+    }
+    Ok(())
+}
+
+fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> anyhow::Result<()> {
+    fs::create_dir_all(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (source, target) = (entry.path(), target.join(entry.file_name()));
+        if excluded.contains(&source) {
+            continue;
+        }
+        if source.is_dir() {
+            copy_directory(&source, &target, excluded)?;
+        } else {
+            fs::copy(&source, &target).with_context(|| format!("cannot copy {}", source.display()))?;
+        }
+    }
+    Ok(())
+}

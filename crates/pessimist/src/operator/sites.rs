@@ -1,0 +1,64 @@
+//! `pessimist sites`.
+
+use std::time::Duration;
+
+use pessimist_ledger::{SiteId, SiteStatus};
+use pessimist_protocol::Client;
+
+use super::Output;
+use super::output::{format_option, format_table, format_time, format_variant};
+use super::setup::parse_duration;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the sites with their participation and problems
+    List,
+    /// Print a one-time enrolment token, for a new site or for one that lost its key
+    Invite {
+        site: SiteId,
+        /// How long the token is valid
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+        lifetime: Duration,
+    },
+    /// Take a site off the roster; it still receives releases
+    Suspend { site: SiteId },
+    /// Put a suspended site back on the roster
+    Resume { site: SiteId },
+    /// Refuse a site's certificate from now on; only a new token lets it return
+    Revoke { site: SiteId },
+}
+
+pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
+    let (site, status) = match command {
+        Command::List => return list_sites(client, output).await,
+        Command::Invite { site, lifetime } => {
+            let reply = client.create_token(&site, lifetime).await?;
+            return output.print_result(&reply, || reply.token.clone());
+        }
+        Command::Suspend { site } => (site, SiteStatus::Suspended),
+        Command::Resume { site } => (site, SiteStatus::Active),
+        Command::Revoke { site } => (site, SiteStatus::Revoked),
+    };
+    let site = client.set_site_status(&site, status).await?;
+    output.print_result(&site, || format!("Site {} is {}.", site.id, format_variant(site.status)))
+}
+
+async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
+    let reports = client.list_sites().await?;
+    let rows = reports.iter().map(|report| {
+        let (statistics, health) = (&report.site.statistics, report.health.as_ref());
+        [
+            report.site.id.to_string(),
+            format_variant(report.site.status),
+            format_option(report.seen_at_ms.map(format_time)),
+            format_option(health.and_then(|health| health.transition_count)),
+            statistics.merged_count.to_string(),
+            statistics.rejected_count.to_string(),
+            format_option(statistics.last_evidence.map(|evidence| format!("{:.3}", evidence.weight))),
+            format_option(health.and_then(|health| health.release)),
+            format_option(health.and_then(|health| health.problem.as_ref())),
+        ]
+    });
+    let header = ["site", "status", "last seen", "transitions", "merged", "rejected", "weight", "release", "problem"];
+    output.print_result(&reports, || format_table(header, rows))
+}

@@ -1,0 +1,120 @@
+//! `pessimist status`: the operator's morning report.
+
+use std::fmt::Write;
+
+use pessimist_ledger::{SiteId, SiteStatus};
+use pessimist_protocol::Client;
+use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
+use serde::Serialize;
+
+use super::Output;
+use super::nodes::{NodeReport, format_nodes, inspect_nodes};
+use super::output::{format_score, format_table, format_time, format_variant};
+use super::releases::describe_release;
+use super::runs::{describe_schedule, format_runs, get_now_ms};
+
+const SILENCE_LIMIT_MS: u64 = 120_000;
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: ClusterStatus,
+    released_score: Option<f64>,
+    /// Absent if the release before was scored by another reference check or for another task.
+    previous_released_score: Option<f64>,
+    node_health: Vec<NodeReport>,
+    site_problems: Vec<SiteProblem>,
+}
+
+#[derive(Serialize)]
+struct SiteProblem {
+    site: SiteId,
+    problem: String,
+}
+
+pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
+    let status = client.get_status().await?;
+    let mut released = Vec::new();
+    for release in client.list_releases(PageQuery { from: None, limit: Some(2) }).await? {
+        released.push(client.get_version(release.version).await?.manifest);
+    }
+    let previous = released
+        .get(1)
+        .filter(|previous| (&previous.check_id, previous.task_hash) == (&released[0].check_id, released[0].task_hash));
+    let sites = client.list_sites().await?;
+    let site_problems = sites.iter().filter_map(|report| {
+        Some(SiteProblem { site: report.site.id.clone(), problem: find_problem(report, &status)? })
+    });
+    let report = Report {
+        released_score: released.first().map(|manifest| manifest.score),
+        previous_released_score: previous.map(|manifest| manifest.score),
+        node_health: inspect_nodes(client, &status.nodes).await?,
+        site_problems: site_problems.collect(),
+        status,
+    };
+    output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))
+}
+
+/// The most urgent reason to call the site, if any.
+fn find_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
+    let statistics = &report.site.statistics;
+    match report.site.status {
+        SiteStatus::Active => {}
+        SiteStatus::Invited => return Some("has not used its enrolment token".into()),
+        SiteStatus::Suspended | SiteStatus::Revoked => return None,
+    }
+    let Some(seen_at_ms) = report.seen_at_ms else { return Some("is not connected".into()) };
+    if get_now_ms().saturating_sub(seen_at_ms) > SILENCE_LIMIT_MS {
+        return Some(format!("has been silent since {}", format_time(seen_at_ms)));
+    }
+    if let Some(problem) = report.health.as_ref().and_then(|health| health.problem.clone()) {
+        return Some(problem);
+    }
+    let run = status.run.as_ref().filter(|run| run.finished_at_ms.is_some() && run.published_count > 0)?;
+    let first_version = (status.state.latest_version? + 1).saturating_sub(run.published_count.into());
+    if report.site.first_round > run.first_round {
+        None
+    } else if statistics.last_upload_round < Some(run.first_round) {
+        Some(format!("sent nothing in run {}", run.run))
+    } else if statistics.last_merged_version < Some(first_version) {
+        Some(format!(
+            "was never merged in run {}; last rejection: {}",
+            run.run,
+            format_variant(statistics.last_rejection)
+        ))
+    } else {
+        let is_flagged = statistics.last_evidence?.flagged;
+        is_flagged.then(|| "disagrees with the fleet and has little weight; check its log".into())
+    }
+}
+
+fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
+    let status = &report.status;
+    let mut text = status.run.clone().map_or("No run has started yet.\n".into(), |run| format_runs(&[run]));
+    if let Some(round) = status.round.as_ref().filter(|round| round.closed_at_ms.is_none()) {
+        let (reported, roster, quorum) = (round.reported_count, round.roster_size, round.quorum_size);
+        writeln!(text, "Round {}: {reported} of {roster} sites have reported; the quorum is {quorum}.", round.round)?;
+    }
+    if let Some(restore) = &status.state.restore {
+        let site_count = restore.awaited_sites.len();
+        writeln!(
+            text,
+            "A restore is in progress and waits for {site_count} sites. No run starts until it is finished."
+        )?;
+    }
+    writeln!(text, "\n{}", describe_release(status))?;
+    if let Some(score) = report.released_score {
+        let comparison = report.previous_released_score.map_or_else(String::new, |previous| {
+            format!(", {:+.4} against the release before (higher is better)", score - previous)
+        });
+        writeln!(text, "It scores {}{comparison}.", format_score(score))?;
+    }
+    writeln!(text, "{}\n\n{}", describe_schedule(status.schedule.as_ref()), format_nodes(&report.node_health))?;
+    let (roster_size, problem_count) = (status.state.roster_size, report.site_problems.len());
+    writeln!(text, "Active sites: {roster_size}. Sites that need attention: {problem_count}.")?;
+    if problem_count > 0 {
+        let rows = report.site_problems.iter().map(|entry| [entry.site.to_string(), entry.problem.clone()]);
+        text += &format_table(["site", "problem"], rows);
+    }
+    Ok(text)
+}

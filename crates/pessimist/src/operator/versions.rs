@@ -1,0 +1,131 @@
+//! `pessimist versions` and `pessimist uploads`.
+
+use std::path::PathBuf;
+
+use pessimist_learn::GlobalModel;
+use pessimist_ledger::{SiteId, Version};
+use pessimist_protocol::Client;
+use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
+use serde_json::json;
+
+use super::output::{format_option, format_reason, format_score, format_table, format_time, format_variant};
+use super::{Output, Session};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List versions, oldest first
+    List {
+        /// The first version [default: so that the list ends with the latest]
+        #[arg(long)]
+        from: Option<u64>,
+        #[arg(long, default_value_t = 50)]
+        limit: usize,
+    },
+    /// Show a version's manifest and the uploads that it merged
+    Show { version: u64 },
+    /// Write a version's policy as an ONNX file
+    Export { version: u64, file: PathBuf },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("filter").required(true))]
+pub struct UploadsArguments {
+    /// List this site's uploads, newest first
+    #[arg(long, group = "filter")]
+    site: Option<SiteId>,
+    /// List the uploads whose training began in this round
+    #[arg(long, group = "filter")]
+    round: Option<u64>,
+    /// How many of a site's uploads to list, up to 1000
+    #[arg(long, default_value_t = 50, conflicts_with = "round")]
+    limit: usize,
+    #[command(flatten)]
+    session: Session,
+}
+
+pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::List { from, limit } => {
+            let version_end = client.get_status().await?.state.latest_version.map_or(0, |latest| latest + 1);
+            let mut from = from.unwrap_or(version_end.saturating_sub(limit as u64));
+            let mut versions = Vec::new();
+            while versions.len() < limit {
+                let page_size = MAX_PAGE_SIZE.min(limit - versions.len());
+                let page = client.list_versions(PageQuery { from: Some(from), limit: Some(page_size) }).await?;
+                let Some(last) = page.last() else { break };
+                from = last.manifest.version + 1;
+                versions.extend(page);
+            }
+            output.print_result(&versions, || format_versions(&versions))
+        }
+        Command::Show { version } => show_version(client, client.get_version(version).await?, output).await,
+        Command::Export { version, file } => {
+            let version = client.get_version(version).await?;
+            let model = GlobalModel::from_bytes(&client.download_model(&version.manifest).await?)?;
+            write_atomically(&file, &model.get_policy().to_onnx(), PUBLIC_MODE)?;
+            output.print_result(&json!({"file": file, "version": version}), || format!("Wrote {}", file.display()))
+        }
+    }
+}
+
+async fn show_version(client: &Client, version: Version, output: Output) -> anyhow::Result<()> {
+    let uploads = match client.get_upload_list_bytes(version.manifest.version).await {
+        // A version that sites handed back after a restore has no list.
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => None,
+        bytes => Some(version.parse_upload_list(&bytes?)?),
+    };
+    let rows = uploads.iter().flatten().map(|upload| {
+        [
+            upload.site.to_string(),
+            upload.round.to_string(),
+            upload.base_version.to_string(),
+            format!("{:.12}", upload.hash),
+            format!("{:.3}", upload.evidence.weight),
+            format!("{:.3}", upload.evidence.disagreement),
+            upload.evidence.flagged.to_string(),
+        ]
+    });
+    let header = ["site", "round", "base version", "hash", "weight", "disagreement", "flagged"];
+    output.print_result(&json!({"hash": version.hash, "manifest": version.manifest, "uploads": uploads}), || {
+        format!("{}\n{}", format_versions(std::slice::from_ref(&version)), format_table(header, rows))
+    })
+}
+
+fn format_versions(versions: &[Version]) -> String {
+    let rows = versions.iter().map(|Version { hash, manifest }| {
+        [
+            manifest.version.to_string(),
+            format_variant(manifest.kind),
+            manifest.run.to_string(),
+            format_option(manifest.round),
+            format_score(manifest.score),
+            format!("{}/{}", manifest.upload_count, manifest.roster_size),
+            format_time(manifest.published_at_ms),
+            format!("{hash:.12}"),
+        ]
+    });
+    format_table(["version", "kind", "run", "round", "score", "sites", "published", "hash"], rows)
+}
+
+pub fn list_uploads(UploadsArguments { site, round, limit, session }: UploadsArguments) -> anyhow::Result<()> {
+    session.run_with_client(async |client, output| {
+        let uploads = match site {
+            Some(site) => client.list_site_uploads(&site, PageQuery { from: None, limit: Some(limit) }).await?,
+            None => client.list_round_uploads(round.expect("clap requires a site or a round")).await?,
+        };
+        let rows = uploads.iter().map(|upload| {
+            [
+                upload.receipt.site.to_string(),
+                upload.receipt.round.to_string(),
+                format_time(upload.receipt.received_at_ms),
+                format!("{:.12}", upload.receipt.hash),
+                format_variant(upload.status),
+                format_option(upload.version),
+                format_reason(upload.reason, upload.detail.as_ref()),
+            ]
+        });
+        let header = ["site", "round", "received", "hash", "status", "version", "reason"];
+        output.print_result(&uploads, || format_table(header, rows))
+    })
+}

@@ -1,0 +1,229 @@
+//! The client and the TLS listener against small mock nodes on loopback.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::extract::{ConnectInfo, Query};
+use axum::http::StatusCode;
+use axum::routing::{get, put};
+use axum::{Json, Router, body::Body};
+use bytes::Bytes;
+use futures::StreamExt;
+use pessimist_ledger::{Hash, Receipt, Upload, UploadStatus};
+use pessimist_protocol::pki::{
+    Authority, CertificateInfo, Credentials, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role,
+    SigningRequest, load_or_create_key,
+};
+use pessimist_protocol::tls::{Peer, TlsListener, bind_listener};
+use pessimist_protocol::wire::{ApiError, ErrorCode, TransferStatus, UploadQuery};
+use pessimist_protocol::{Client, ClientError, ClientOptions};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+struct Cluster {
+    authority: Authority,
+    directory: TempDir,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        Self { authority: Authority::generate().unwrap(), directory: TempDir::new().unwrap() }
+    }
+
+    fn issue_credentials(&self, role: Role, addresses: &[String], lifetime: Duration) -> Credentials {
+        let directory = self.directory.path().join(role.as_str());
+        self.authority.issue_credentials(&directory, &Identity::new(role, "north"), addresses, lifetime).unwrap()
+    }
+
+    fn start_server(&self, role: Role, router: Router) -> String {
+        let (listener, address) = bind_loopback();
+        let listener = TlsListener::new(listener, &self.issue_credentials(role, &[], DEFAULT_CERTIFICATE_LIFETIME));
+        tokio::spawn(axum::serve(listener, router.into_make_service_with_connect_info::<Peer>()).into_future());
+        address
+    }
+
+    fn create_client(&self, addresses: &[String]) -> Client {
+        let credentials = self.issue_credentials(Role::Site, addresses, DEFAULT_CERTIFICATE_LIFETIME);
+        Client::new(credentials, ClientOptions::default()).unwrap()
+    }
+}
+
+fn bind_loopback() -> (TcpListener, String) {
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+fn find_closed_address() -> String {
+    bind_loopback().1
+}
+
+/// Answers `export_ledger` with the caller's identity and the expiry of its certificate.
+fn create_echo_router() -> Router {
+    let describe_peer = async |ConnectInfo(peer): ConnectInfo<Peer>| {
+        format!("{} {}", peer.certificate.identity, peer.certificate.not_after)
+    };
+    Router::new().route("/v1/ledger", get(describe_peer))
+}
+
+fn create_error_router(code: ErrorCode) -> Router {
+    let status = StatusCode::from_u16(code.get_http_status()).unwrap();
+    Router::new().fallback(async move || (status, Json(ApiError::new(code, "planted"))))
+}
+
+async fn describe_failure(client: &Client, address: &str) -> String {
+    client.pin_address(address).export_ledger().await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn call_fails_over_past_dead_paused_and_unavailable_nodes() {
+    let cluster = Cluster::new();
+    let (_paused_listener, paused_address) = bind_loopback();
+    let unavailable_address = cluster.start_server(Role::Node, create_error_router(ErrorCode::Unavailable));
+    // The healthy node refuses its first request, so that the client must try all others before it succeeds.
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let answer_second_request = async move || match request_count.fetch_add(1, Ordering::Relaxed) {
+        0 => (StatusCode::SERVICE_UNAVAILABLE, ""),
+        _ => (StatusCode::OK, "ledger"),
+    };
+    let healthy_address =
+        cluster.start_server(Role::Node, Router::new().route("/v1/ledger", get(answer_second_request)));
+    let client = cluster.create_client(&[find_closed_address(), paused_address, unavailable_address, healthy_address]);
+    assert_eq!(client.export_ledger().await.unwrap(), b"ledger");
+}
+
+#[tokio::test]
+async fn slow_reply_of_a_live_node_is_not_abandoned() {
+    let cluster = Cluster::new();
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let answer_slowly = async move || {
+        counter.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+    };
+    let router = Router::new().route("/v1/ledger", get(answer_slowly));
+    let addresses = [router.clone(), router].map(|router| cluster.start_server(Role::Node, router));
+    cluster.create_client(&addresses).export_ledger().await.unwrap();
+    assert_eq!(request_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn final_refusal_is_returned_with_its_code() {
+    let cluster = Cluster::new();
+    let client =
+        cluster.create_client(&[cluster.start_server(Role::Node, create_error_router(ErrorCode::SiteRevoked))]);
+    let result = client.export_ledger().await;
+    assert!(matches!(result, Err(ClientError::Refused(ApiError { code: ErrorCode::SiteRevoked, .. }))));
+}
+
+#[tokio::test]
+async fn interrupted_upload_resumes_and_acknowledged_upload_is_not_sent_again() {
+    let contents: Bytes = (0..1_000_000u32).map(|index| (index % 251) as u8).collect();
+    let (site, hash) = ("north".parse().unwrap(), Hash::compute(&contents));
+    let receipt = Receipt { site, round: 1, hash, base_version: 0, size_bytes: 0, received_at_ms: 0, target_round: 1 };
+    let status = UploadStatus::Pending;
+    let upload = Upload { receipt, status, version: None, reason: None, detail: None, previous_round: None };
+    let (received, offsets) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Mutex::new(Vec::new())));
+
+    // The first transfer is cut after a third. The second is complete, but its acknowledgement is lost.
+    let (stored, seen_offsets) = (received.clone(), offsets.clone());
+    let receive_upload = async move |Query(query): Query<UploadQuery>, body: Body| {
+        seen_offsets.lock().unwrap().push(query.offset);
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = chunks.next().await {
+            stored.lock().unwrap().extend_from_slice(&chunk.unwrap());
+        }
+        if query.offset == 0 {
+            stored.lock().unwrap().truncate(333_333);
+        }
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    let (stored, recorded) = (received.clone(), upload.clone());
+    let describe_transfer = async move || {
+        let stored = stored.lock().unwrap();
+        let upload = (Hash::compute(&stored) == hash).then_some(recorded);
+        Json(TransferStatus { received_bytes: stored.len() as u64, upload })
+    };
+    let router = Router::new()
+        .route("/v1/sites/north/uploads/1", put(receive_upload))
+        .route("/v1/sites/north/uploads/1/transfer", get(describe_transfer));
+    let cluster = Cluster::new();
+    let client = cluster.create_client(&[cluster.start_server(Role::Node, router)]);
+
+    assert_eq!(client.send_upload(&upload.receipt.site, 1, contents.clone(), false).await.unwrap(), upload);
+    assert_eq!(*offsets.lock().unwrap(), [0, 333_333]);
+    assert!(*received.lock().unwrap() == contents);
+}
+
+#[tokio::test]
+async fn connection_failures_name_the_cause_and_the_remedy() {
+    let (cluster, other_cluster) = (Cluster::new(), Cluster::new());
+    let address = cluster.start_server(Role::Node, create_echo_router());
+    let client = cluster.create_client(std::slice::from_ref(&address));
+    let (plain_listener, plain_address) = bind_loopback();
+    tokio::spawn(axum::serve(plain_listener, Router::new()).into_future());
+
+    for (address, expected) in [
+        (find_closed_address(), "connection refused; check that `pessimist coordinator` runs there"),
+        (other_cluster.start_server(Role::Node, create_echo_router()), "not a replica of this cluster"),
+        (cluster.start_server(Role::Operator, create_echo_router()), "not a replica of this cluster"),
+        (plain_address, "does not speak TLS"),
+        ("127.0.0.1:port".into(), "invalid address"),
+    ] {
+        let message = describe_failure(&client, &address).await;
+        assert!(message.contains(expected), "{message}");
+    }
+
+    let credentials = cluster.issue_credentials(Role::Site, std::slice::from_ref(&address), Duration::from_secs(1));
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    let message = describe_failure(&Client::new(credentials, ClientOptions::default()).unwrap(), &address).await;
+    assert!(message.contains("certificate of site north expired") && message.contains("pessimist enrol"), "{message}");
+
+    let foreign_directory = other_cluster.directory.path().join("site");
+    other_cluster.create_client(std::slice::from_ref(&address));
+    std::fs::write(foreign_directory.join("ca.pem"), cluster.authority.get_certificate_pem()).unwrap();
+    let foreign_client = Client::new(Credentials::load(&foreign_directory).unwrap(), ClientOptions::default()).unwrap();
+    let message = describe_failure(&foreign_client, &address).await;
+    assert!(message.contains("is from another cluster"), "{message}");
+}
+
+#[tokio::test]
+async fn installed_certificate_is_presented_without_a_new_client() {
+    let cluster = Cluster::new();
+    let addresses = [(); 2].map(|()| cluster.start_server(Role::Node, create_echo_router()));
+    let client = cluster.create_client(&addresses);
+    let old = client.get_credentials().get_certificate_info();
+    let fetch_description = async |address| client.pin_address(address).export_ledger().await.unwrap();
+    assert_eq!(fetch_description(&addresses[0]).await, format!("site north {}", old.not_after).as_bytes());
+
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    client.get_credentials().install_certificate(&cluster.authority.renew_certificate(&old).unwrap()).unwrap();
+    let new = Credentials::load(&cluster.directory.path().join("site")).unwrap().get_certificate_info();
+    assert!(new.not_after > old.not_after);
+    assert_eq!((new.key_hash, new.get_lifetime()), (old.key_hash, DEFAULT_CERTIFICATE_LIFETIME));
+    assert_eq!(fetch_description(&addresses[1]).await, format!("site north {}", new.not_after).as_bytes());
+}
+
+#[test]
+fn certificate_for_another_key_is_not_installed() {
+    let cluster = Cluster::new();
+    let credentials = cluster.issue_credentials(Role::Site, &[], DEFAULT_CERTIFICATE_LIFETIME);
+    let key_pem = load_or_create_key(&cluster.directory.path().join("other")).unwrap();
+    let request = SigningRequest::from_pem(&SigningRequest::create_pem(&key_pem).unwrap()).unwrap();
+    let identity = credentials.get_identity();
+    let certificate = cluster.authority.sign_request(&identity, &request, DEFAULT_CERTIFICATE_LIFETIME).unwrap();
+    assert_eq!(CertificateInfo::from_pem(&certificate).unwrap().key_hash, request.compute_key_hash());
+    assert!(credentials.install_certificate(&certificate).is_err());
+    Credentials::load(&cluster.directory.path().join("site")).unwrap();
+}
+
+#[test]
+fn token_survives_line_wrapping_but_not_truncation() {
+    let token = EnrolmentToken::issue(&Cluster::new().authority, "Väst 1", vec![], Duration::from_secs(60));
+    let text = token.unwrap().encode();
+    let wrapped = EnrolmentToken::decode(&format!(" {}\r\n{}\n", &text[..70], &text[70..])).unwrap();
+    assert_eq!(Credentials::from_token(&wrapped).unwrap().get_identity(), Identity::new(Role::Enrolment, "Väst 1"));
+    let error = EnrolmentToken::decode(&text[..text.len() - 8]).err().unwrap();
+    assert!(error.to_string().contains("truncated"));
+}

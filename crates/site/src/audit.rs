@@ -1,0 +1,296 @@
+//! Verifies the cluster's history from its stored bytes, trusting none of the hashes that the cluster computed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pessimist_ledger::{
+    Baselines, Hash, MergedUpload, NodeRole, SiteId, Upload, UploadStatus, Version, VersionKind, check_gate,
+};
+use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest};
+use pessimist_protocol::{Client, ClientError};
+use serde::Serialize;
+
+use crate::history::read_history;
+use crate::state::Record;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+
+#[derive(Debug, Default, Serialize)]
+pub struct AuditReport {
+    pub version_count: usize,
+    /// For an operator, the merged uploads of all sites. For a site, its receipts.
+    pub upload_count: usize,
+    /// Broken promises. The audit passes if there are none.
+    pub violations: Vec<String>,
+    /// What could not be verified, such as an unreachable replica or records that a restore lost.
+    pub warnings: Vec<String>,
+}
+
+struct Audit<'a> {
+    client: &'a Client,
+    /// The cluster's. Records of earlier epochs may have been lost in a restore.
+    epoch: u64,
+    versions: BTreeMap<u64, Version>,
+    report: AuditReport,
+}
+
+/// Verifies the chain on every replica, and the models and upload lists from `first_version` on.
+pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Result<AuditReport> {
+    let status = client.get_status().await?;
+    let mut audit = Audit::load(client, status.state.epoch).await?;
+    for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
+        audit.compare_replica(&node.name, &node.address).await;
+    }
+    let releases = client.list_releases(PageQuery::default()).await?;
+    let announced = status.latest_version.iter().map(|version| (version.manifest.version, version.hash));
+    for (version, hash) in announced.chain(releases.iter().map(|release| (release.version, release.hash))) {
+        let is_newer_than_audit = Some(version) > status.state.latest_version;
+        if !is_newer_than_audit && audit.versions.get(&version).map(|version| version.hash) != Some(hash) {
+            audit.report.violations.push(format!("version {version} was announced with another hash, {hash}"));
+        }
+    }
+    audit.check_models(first_version).await?;
+
+    // Sums of hashes compare the upload lists with the ledger's outcomes in a few bytes a version.
+    let mut differences = BTreeMap::<u64, u128>::new();
+    let mut first_round = u64::MAX;
+    let mut upload_count = 0;
+    audit
+        .visit_upload_lists(first_version, |version, uploads| {
+            upload_count += uploads.len();
+            first_round = uploads.iter().map(|upload| upload.round).fold(first_round, u64::min);
+            let digests = uploads.iter().map(|u| compute_digest(&u.site, u.round, u.hash, u.base_version));
+            differences.insert(version, digests.fold(0, u128::wrapping_add));
+        })
+        .await?;
+    audit.report.upload_count = upload_count;
+    loop {
+        let rounds = client.list_rounds(PageQuery { from: Some(first_round), limit: None }).await?;
+        let Some(last) = rounds.last() else { break };
+        first_round = last.round + 1;
+        let requests = stream::iter(&rounds).map(|round| client.list_round_uploads(round.round));
+        let mut lists = requests.buffered(CONCURRENT_REQUEST_COUNT);
+        while let Some(uploads) = lists.try_next().await? {
+            for Upload { receipt, version, .. } in uploads {
+                if let Some(difference) = version.and_then(|version| differences.get_mut(&version)) {
+                    let digest = compute_digest(&receipt.site, receipt.round, receipt.hash, receipt.base_version);
+                    *difference = difference.wrapping_sub(digest);
+                }
+            }
+        }
+    }
+    for (version, _) in differences.into_iter().filter(|(_, difference)| *difference != 0) {
+        let violation = format!("the upload list of version {version} differs from the uploads recorded as merged");
+        audit.report.violations.push(violation);
+    }
+    Ok(audit.report)
+}
+
+/// Verifies the chain, and compares it and the upload lists from `first_version` on with the site's own history.
+pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u64) -> anyhow::Result<AuditReport> {
+    let site: SiteId = client.get_credentials().get_identity().name.parse()?;
+    // The order of the reads makes the audit safe while the agent runs: each is at least as new as the one before.
+    let mut own_versions = Vec::new();
+    let mut own_uploads = BTreeMap::new();
+    read_history(data_directory, client.get_credentials(), |record| {
+        match record {
+            Record::Manifest(text) => own_versions.push(Version::parse(text.as_bytes())?),
+            Record::Upload(upload) => _ = own_uploads.insert(upload.receipt.round, upload),
+            Record::UploadLost { .. } | Record::Release { .. } => {}
+        }
+        Ok(())
+    })?;
+    let recorded_uploads = list_site_uploads(client, &site).await?;
+    let epoch = client.poll_cluster(&PollRequest::default()).await?.epoch;
+    let mut audit = Audit::load(client, epoch).await?;
+    // A restore's epoch is its time in Unix seconds.
+    let precedes_restore = |time_ms: u64| time_ms / 1000 <= epoch;
+
+    for own in &own_versions {
+        let number = own.manifest.version;
+        match audit.versions.get(&number) {
+            Some(version) if version.hash == own.hash => {}
+            Some(_) => audit.report.violations.push(format!("version {number} has changed since this site saw it")),
+            None => audit.note_loss(own.manifest.epoch < epoch, format!("version {number}")),
+        }
+    }
+    for (round, own) in &own_uploads {
+        match recorded_uploads.get(round) {
+            Some(upload) if upload == own || (upload.receipt == own.receipt && own.status == UploadStatus::Pending) => {
+            }
+            Some(upload) if upload.receipt == own.receipt && precedes_restore(own.receipt.received_at_ms) => {
+                audit.note_loss(true, format!("the outcome of the upload of round {round}"));
+            }
+            Some(_) => audit.report.violations.push(format!("the receipt or outcome of round {round} has changed")),
+            None => {
+                audit.note_loss(precedes_restore(own.receipt.received_at_ms), format!("the upload of round {round}"))
+            }
+        }
+    }
+    audit.report.upload_count = own_uploads.len();
+
+    let mut entries = BTreeMap::new();
+    let find_own_entry = |uploads: Vec<MergedUpload>| uploads.into_iter().find(|upload| upload.site == site);
+    audit
+        .visit_upload_lists(first_version, |version, uploads| _ = entries.insert(version, find_own_entry(uploads)))
+        .await?;
+    audit.report.violations.extend(compare_entries(&entries, &own_uploads, &recorded_uploads));
+    Ok(audit.report)
+}
+
+/// `entries` holds the site's entry, if any, in the upload list of each version. Both other maps are keyed by round.
+fn compare_entries(
+    entries: &BTreeMap<u64, Option<MergedUpload>>,
+    own_uploads: &BTreeMap<u64, Upload>,
+    recorded_uploads: &BTreeMap<u64, Upload>,
+) -> Vec<String> {
+    let mut violations = Vec::new();
+    let mut merged_rounds = BTreeSet::new();
+    let known_rounds = own_uploads.keys().next().zip(own_uploads.keys().next_back());
+    for (version, entry) in entries.iter().filter_map(|(version, entry)| Some((version, entry.as_ref()?))) {
+        let round = entry.round;
+        let is_consistent = match own_uploads.get(&round) {
+            Some(own) => own.receipt.hash == entry.hash && own.status != UploadStatus::Rejected,
+            None => known_rounds.is_none_or(|(first, last)| !(first..=last).contains(&&round)),
+        };
+        if !is_consistent {
+            violations.push(format!("version {version} lists an upload of round {round} that matches no receipt"));
+        }
+        if !merged_rounds.insert(round) {
+            violations.push(format!("version {version} merges the upload of round {round} a second time"));
+        }
+    }
+    for (round, upload) in recorded_uploads {
+        if let Some(version) = upload.version
+            && entries.get(&version).is_some_and(|entry| entry.as_ref().is_none_or(|entry| entry.round != *round))
+        {
+            violations
+                .push(format!("the upload of round {round} is recorded as merged, but version {version} omits it"));
+        }
+    }
+    violations
+}
+
+impl<'a> Audit<'a> {
+    /// Downloads all manifests, and checks the chain (P1) and the gate (P5).
+    async fn load(client: &'a Client, epoch: u64) -> Result<Self, ClientError> {
+        let mut audit = Self { client, epoch, versions: BTreeMap::new(), report: AuditReport::default() };
+        let mut parent: Option<Version> = None;
+        loop {
+            let from = parent.as_ref().map_or(0, |parent| parent.manifest.version + 1);
+            let manifests = client.list_manifests(PageQuery { from: Some(from), limit: None }).await?;
+            for text in &manifests {
+                let violations = &mut audit.report.violations;
+                let version = match Version::parse(text.as_bytes()) {
+                    Ok(version) => version,
+                    Err(error) => {
+                        violations.push(format!("a manifest at or after version {from} is invalid: {error}"));
+                        continue;
+                    }
+                };
+                violations.extend(version.check_parent(parent.as_ref()).err().map(|error| error.to_string()));
+                violations.extend(find_gate_violation(&version));
+                audit.versions.insert(version.manifest.version, version.clone());
+                parent = Some(version);
+            }
+            if manifests.len() < MAX_PAGE_SIZE || parent.as_ref().is_none_or(|parent| parent.manifest.version < from) {
+                audit.report.version_count = audit.versions.len();
+                return Ok(audit);
+            }
+        }
+    }
+
+    async fn compare_replica(&mut self, name: &str, address: &str) {
+        let client = self.client.pin_address(address);
+        match Audit::load(&client, self.epoch).await {
+            Ok(other) => {
+                let get_other_hash = |number| other.versions.get(number).map(|version| version.hash);
+                let mut versions = self.versions.iter();
+                if let Some((number, _)) = versions.find(|(number, own)| get_other_hash(*number) != Some(own.hash)) {
+                    let violation = format!("replica {name} and another replica disagree on version {number}");
+                    self.report.violations.push(violation);
+                }
+            }
+            Err(error) => self.report.warnings.push(format!("replica {name} was not audited: {error}")),
+        }
+    }
+
+    async fn check_models(&mut self, first_version: u64) -> Result<(), ClientError> {
+        let client = self.client;
+        let requests = stream::iter(self.versions.range(first_version..)).map(|(number, version)| async move {
+            (*number, version.manifest.epoch, client.download_model(&version.manifest).await.err())
+        });
+        let failures: Vec<_> = requests.buffered(CONCURRENT_REQUEST_COUNT).collect().await;
+        for (version, version_epoch, error) in failures {
+            match error {
+                None => {}
+                Some(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    self.note_loss(version_epoch < self.epoch, format!("the model of version {version}"));
+                }
+                Some(error) => self.report.violations.push(format!("the model of version {version}: {error}")),
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes on each list that matches its manifest and keeps to the staleness limit and the quorum (P2, P5).
+    async fn visit_upload_lists(
+        &mut self,
+        first_version: u64,
+        mut visit: impl FnMut(u64, Vec<MergedUpload>),
+    ) -> Result<(), ClientError> {
+        let client = self.client;
+        let versions: Vec<_> = self.versions.range(first_version..).map(|(_, version)| version.clone()).collect();
+        let requests = stream::iter(versions)
+            .map(|version| async move { (client.get_upload_list_bytes(version.manifest.version).await, version) });
+        let mut replies = requests.buffered(CONCURRENT_REQUEST_COUNT);
+        while let Some((reply, version)) = replies.next().await {
+            let number = version.manifest.version;
+            match reply.map(|bytes| version.parse_upload_list(&bytes)) {
+                Ok(Ok(uploads)) => visit(number, uploads),
+                Ok(Err(error)) => self.report.violations.push(error.to_string()),
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    self.note_loss(version.manifest.epoch < self.epoch, format!("the upload list of version {number}"));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn note_loss(&mut self, precedes_restore: bool, subject: String) {
+        if precedes_restore {
+            self.report.warnings.push(format!("{subject} was lost in a restore"));
+        } else {
+            self.report.violations.push(format!("{subject} is missing from the cluster"));
+        }
+    }
+}
+
+fn find_gate_violation(version: &Version) -> Option<String> {
+    let manifest = &version.manifest;
+    let passes = manifest.parent_score.zip(manifest.best_score).is_some_and(|(previous_score, best_score)| {
+        check_gate(manifest.score, &Baselines { check_id: String::new(), previous_score, best_score }).is_ok()
+    });
+    (manifest.kind == VersionKind::Merged && !passes)
+        .then(|| format!("the score of version {} does not pass the gate", manifest.version))
+}
+
+async fn list_site_uploads(client: &Client, site: &SiteId) -> Result<BTreeMap<u64, Upload>, ClientError> {
+    let mut uploads = BTreeMap::new();
+    let mut from = None;
+    loop {
+        let page = client.list_site_uploads(site, PageQuery { from, limit: None }).await?;
+        from = page.last().and_then(|upload| upload.previous_round);
+        uploads.extend(page.into_iter().map(|upload| (upload.receipt.round, upload)));
+        if from.is_none_or(|round| uploads.contains_key(&round)) {
+            return Ok(uploads);
+        }
+    }
+}
+
+fn compute_digest(site: &SiteId, round: u64, hash: Hash, base_version: u64) -> u128 {
+    let fields = [&round.to_le_bytes()[..], &base_version.to_le_bytes(), &hash.0, site.as_str().as_bytes()];
+    u128::from_le_bytes(*Hash::compute(&fields.concat()).0.first_chunk().expect("a hash has 32 bytes"))
+}

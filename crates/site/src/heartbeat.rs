@@ -1,0 +1,95 @@
+//! The long poll that brings the cluster's state and carries the site's heartbeat. It runs beside training.
+
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use pessimist_ledger::RoundTiming;
+use pessimist_protocol::wire::{PollRequest, SiteHealth, SiteView, VersionMark};
+use pessimist_protocol::{Client, ClientError};
+use tokio::sync::watch;
+
+use crate::progress::ProgressTracker;
+
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What the agent's main loop tells the heartbeat.
+pub(crate) struct Report {
+    pub(crate) highest_seen: Option<VersionMark>,
+    pub(crate) progress: ProgressTracker,
+    pub(crate) health: SiteHealth,
+    pub(crate) timing: RoundTiming,
+}
+
+/// Logs a recurring failure once a minute.
+#[derive(Default)]
+pub(crate) struct WarningLimiter(Option<Instant>);
+
+impl WarningLimiter {
+    pub(crate) fn log_warning(&mut self, error: impl std::fmt::Display) {
+        if self.0.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            tracing::warn!("{error:#}");
+            self.0 = Some(Instant::now());
+        }
+    }
+}
+
+/// Returns only if the cluster refuses the site for good.
+pub(crate) async fn run_heartbeat(
+    client: &Client,
+    report: &RefCell<Report>,
+    views: watch::Sender<Option<SiteView>>,
+    follows_addresses: bool,
+) -> anyhow::Result<()> {
+    let mut warnings = WarningLimiter::default();
+    let mut revision = None;
+    loop {
+        let request = {
+            let report = report.borrow();
+            PollRequest {
+                revision: revision.take(),
+                wait_ms: (report.timing.liveness_timeout_ms / 4).clamp(50, 10_000),
+                highest_seen: report.highest_seen,
+                progress: report.progress.estimate_progress(Instant::now()),
+                health: report.health.clone(),
+            }
+        };
+        let view = match client.poll_cluster(&request).await {
+            Ok(view) => view,
+            Err(ClientError::Refused(error)) => bail!("the cluster refuses this site: {error}"),
+            Err(error) => {
+                warnings.log_warning(error);
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+        };
+        if request.revision.is_none() {
+            tracing::info!(status = ?view.site_status, latest_version = view.latest_version, "connected to the cluster");
+        }
+        if follows_addresses
+            && !view.node_addresses.is_empty()
+            && let Err(error) = client.get_credentials().set_replica_addresses(&view.node_addresses)
+        {
+            warnings.log_warning(error);
+        }
+        revision = Some(view.revision.clone());
+        views.send_replace(Some(view));
+        // Lets the main loop start its cycle, so that the next heartbeat already reports it.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Runs apart from the heartbeat, which a failing renewal must not delay.
+pub(crate) async fn run_renewal(client: &Client) -> anyhow::Result<()> {
+    let mut warnings = WarningLimiter::default();
+    loop {
+        match client.renew_certificate_if_due().await {
+            Ok(true) => tracing::info!("renewed the certificate"),
+            Ok(false) => {}
+            Err(error) => warnings.log_warning(format_args!("cannot renew the certificate: {error}")),
+        }
+        let lifetime = client.get_credentials().get_certificate_info().get_lifetime();
+        tokio::time::sleep((lifetime / 20).min(Duration::from_secs(3600))).await;
+    }
+}

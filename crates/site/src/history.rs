@@ -1,0 +1,163 @@
+//! history.jsonl: the site's own append-only record of manifests, receipts, outcomes and releases.
+
+use std::fs::{File, OpenOptions};
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use pessimist_protocol::pki::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::state::Record;
+
+const HISTORY_FILE: &str = "history.jsonl";
+const FORMAT_VERSION: u32 = 1;
+
+/// The first line.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Header {
+    format_version: u32,
+    cluster: String,
+    site: String,
+}
+
+impl Header {
+    fn new(credentials: &Credentials) -> Self {
+        let site = credentials.get_identity().name;
+        Self { format_version: FORMAT_VERSION, cluster: credentials.compute_cluster_id(), site }
+    }
+}
+
+/// Passes each record to `visit`, oldest first, and returns the length of the intact part of the file.
+///
+/// A last line without a line feed is the remainder of an interrupted append, and is ignored. The agent may be running.
+pub fn read_history(
+    data_directory: &Path,
+    credentials: &Credentials,
+    mut visit: impl FnMut(Record) -> anyhow::Result<()>,
+) -> anyhow::Result<u64> {
+    let path = data_directory.join(HISTORY_FILE);
+    let mut reader = BufReader::new(File::open(&path).with_context(|| format!("cannot read {}", path.display()))?);
+    let (mut line, mut length) = (Vec::new(), 0);
+    for line_number in 1.. {
+        line.clear();
+        reader.read_until(b'\n', &mut line)?;
+        // After a power loss, unsynced blocks may read as zeros. JSON text never holds a zero byte.
+        if !line.ends_with(b"\n") || line.contains(&0) {
+            break;
+        }
+        let describe_damage =
+            || format!("line {line_number} of {} is damaged; move the file away to start anew", path.display());
+        if line_number == 1 {
+            let (actual, expected): (Header, _) =
+                (serde_json::from_slice(&line).with_context(describe_damage)?, Header::new(credentials));
+            ensure!(
+                actual == expected,
+                "{} belongs to {actual:?}, but the credentials to {expected:?}; use another data_directory",
+                path.display()
+            );
+        } else {
+            visit(serde_json::from_slice(&line).with_context(describe_damage)?)?;
+        }
+        length += line.len() as u64;
+    }
+    Ok(length)
+}
+
+pub(crate) struct HistoryWriter {
+    file: Arc<File>,
+    length: u64,
+}
+
+impl HistoryWriter {
+    /// Locks the data directory for this process, and replays the history.
+    pub(crate) fn open(
+        data_directory: &Path,
+        credentials: &Credentials,
+        visit: impl FnMut(Record) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
+        let path = data_directory.join(HISTORY_FILE);
+        let file = OpenOptions::new().create(true).append(true).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        if let Err(error) = file.try_lock() {
+            bail!("cannot lock {} ({error}); another agent uses this data_directory", path.display());
+        }
+        let length = read_history(data_directory, credentials, visit)?;
+        file.set_len(length)?;
+        let mut writer = Self { file: Arc::new(file), length };
+        if length == 0 {
+            writer.append_lines(&[Header::new(credentials)])?;
+            File::open(data_directory)?.sync_all()?;
+        }
+        Ok(writer)
+    }
+
+    /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
+    pub(crate) async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
+        self.append_lines(records)?;
+        if records.iter().any(|record| matches!(record, Record::Manifest(_))) {
+            let file = self.file.clone();
+            tokio::task::spawn_blocking(move || file.sync_data()).await?.context("cannot fsync the history")?;
+        }
+        Ok(())
+    }
+
+    fn append_lines(&mut self, values: &[impl Serialize]) -> anyhow::Result<()> {
+        let mut lines = Vec::new();
+        for value in values {
+            serde_json::to_writer(&mut lines, value)?;
+            lines.push(b'\n');
+        }
+        if let Err(error) = (&*self.file).write_all(&lines) {
+            // A full disk can leave part of a line, which would corrupt the next append.
+            self.file.set_len(self.length)?;
+            return Err(error).context("cannot append to the history");
+        }
+        self.length += lines.len() as u64;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
+
+    use super::*;
+
+    fn create_credentials(directory: &Path) -> Credentials {
+        let identity = Identity::new(Role::Site, "north");
+        let authority = Authority::generate().unwrap();
+        authority.issue_credentials(directory, &identity, &[], DEFAULT_CERTIFICATE_LIFETIME).unwrap()
+    }
+
+    #[tokio::test]
+    async fn interrupted_append_is_discarded() {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = create_credentials(directory.path());
+        let mut expected = Vec::new();
+        for (round, remainder) in [&b"{\"upload_lo"[..], b"\0\0\0und\":9}}\n", b""].into_iter().enumerate() {
+            let mut records = Vec::new();
+            let collect_record = |record| {
+                records.push(record);
+                Ok(())
+            };
+            let mut writer = HistoryWriter::open(directory.path(), &credentials, collect_record).unwrap();
+            assert_eq!(records, expected);
+            expected.push(Record::UploadLost { round: round as u64 });
+            writer.append_records(&expected[round..]).await.unwrap();
+            (&*writer.file).write_all(remainder).unwrap();
+        }
+    }
+
+    #[test]
+    fn second_agent_and_other_cluster_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_history = |credentials| HistoryWriter::open(directory.path(), credentials, |_| Ok(()));
+        let [credentials, other_credentials] = [(); 2].map(|()| create_credentials(directory.path()));
+        let writer = open_history(&credentials).unwrap();
+        assert!(open_history(&credentials).err().unwrap().to_string().contains("another agent"));
+        drop(writer);
+        assert!(open_history(&other_credentials).err().unwrap().to_string().contains("use another data_directory"));
+    }
+}

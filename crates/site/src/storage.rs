@@ -1,0 +1,136 @@
+//! The files of the data directory, other than the history.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use bytes::Bytes;
+use pessimist_ledger::{Hash, Release};
+use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+
+const MAGIC: &[u8; 8] = b"PSMSITE1";
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
+
+/// A file of numbered bytes with a checksum, so that a torn write reads as no file.
+#[derive(Clone, Copy)]
+pub(crate) enum Slot {
+    /// The last upload, numbered by its round.
+    Outbox,
+    /// The learner's state, numbered by its run.
+    Learner,
+    /// The last downloaded model, numbered by its version. A restored cluster gets it back.
+    LatestModel,
+    ReleasedModel,
+}
+
+#[derive(Clone)]
+pub(crate) struct Storage {
+    directory: PathBuf,
+}
+
+impl Storage {
+    pub(crate) fn open(directory: &Path) -> anyhow::Result<Self> {
+        fs::create_dir_all(directory.join("released"))
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self { directory: directory.to_owned() })
+    }
+
+    fn get_path(&self, slot: Slot) -> PathBuf {
+        self.directory.join(match slot {
+            Slot::Outbox => "outbox.bin",
+            Slot::Learner => "learner.bin",
+            Slot::LatestModel => "latest-model.bin",
+            Slot::ReleasedModel => "released-model.bin",
+        })
+    }
+
+    pub(crate) fn read_slot(&self, slot: Slot) -> anyhow::Result<Option<(u64, Bytes)>> {
+        let path = self.get_path(slot);
+        let file = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => Bytes::from(result.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        let Some((header, contents)) = file.split_at_checked(HEADER_BYTES) else { return Ok(None) };
+        let number = u64::from_le_bytes(*header[MAGIC.len()..].first_chunk().expect("the header holds a number"));
+        Ok((header == encode_header(number, contents)).then(|| (number, file.slice(HEADER_BYTES..))))
+    }
+
+    /// Only the outbox is fsynced: other bytes for a round that was already sent would be a conflict.
+    pub(crate) fn write_slot(&self, slot: Slot, number: u64, contents: &[u8]) -> anyhow::Result<()> {
+        let path = self.get_path(slot);
+        let write_file = |path: &Path| -> io::Result<File> {
+            let mut options = OpenOptions::new();
+            let mut file = options.create(true).write(true).truncate(false).mode(PRIVATE_MODE).open(path)?;
+            file.write_all(&encode_header(number, contents))?;
+            file.write_all(contents)?;
+            file.set_len((HEADER_BYTES + contents.len()) as u64)?;
+            Ok(file)
+        };
+        let result = if matches!(slot, Slot::Outbox) {
+            // The previous upload was acknowledged, so overwriting it is safe, and needs no second fsync for a rename.
+            let is_new = !path.exists();
+            write_file(&path)
+                .and_then(|file| file.sync_data())
+                .and_then(|()| if is_new { File::open(&self.directory)?.sync_all() } else { Ok(()) })
+        } else {
+            let temporary_path = path.with_extension("tmp");
+            write_file(&temporary_path).and_then(|_| fs::rename(&temporary_path, &path))
+        };
+        result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Keeps the task of the latest run, for `pessimist check-log`.
+    pub(crate) fn write_task(&self, task_text: &str) -> io::Result<()> {
+        write_if_changed(&self.directory.join("task.toml"), task_text.as_bytes())
+    }
+
+    pub(crate) fn has_policy(&self) -> bool {
+        self.directory.join("released/policy.onnx").exists()
+    }
+
+    pub(crate) fn install_policy(&self, release: &Release, task_text: Option<&str>, onnx: &[u8]) -> io::Result<()> {
+        let directory = self.directory.join("released");
+        if let Some(task_text) = task_text {
+            write_if_changed(&directory.join("task.toml"), task_text.as_bytes())?;
+        }
+        write_if_changed(&directory.join("policy.onnx"), onnx)?;
+        write_if_changed(&directory.join("release.json"), &serde_json::to_vec_pretty(release)?)
+    }
+}
+
+fn write_if_changed(path: &Path, contents: &[u8]) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, PUBLIC_MODE) }
+}
+
+fn encode_header(number: u64, contents: &[u8]) -> Vec<u8> {
+    let number = number.to_le_bytes();
+    let checksum = Hash::compute(&[&number[..], &Hash::compute(contents).0].concat());
+    [&MAGIC[..], &number, &checksum.0].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn torn_slot_reads_as_absent() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path()).unwrap();
+        storage.write_slot(Slot::Outbox, 1, b"a longer first upload").unwrap();
+        storage.write_slot(Slot::Outbox, 2, b"second").unwrap();
+        assert_eq!(storage.read_slot(Slot::Outbox).unwrap(), Some((2, Bytes::from_static(b"second"))));
+
+        let path = storage.get_path(Slot::Outbox);
+        let intact = fs::read(&path).unwrap();
+        for index in 0..intact.len() {
+            let mut flipped = intact.clone();
+            flipped[index] ^= 1;
+            for damaged in [&flipped, &intact[..index]] {
+                fs::write(&path, damaged).unwrap();
+                assert_eq!(storage.read_slot(Slot::Outbox).unwrap(), None, "byte {index}");
+            }
+        }
+    }
+}

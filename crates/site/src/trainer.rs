@@ -1,0 +1,136 @@
+//! Import and training. They run on a thread of low priority, so that heartbeats and the plant's own programs go first.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
+use pessimist_ledger::{Round, RunSpec, SiteId, UploadHeader};
+use pessimist_protocol::wire::encode_upload_header;
+use pessimist_task::{Task, import_log};
+
+use crate::SiteConfig;
+use crate::storage::{Slot, Storage};
+
+const NICE_INCREMENT: i32 = 10;
+/// The learner's state is saved after every round, unless that would cost more than this share of the training time.
+const MAX_SAVE_SHARE: f64 = 0.05;
+
+/// Why the site cannot take part. Only `summary` leaves the site, because `cause` may quote the log.
+#[derive(Debug)]
+pub(crate) struct Problem {
+    pub(crate) summary: String,
+    pub(crate) cause: anyhow::Error,
+}
+
+impl Problem {
+    pub(crate) fn new(summary: impl Into<String>, cause: impl Into<anyhow::Error>) -> Self {
+        Self { summary: summary.into(), cause: cause.into() }
+    }
+
+    fn from_training_error(cause: impl Into<anyhow::Error>) -> Self {
+        Self::new("training failed; the agent's output at the site names the cause", cause)
+    }
+}
+
+pub(crate) async fn run_in_background<T: Send + 'static>(
+    job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let thread = std::thread::Builder::new().name("trainer".into()).spawn(move || {
+        // On Linux this affects only the calling thread.
+        rustix::process::nice(NICE_INCREMENT).ok();
+        sender.send(job()).ok();
+    });
+    thread.map_err(Problem::from_training_error)?;
+    receiver.await.context("the training thread panicked").map_err(Problem::from_training_error)?
+}
+
+/// The learner of one run.
+pub(crate) struct Trainer {
+    pub(crate) run: u64,
+    pub(crate) spec: RunSpec,
+    pub(crate) transition_count: u64,
+    site: SiteId,
+    storage: Storage,
+    learner: SiteLearner,
+    unsaved_training_time: Duration,
+    last_save_time: Duration,
+}
+
+impl Trainer {
+    /// Imports the logs as they are now, and resumes from a state that was saved in the same run.
+    pub(crate) fn create(
+        config: &SiteConfig,
+        site: SiteId,
+        storage: Storage,
+        run: u64,
+        spec: RunSpec,
+    ) -> Result<Self, Problem> {
+        let (task, settings) = parse_spec(&spec)
+            .map_err(|cause| Problem::new("the agent cannot read this run's task or settings; upgrade it", cause))?;
+        let (log, _) = import_log(&task, &config.logs, &config.format)
+            .map_err(|error| Problem::new(error.get_safe_summary(), error))?;
+        let mut learner = SiteLearner::new(&task, &log, &settings, site.as_str())
+            .map_err(|error| Problem::new("the learner cannot use the log; run `pessimist check-log`", error))?;
+        let transition_count = log.count_transitions() as u64;
+        drop(log);
+        if let Ok(Some((saved_run, state))) = storage.read_slot(Slot::Learner)
+            && saved_run == run
+        {
+            match learner.restore_state(&state) {
+                Ok(()) => tracing::info!(run, "resumed the learner's state"),
+                Err(error) => tracing::warn!(run, %error, "cannot resume the learner's state; starting anew"),
+            }
+        }
+        let (unsaved_training_time, last_save_time) = (Duration::ZERO, Duration::ZERO);
+        Ok(Self { run, spec, transition_count, site, storage, learner, unsaved_training_time, last_save_time })
+    }
+
+    /// Returns the upload. At the run's training timeout, or when `should_stop` says so, it holds what was learned so far.
+    pub(crate) fn train_round(
+        &mut self,
+        round: &Round,
+        model: &[u8],
+        should_stop: impl Fn() -> bool,
+    ) -> Result<Bytes, Problem> {
+        let start = Instant::now();
+        let timeout = Duration::from_millis(self.spec.timing.training_timeout_ms);
+        let model = GlobalModel::from_bytes(model)
+            .map_err(|error| Problem::new("the agent cannot read the global model; upgrade it", error))?;
+        let position =
+            RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
+        let mut tensors = self
+            .learner
+            .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
+            .map_err(Problem::from_training_error)?;
+        tensors.metadata.extend(encode_upload_header(&UploadHeader {
+            site: self.site.clone(),
+            round: round.round,
+            base_version: round.base_version,
+            base_hash: round.base_hash,
+            task_hash: self.spec.task_hash,
+        }));
+        self.unsaved_training_time += start.elapsed();
+        Ok(tensors.to_bytes().into())
+    }
+
+    /// A failure only costs training time after a restart, so it is logged and ignored.
+    pub(crate) fn save_state_if_due(&mut self) {
+        if self.last_save_time <= self.unsaved_training_time.mul_f64(MAX_SAVE_SHARE) {
+            let start = Instant::now();
+            if let Err(error) = self.storage.write_slot(Slot::Learner, self.run, &self.learner.save_state()) {
+                tracing::warn!("{error:#}");
+            }
+            (self.unsaved_training_time, self.last_save_time) = (Duration::ZERO, start.elapsed());
+        }
+    }
+}
+
+fn parse_spec(spec: &RunSpec) -> anyhow::Result<(Task, Settings)> {
+    let task = Task::parse(&spec.task_text)?;
+    if task.compute_hash() != spec.task_hash.to_string() {
+        return Err(anyhow!("this agent computes task hash {}, the cluster {}", task.compute_hash(), spec.task_hash));
+    }
+    Ok((task, serde_json::from_str(&spec.learner_settings)?))
+}

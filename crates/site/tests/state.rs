@@ -1,0 +1,183 @@
+//! The agent's decisions against a cluster that misbehaves. The simulation crate covers one that only fails.
+
+use pessimist_ledger::{
+    Hash, Manifest, Receipt, Release, Round, RoundStatus, SiteStatus, Upload, UploadStatus, Version, VersionKind,
+};
+use pessimist_protocol::wire::SiteView;
+use pessimist_site::state::{AgentState, Record, Step};
+
+fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String {
+    let parent = parent.map(|text| parse_version(text));
+    let manifest = Manifest {
+        format_version: 1,
+        version,
+        kind: VersionKind::Initial,
+        epoch,
+        parent_version: parent.as_ref().map(|parent| parent.manifest.version),
+        parent_hash: parent.map(|parent| parent.hash),
+        run: 1,
+        round: None,
+        task_hash: Hash([1; 32]),
+        model_signature: String::new(),
+        model_hash: Hash([2; 32]),
+        model_size_bytes: 1,
+        check_id: String::new(),
+        score: 1.0,
+        parent_score: None,
+        best_score: None,
+        roster_size: 0,
+        upload_count: 0,
+        upload_list_hash: Hash([3; 32]),
+        published_at_ms: 0,
+    };
+    serde_json::to_string(&manifest).unwrap()
+}
+
+fn parse_version(text: &str) -> Version {
+    Version::parse(text.as_bytes()).unwrap()
+}
+
+fn create_chain(length: u64) -> Vec<String> {
+    let mut chain = Vec::new();
+    for version in 0..length {
+        chain.push(create_manifest(version, chain.last(), 0));
+    }
+    chain
+}
+
+/// A view in which round `latest + 1` is open.
+fn create_view(latest_manifest: &str) -> SiteView {
+    let Version { hash, manifest } = parse_version(latest_manifest);
+    let round = Round {
+        round: manifest.version + 1,
+        run: 1,
+        index_in_run: 0,
+        status: RoundStatus::Open,
+        base_version: manifest.version,
+        base_hash: hash,
+        roster_size: 1,
+        quorum_size: 1,
+        reported_count: 0,
+        step_scale: 1.0,
+        opened_at_ms: 0,
+        quorum_at_ms: None,
+        sealed_at_ms: None,
+        closed_at_ms: None,
+        version: None,
+        candidate_score: None,
+        reason: None,
+        detail: None,
+    };
+    SiteView {
+        revision: hash.to_string(),
+        epoch: manifest.epoch,
+        is_restoring: false,
+        site_status: SiteStatus::Active,
+        active_run: Some(1),
+        round: Some(round),
+        latest_version: Some(manifest.version),
+        latest_hash: Some(hash),
+        release: None,
+        last_upload: None,
+        node_addresses: Vec::new(),
+    }
+}
+
+fn create_upload(round: u64, status: UploadStatus) -> Upload {
+    let (site, hash) = ("north".parse().unwrap(), Hash([4; 32]));
+    let receipt = Receipt { site, round, hash, base_version: 0, size_bytes: 1, received_at_ms: 0, target_round: round };
+    Upload { receipt, status, version: None, reason: None, detail: None, previous_round: None }
+}
+
+fn create_state(head: &str) -> AgentState {
+    let mut state = AgentState::default();
+    state.apply_record(&Record::Manifest(head.to_owned())).unwrap();
+    state
+}
+
+fn decide_step(state: &mut AgentState, view: &SiteView) -> Step {
+    if let Some(record) = state.observe_view(view).unwrap() {
+        state.apply_record(&record).unwrap();
+    }
+    state.decide_step(view)
+}
+
+#[test]
+fn older_or_changed_version_is_refused() {
+    let chain = create_chain(3);
+    let mut state = create_state(&chain[2]);
+    assert!(state.observe_view(&create_view(&chain[1])).unwrap_err().contains("behind version 2"));
+    let changed = chain[2].replace("\"score\":1.0", "\"score\":2.0");
+    assert!(state.observe_view(&create_view(&changed)).unwrap_err().contains("differs"));
+}
+
+#[test]
+fn chain_with_a_gap_or_a_changed_link_is_refused() {
+    let chain = create_chain(4);
+    let (state, view) = (create_state(&chain[0]), create_view(&chain[3]));
+    assert_eq!(state.decide_step(&view), Step::FetchManifests { from: 1 });
+    assert_eq!(state.verify_manifests(chain[1..].to_vec(), &view).unwrap().len(), 3);
+    assert!(state.verify_manifests(chain[2..].to_vec(), &view).is_err());
+    for index in 0..3 {
+        let mut manifests = chain[1..].to_vec();
+        manifests[index] = manifests[index].replace("\"score\":1.0", "\"score\":2.0");
+        assert!(state.verify_manifests(manifests, &view).is_err(), "manifest {index}");
+    }
+}
+
+#[test]
+fn restore_may_fork_the_chain_only_under_higher_numbers() {
+    let chain = create_chain(4);
+    let mut state = create_state(&chain[3]);
+    let restoring = SiteView { epoch: 7, is_restoring: true, round: None, ..create_view(&chain[1]) };
+    assert_eq!(decide_step(&mut state, &restoring), Step::HandBack);
+    assert_eq!(state.get_history().version, Some(3));
+    state.finish_hand_back(7, true);
+    assert_eq!(decide_step(&mut state, &restoring), Step::Wait);
+
+    let reused = create_manifest(2, Some(&chain[1]), 7);
+    assert_eq!(decide_step(&mut state, &create_view(&reused)), Step::Wait);
+    assert!(state.verify_manifests(vec![reused.clone()], &create_view(&reused)).is_err());
+    let skipped = create_manifest(900, Some(&chain[1]), 7);
+    assert!(state.verify_manifests(vec![skipped.clone()], &create_view(&skipped)).is_ok());
+}
+
+#[test]
+fn site_with_a_wiped_disk_does_not_repeat_its_round() {
+    let chain = create_chain(2);
+    let mut view = create_view(&chain[1]);
+    assert_eq!(AgentState::default().decide_step(&view), Step::FetchManifests { from: 1 });
+    assert!(matches!(decide_step(&mut create_state(&chain[1]), &view), Step::Train(_)));
+    view.last_upload = Some(create_upload(2, UploadStatus::Pending));
+    assert_eq!(decide_step(&mut create_state(&chain[1]), &view), Step::Wait);
+}
+
+#[test]
+fn outbox_is_sent_first_and_earlier_receipts_are_followed_once_per_revision() {
+    let chain = create_chain(2);
+    let (mut state, mut view) = (create_state(&chain[1]), create_view(&chain[1]));
+    state.apply_record(&Record::Upload(create_upload(1, UploadStatus::Pending))).unwrap();
+    state.fill_outbox(2);
+    assert_eq!(decide_step(&mut state, &view), Step::SendOutbox { round: 2 });
+    view.last_upload = Some(create_upload(2, UploadStatus::Pending));
+    assert_eq!(decide_step(&mut state, &view), Step::FollowUpload { round: 1 });
+    state.finish_following(1);
+    assert_eq!(decide_step(&mut state, &view), Step::Wait);
+    view.revision.push('x');
+    assert_eq!(decide_step(&mut state, &view), Step::FollowUpload { round: 1 });
+}
+
+#[test]
+fn rollback_is_installed_but_an_older_release_is_not() {
+    let chain = create_chain(3);
+    let (mut state, mut view) = (create_state(&chain[2]), SiteView { round: None, ..create_view(&chain[2]) });
+    let create_release = |release, version: u64| {
+        let hash = parse_version(&chain[version as usize]).hash;
+        Release { release, version, hash, run: None, released_at_ms: release }
+    };
+    state.apply_record(&Record::Release { release: create_release(2, 2), epoch: 0 }).unwrap();
+    view.release = Some(create_release(1, 1));
+    assert_eq!(decide_step(&mut state, &view), Step::Wait);
+    view.release = Some(create_release(3, 1));
+    assert_eq!(decide_step(&mut state, &view), Step::InstallRelease(create_release(3, 1)));
+}
