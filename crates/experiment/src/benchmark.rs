@@ -1,13 +1,12 @@
 //! What an experiment learns from and is scored on: a generated fleet or any task directory.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use pessimist_check::ReferenceCheck;
 use pessimist_nn::Policy;
 use pessimist_plant::{Evaluator, Fault, Fleet, Quality, ReferenceSimulator, Scenario};
-use pessimist_task::{Log, Segment, Task};
+use pessimist_task::{Log, LogFormat, Segment, Task, import_log, list_log_files};
 use rayon::prelude::*;
 
 use crate::held_out::HeldOut;
@@ -52,13 +51,8 @@ impl Benchmark {
     }
 
     pub fn from_directory(directory: &Path) -> Result<Self> {
-        let (task, sites_directory) = (Task::load(directory.join("task.toml"))?, directory.join("sites"));
-        let mut log_paths: Vec<PathBuf> = fs::read_dir(&sites_directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-            .with_context(|| format!("cannot list {}", sites_directory.display()))?;
-        log_paths.retain(|path| path.extension().is_some_and(|extension| extension == "parquet" || extension == "csv"));
-        log_paths.sort();
-        ensure!(!log_paths.is_empty(), "{} holds no .parquet or .csv file", sites_directory.display());
+        let task = Task::load(directory.join("task.toml"))?;
+        let log_paths = list_log_files(&[directory.join("sites")])?;
         let reference_path = task.reference.log.as_ref().map(|path| directory.join(path));
         Ok(Self {
             site_ids: log_paths.iter().filter_map(|path| Some(path.file_stem()?.to_string_lossy().into())).collect(),
@@ -128,7 +122,7 @@ impl Benchmark {
 }
 
 fn import_file(task: &Task, path: PathBuf) -> Result<Log> {
-    anyhow::bail!("cannot import {} of {} yet", path.display(), task.name)
+    Ok(import_log(task, &[path], &LogFormat::default())?.0)
 }
 
 fn append_log(mut log: Log, other: &Log) -> Log {

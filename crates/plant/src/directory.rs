@@ -4,9 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-fn write_parquet(_: &pessimist_task::Task, _: &pessimist_task::Log, path: &Path) -> Result<()> {
-    anyhow::bail!("cannot write {} yet", path.display())
-}
+use pessimist_task::write_parquet;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

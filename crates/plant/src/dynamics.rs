@@ -19,6 +19,8 @@ const DESIGN_TEMPERATURE_DIFFERENCE: f32 = 45.0;
 const GROUND_TEMPERATURE: f32 = 8.0;
 /// The differential pressure that the last customer's valve needs at zero flow.
 const VALVE_PRESSURE: f32 = 0.1;
+/// A bypass keeps at least this flow in the pipes.
+const MIN_CIRCULATION: f32 = 0.2;
 const MAX_STORAGE_HEAT_RATE: f32 = 0.15;
 const UNMET_DEMAND_PRICE: f32 = 3.0;
 
@@ -151,7 +153,10 @@ impl<'a, R: Real> Snapshot<'a, R> {
 
         let mean_temperature = ((pipe[0] + pipe[1] + pipe[2]) * (1.0 / 3.0) + return_temperature) * 0.5;
         let heat_loss = (mean_temperature - GROUND_TEMPERATURE) * (plant.heat_loss / 55.0);
-        let sent_heat = flow * (supply_temperature - return_temperature) * DESIGN_TEMPERATURE_DIFFERENCE.recip();
+        // Bypassed water returns at the delivered temperature, so the plant pays for warming the pipe with it.
+        let circulation = flow.clamp_below(MIN_CIRCULATION);
+        let sent_heat = (circulation * (supply_temperature - pipe[2]) + flow * (pipe[2] - return_temperature))
+            * DESIGN_TEMPERATURE_DIFFERENCE.recip();
         let production = sent_heat + charge + heat_loss;
 
         let storage_cost = state.storage_level * (1e-4 * plant.storage_steps) + charge * charge * 0.25;
@@ -170,7 +175,7 @@ impl<'a, R: Real> Snapshot<'a, R> {
             + unmet_demand * UNMET_DEMAND_PRICE;
 
         // Temperature travels with the water, so the delay grows as the flow falls.
-        let exchange = (flow.clamp_below(0.2) * (3.0 / plant.delay_steps)).clamp_to(0.0, 1.0);
+        let exchange = (circulation * (3.0 / plant.delay_steps)).clamp_to(0.0, 1.0);
         let mix = |volume: R, inflow: R| volume + exchange * (inflow - volume - 0.4);
         let next_state = State {
             supply_temperature,

@@ -16,7 +16,7 @@ pub(crate) const SCORED_STEPS: usize = STEPS_PER_DAY;
 /// Episodes that advance together, so that a policy runs on a batch.
 pub(crate) const BATCH_EPISODE_COUNT: usize = 32;
 /// Scores are in thousandths of the fuel cost at design load.
-pub(crate) const SCORE_PER_COST: f64 = -1000.0;
+const SCORE_PER_COST: f64 = -1000.0;
 
 /// A plant with a fixed initial state and weather, so that different controllers can be compared in pairs.
 pub(crate) struct Episode {

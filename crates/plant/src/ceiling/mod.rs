@@ -88,7 +88,9 @@ fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
     (0..BATCH_EPISODE_COUNT).map(sample_episode).collect()
 }
 
-/// Returns the gradient, in the network's parameters, of the total cost of the scored steps of `episodes`.
+/// Returns the gradient, in the network's parameters, of the total cost of `episodes`.
+///
+/// The warm-up counts, or the controller would learn to recognise it and store heat for free (journal/ceiling.md).
 fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], tapes: &mut [Tape]) -> Vec<f32> {
     let mut states: Vec<State<f32>> = episodes.iter().map(|episode| episode.initial_state).collect();
     let mut input = Matrix::zeros(episodes.len(), STANDARD_OBSERVATION_COUNT);
@@ -121,7 +123,7 @@ fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], tapes: &mut [Tape]
             let snapshot = Snapshot::new(&episode.plant, &episode.conditions[step], state);
             let setpoints = convert_output(&snapshot, |i| Dual::create_variable(output[(index, i)], STATE_COUNT + i));
             let transition = snapshot.apply_setpoints(setpoints);
-            let cost = transition.avoidable_cost * f32::from(step >= WARM_UP_STEPS)
+            let cost = transition.avoidable_cost
                 + compute_dot_product(&flatten_state(transition.next_state), &adjoints[index]);
             adjoints[index].copy_from_slice(&cost.partials[..STATE_COUNT]);
             output_gradient.row_mut(index).copy_from_slice(&cost.partials[STATE_COUNT..]);
@@ -171,11 +173,11 @@ fn add_values(sums: &mut [f32], values: &[f32]) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rollout::{Controller, SCORE_PER_COST, compute_mean_score, run_episodes};
 
     #[test]
     fn cost_gradient_matches_finite_differences() {
-        let architecture = Architecture::new(STANDARD_OBSERVATION_COUNT, &[16], ACTION_COUNT);
+        let architecture =
+            Architecture::new(STANDARD_OBSERVATION_COUNT, &[16], ACTION_COUNT).with_hidden_activation(Activation::Tanh);
         let mut network = Mlp::new(architecture, &mut create_rng(1, Purpose::CeilingTraining, 0)).unwrap();
         network.scale_output_layer(0.2);
         let episodes = sample_batch(&[], 0);
@@ -183,9 +185,19 @@ mod tests {
         let compute_cost = |parameter_index: usize, change: f32| {
             let mut network = network.clone();
             network.parameters_mut()[parameter_index] += change;
-            let outcomes =
-                run_episodes(Controller::Policy(&create_policy(network).unwrap(), Form::Standard), &episodes);
-            (compute_mean_score(&outcomes) / SCORE_PER_COST * (SCORED_STEPS * episodes.len()) as f64) as f32
+            let mut total_cost = 0.0;
+            for episode in &episodes {
+                let (mut state, mut tape) = (episode.initial_state, Tape::default());
+                for conditions in &episode.conditions {
+                    let snapshot = Snapshot::new(&episode.plant, conditions, state);
+                    let input = Matrix::from_slice(1, STANDARD_OBSERVATION_COUNT, &compute_input(&snapshot));
+                    let output = network.predict(&input, &mut tape);
+                    let transition = snapshot.apply_setpoints(convert_output(&snapshot, |index| output[(0, index)]));
+                    total_cost += f64::from(transition.avoidable_cost);
+                    state = transition.next_state;
+                }
+            }
+            total_cost as f32
         };
         for index in (0..gradient.len()).rev().step_by(11) {
             let expected = (compute_cost(index, 1e-3) - compute_cost(index, -1e-3)) / 2e-3;
