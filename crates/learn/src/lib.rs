@@ -28,5 +28,5 @@ pub use probes::Probes;
 pub use schedule::RoundPosition;
 pub use scores::{Scores, score_upload};
 pub use settings::{Method, Settings};
-pub use site::SiteLearner;
+pub use site::{SiteLearner, infer_roles};
 pub use upload::{UploadLayout, get_upload_layout, read_local_policy, validate_upload};

@@ -1,7 +1,7 @@
 //! The contents of a version: what sites download.
 
 use pessimist_nn::{Architecture, Mlp, Policy, TensorMap};
-use pessimist_task::{Log, Role, Task, Variable};
+use pessimist_task::{Coverage, Log, Role, Task, Variable};
 use serde::{Deserialize, Serialize};
 
 use crate::random::create_generator;
@@ -22,6 +22,7 @@ pub struct GlobalModel {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub task_hash: String,
+    pub observations: Vec<Variable>,
     pub actions: Vec<Variable>,
     pub coordinates: Coordinates,
     /// Whether `coordinates` come from data. Until then they come from the task's limits.
@@ -30,6 +31,8 @@ pub(crate) struct Header {
     pub is_started: bool,
     /// The task's roles. The first merge fills in the missing ones.
     pub roles: Vec<Option<Role>>,
+    /// The range of the states that the fleet has logged.
+    pub coverage: Option<Coverage>,
 }
 
 impl GlobalModel {
@@ -44,15 +47,18 @@ impl GlobalModel {
         let architecture = create_architecture(task.observations.len(), &settings.policy_widths, task.actions.len());
         let header = Header {
             task_hash: task.compute_hash(),
+            observations: task.observations.clone(),
             actions: task.actions.clone(),
             coordinates,
             is_calibrated: reference_log.is_some(),
             is_started: false,
             roles: task.observations.iter().map(|observation| observation.role).collect(),
+            coverage: None,
         };
         Ok(Self { network: create_network(architecture, &mut create_generator(settings.seed, "policy", 0)), header })
     }
 
+    /// Returns the policy in raw units. Its metadata holds `task_hash` and, after the first merge, `coverage`.
     pub fn get_policy(&self) -> Policy {
         self.create_policy(&self.network).expect("a model is validated when it is created")
     }
@@ -62,13 +68,17 @@ impl GlobalModel {
         let Header { actions, coordinates, .. } = &self.header;
         let mut network = network.clone();
         coordinates.action.convert_output_layer(&mut network, &Scaling::from_limits(actions));
-        let policy = Policy::new(
+        let mut policy = Policy::new(
             network,
             coordinates.observation.mean.clone(),
             coordinates.observation.deviation.iter().map(|deviation| deviation.recip()).collect(),
             actions.iter().map(|action| action.min).collect(),
             actions.iter().map(|action| action.max).collect(),
         )?;
+        policy.metadata.insert("task_hash".into(), self.header.task_hash.clone());
+        if let Some(coverage) = &self.header.coverage {
+            policy.metadata.insert(Coverage::METADATA_KEY.into(), coverage.to_json());
+        }
         Ok(policy)
     }
 
@@ -84,6 +94,16 @@ impl GlobalModel {
     pub(crate) fn get_action_limits(&self, scaling: &Scaling) -> Vec<[f32; 2]> {
         let actions = self.header.actions.iter().enumerate();
         actions.map(|(index, action)| [action.min, action.max].map(|raw| scaling.normalize_value(index, raw))).collect()
+    }
+
+    /// Returns the range of each observation that both the task and the fleet's logs allow, normalized by `scaling`.
+    pub(crate) fn get_observation_limits(&self, scaling: &Scaling) -> Vec<[f32; 2]> {
+        let (count, coverage) = (self.count_observations(), self.header.coverage.as_ref().map(Coverage::to_values));
+        let get_limits = |(index, &Variable { min, max, .. }): (usize, &Variable)| {
+            let [low, high] = coverage.as_ref().map_or([min, max], |bounds| [bounds[index], bounds[count + index]]);
+            [low, high.max(low)].map(|raw| scaling.normalize_value(index, raw.min(max).max(min)))
+        };
+        self.header.observations.iter().enumerate().map(get_limits).collect()
     }
 
     /// Writes a safetensors file.

@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use crate::model::check_log;
 use crate::random::create_generator;
-use crate::step::compute_actions;
+use crate::step::{apply_limits, compute_actions};
 use crate::{Error, GlobalModel, MergeState, Settings};
 
 /// One round's probe states, with everything else that scoring and merging need. Equal arguments give equal probes.
@@ -38,7 +38,9 @@ impl Probes {
         }
         let generator = &mut create_generator(settings.seed, "probes", round);
         let observations = if !state.states.components.is_empty() {
-            state.states.sample_states(settings.probe_count, generator)
+            let mut states = state.states.sample_states(settings.probe_count, generator);
+            apply_limits(&mut states, &parent.get_observation_limits(&coordinates.observation));
+            states
         } else if let Some(log) = reference_log {
             check_log(log, width, parent.count_actions())?;
             let rows = (0..settings.probe_count).map(|_| generator.random_range(0..log.count_rows()));

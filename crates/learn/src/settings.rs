@@ -96,7 +96,7 @@ impl Default for Settings {
             policy_step_count: 1000,
             probe_count: 4096,
             support_limit: 2.5,
-            step_size: 0.15,
+            step_size: 0.3,
             pessimism: 0.5,
             value_temperature: 2.0,
             x: Default::default(),

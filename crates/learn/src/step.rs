@@ -126,10 +126,15 @@ pub struct Step<'a> {
 /// Evaluates `policy` and applies the limits.
 pub fn compute_actions(policy: &Mlp, observations: &Matrix, action_limits: &[[f32; 2]]) -> Matrix {
     let mut actions = predict_rows(policy, observations);
-    for row in actions.rows_mut() {
-        row.iter_mut().zip(action_limits).for_each(|(action, &[min, max])| *action = action.clamp(min, max));
-    }
+    apply_limits(&mut actions, action_limits);
     actions
+}
+
+/// Clamps each column of `values` to its `[min, max]`.
+pub fn apply_limits(values: &mut Matrix, limits: &[[f32; 2]]) {
+    for row in values.rows_mut() {
+        row.iter_mut().zip(limits).for_each(|(value, &[min, max])| *value = value.clamp(min, max));
+    }
 }
 
 impl Step<'_> {
@@ -162,7 +167,12 @@ impl Step<'_> {
             let decay = self.position.get_decay(settings.x("final_step", 0.1));
             let size = settings.step_size * unit * *gain * decay * self.step_scale;
             let momentum = settings.x("momentum", 0.5) * self.step_scale;
-            if settings.x("debug", 0.0) > 1.0 {
+            if settings.x("debug", 0.0) > 1.0 && fit.step_count == settings.policy_step_count {
+                eprint!(
+                    "mean {:.2} dir {:.2}",
+                    crate::statistics::compute_mean(self.actions.rows().map(|r| r[action])),
+                    crate::statistics::compute_mean(directions.iter().copied())
+                );
                 eprintln!(
                     "  action {action} unit {unit:.3} gain {gain:.2} agreement {:.2} direction {:.2} slope {:.5} spread {:.5} curv {:.5} support {:.1} {:.1} move {:.3}",
                     agreement.unwrap_or(0.0),

@@ -1,6 +1,6 @@
 //! Minibatch gradient descent, shared by every network in this crate.
 
-use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Tape};
+use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Precision, Tape};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,6 @@ use crate::scaling::Scaling;
 const BATCH_SIZE: usize = 128;
 /// Adam starts without moments in each fit, so its first steps are shortened.
 const WARMUP_STEP_COUNT: f32 = 16.0;
-const PREDICTION_BATCH_SIZE: usize = 256;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.
 pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
@@ -24,16 +23,8 @@ pub fn create_network(architecture: Architecture, generator: &mut Generator) -> 
     network
 }
 
-/// Evaluates any number of rows in batches that fit the cache.
 pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
-    let (width, output_width) = (inputs.column_count(), network.architecture().output_width);
-    let (mut tape, mut outputs) = (Tape::default(), Vec::with_capacity(inputs.row_count() * output_width));
-    for start in (0..inputs.row_count()).step_by(PREDICTION_BATCH_SIZE) {
-        let row_count = PREDICTION_BATCH_SIZE.min(inputs.row_count() - start);
-        let batch = Matrix::from_slice(row_count, width, &inputs.as_slice()[start * width..][..row_count * width]);
-        outputs.extend_from_slice(network.predict(&batch, &mut tape).as_slice());
-    }
-    Matrix::from_vec(inputs.row_count(), output_width, outputs)
+    network.predict(inputs, &mut Tape::default()).clone()
 }
 
 /// The budget of one fit. The learning rate falls linearly to zero, which removes the minibatch noise.
@@ -64,20 +55,13 @@ impl Fit<'_> {
         let mut parameter_gradient = vec![0.0; network.parameters().len()];
         let mut batch = Matrix::zeros(BATCH_SIZE, inputs.column_count());
         let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.architecture().output_width);
-        let (mut tape, mut rows) = (
-            Tape::new(if std::env::var("BF16").is_ok() {
-                pessimist_nn::Precision::Bf16
-            } else {
-                pessimist_nn::Precision::F32
-            }),
-            [0; BATCH_SIZE],
-        );
+        let (mut tape, mut rows) = (Tape::new(Precision::Bf16), [0; BATCH_SIZE]);
         for step in 0..self.step_count {
             if (self.should_stop)() {
                 return;
             }
             rows.fill_with(|| generator.random_range(0..inputs.row_count()));
-            batch.rows_mut().zip(rows).for_each(|(input, row)| input.copy_from_slice(inputs.row(row)));
+            batch.gather_rows(inputs, &rows, inputs.column_count());
             let outputs = network.forward(&batch, &mut tape);
             for ((row, output), gradient) in rows.into_iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
                 write_gradient(row, output, gradient);

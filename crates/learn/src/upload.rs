@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pessimist_nn::{Architecture, Mlp, Policy, TensorMap};
-use pessimist_task::Task;
+use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::estimate::{create_behavior_architecture, create_critic_architecture};
@@ -23,6 +23,7 @@ pub(crate) struct Summary {
     pub coordinates: Coordinates,
     /// How much the actions influence each observation; zeros if the roles were already known.
     pub influences: Vec<f32>,
+    pub coverage: Coverage,
     pub logged_states: Mixture,
     /// The states that the evaluated policy visits in the site's rollouts.
     pub visited_states: Mixture,
@@ -61,6 +62,7 @@ impl Upload<Vec<f32>> {
             ("action_mean", action.mean),
             ("action_deviation", action.deviation),
             ("influences", summary.influences),
+            ("coverage", summary.coverage.to_values()),
             ("logged_value", vec![summary.logged_value]),
             ("policy_value", vec![summary.policy_value]),
         ] {
@@ -91,6 +93,7 @@ impl<'a> Upload<&'a [f32]> {
                 action: read_scaling("action", &model.header.coordinates.action)?,
             },
             influences: read_vector("influences", width)?,
+            coverage: Coverage::from_values(&read_vector("coverage", Coverage::count_values(width))?),
             logged_states: read_mixture("logged_states")?,
             visited_states: read_mixture("visited_states")?,
             logged_value: read_vector("logged_value", 1)?[0],
@@ -150,6 +153,7 @@ pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
         ("action_mean", action_count),
         ("action_deviation", action_count),
         ("influences", width),
+        ("coverage", Coverage::count_values(width)),
         ("logged_value", 1),
         ("policy_value", 1),
     ];

@@ -1,5 +1,6 @@
 //! Combines the sites' aggregate summaries: coordinates, roles, coverage and the distribution of probes.
 
+use pessimist_task::Coverage;
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 
@@ -38,6 +39,7 @@ pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], 
         eprintln!("influences {influences:.4?}");
     }
     header.roles = complete_roles(&header.roles, &influences).into_iter().map(Some).collect();
+    header.coverage = Coverage::merge(summaries.iter().map(|summary| &summary.coverage).chain(&header.coverage));
 }
 
 /// Adds the typical variance within a site to the variance between sites, using medians against outliers.

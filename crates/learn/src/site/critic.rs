@@ -75,7 +75,10 @@ impl Critic {
         let measure_columns = |matrix: &Matrix| -> Vec<f32> {
             (0..action_count).map(|at| compute_root_mean_square(matrix.rows().map(|row| row[at])) + 1e-6).collect()
         };
-        let (slope_units, noise_units) = (measure_columns(&targets.slopes), measure_columns(&targets.noise));
+        let noise_units = measure_columns(&targets.noise);
+        let slope_units: Vec<f32> = (0..action_count)
+            .map(|at| 1.5 * compute_mean(targets.slopes.rows().map(|row| row[at].abs())) + 1e-6)
+            .collect();
         let curvature_units = slope_units.iter().zip(&noise_units).map(|(slope, noise)| slope / noise.max(1e-3));
         let deviation = slope_units.iter().copied().chain(curvature_units).collect();
         self.advantage.set_output_scaling(Scaling { mean: vec![0.0; 2 * action_count], deviation });

@@ -5,10 +5,10 @@
 //! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
 
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, Role};
+use pessimist_task::{Log, Role, Task};
 use rand::seq::IndexedRandom;
 
-use crate::random::Generator;
+use crate::random::{Generator, create_generator};
 use crate::scaling::Scaling;
 use crate::training::{Fit, create_architecture, create_network, predict_rows};
 
@@ -18,6 +18,12 @@ const MAX_ROW_COUNT: usize = 60_000;
 /// An observation is controlled if unexpected actions explain more than this share of its changes.
 const INFLUENCE_THRESHOLD: f32 = 0.004;
 
+/// Returns the roles of `task`'s observations. Those that it does not declare are inferred from `log`.
+pub fn infer_roles(task: &Task, log: &Log) -> Vec<Role> {
+    let roles: Vec<Option<Role>> = task.observations.iter().map(|observation| observation.role).collect();
+    complete_roles(&roles, &measure_influences(&roles, log, &mut create_generator(0, "roles", 0)))
+}
+
 /// Fills in the missing `roles` from each observation's `influences`.
 pub fn complete_roles(roles: &[Option<Role>], influences: &[f32]) -> Vec<Role> {
     let infer_role = |influence| if influence > INFLUENCE_THRESHOLD { Role::Controlled } else { Role::Disturbance };
@@ -25,14 +31,15 @@ pub fn complete_roles(roles: &[Option<Role>], influences: &[f32]) -> Vec<Role> {
 }
 
 /// Returns, for each observation, the share of its changes that unexpected actions explain. A log that is too small
-/// for the test gives 1, since treating a disturbance as controlled costs only accuracy.
-pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
+/// for the test gives 1, since treating a disturbance as controlled costs only accuracy. If no role is missing from
+/// `roles`, nothing is measured.
+pub fn measure_influences(roles: &[Option<Role>], log: &Log, generator: &mut Generator) -> Vec<f32> {
     let (observation_count, action_count) = (log.observation_count, log.action_count);
     let rows = log.segments.iter().flat_map(|segment| {
         (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
     });
     let mut rows: Vec<(usize, usize)> = rows.collect::<Vec<_>>().sample(generator, MAX_ROW_COUNT).copied().collect();
-    if rows.len() < 500 {
+    if rows.len() < 500 || !roles.contains(&None) {
         return vec![1.0; observation_count];
     }
     rows.sort_unstable();

@@ -7,12 +7,14 @@ mod influence;
 mod night;
 mod rollout;
 mod sample;
+mod saturation;
 mod targets;
 mod transitions;
 
 pub(crate) use influence::complete_roles;
+pub use influence::infer_roles;
 use pessimist_nn::TensorMap;
-use pessimist_task::{Log, Task};
+use pessimist_task::{Coverage, Log, Task};
 
 use self::night::{Night, NightState};
 use crate::encoding::{decode_value, encode_value};
@@ -30,6 +32,7 @@ struct Site {
     log: Log,
     /// The coordinates of `log`.
     coordinates: Coordinates,
+    coverage: Coverage,
 }
 
 /// Trains one site's critics and local policy during one run.
@@ -51,6 +54,7 @@ impl SiteLearner {
             task: task.clone(),
             settings: settings.clone(),
             coordinates: Coordinates::from_limits(task).fit_log(&log),
+            coverage: Coverage::from_log(&log),
             log,
         };
         Ok(Self { site, night: None })

@@ -11,6 +11,7 @@ use super::critic::Critic;
 use super::dynamics::{Residuals, Trend, create_residual_network, train_residual_network};
 use super::influence::{complete_roles, measure_influences};
 use super::rollout::Simulator;
+use super::saturation::{Saturation, apply_saturations};
 use super::targets::compute_targets;
 use super::transitions::{Columns, Transitions};
 use crate::estimate::SiteNetworks;
@@ -48,6 +49,7 @@ pub struct Night {
     state: NightState,
     transitions: Transitions,
     residuals: Residuals,
+    saturations: Vec<Saturation>,
 }
 
 /// What the parts of one round share.
@@ -55,6 +57,7 @@ struct Round<'a> {
     site: &'a Site,
     /// In the site's coordinates.
     action_limits: Vec<[f32; 2]>,
+    observation_limits: Vec<[f32; 2]>,
     position: RoundPosition,
     should_stop: &'a dyn Fn() -> bool,
 }
@@ -70,13 +73,14 @@ impl Night {
             widen_scaling(&mut coordinates.observation, &header.coordinates.observation, floor);
             widen_scaling(&mut coordinates.action, &header.coordinates.action, floor);
         }
-        let influences = influences.unwrap_or_else(|| match header.roles.contains(&None) {
-            true => measure_influences(&site.log, generator),
-            false => vec![0.0; header.roles.len()],
-        });
+        let influences = influences.unwrap_or_else(|| measure_influences(&header.roles, &site.log, generator));
         let roles = complete_roles(&header.roles, &influences);
         let columns = Columns::new(&roles, site.log.action_count, settings.x("memory", 2.0) as usize);
-        let transitions = Transitions::new(&site.log, &coordinates, &columns);
+        let mut transitions = Transitions::new(&site.log, &coordinates, &columns);
+        let behavior = fit_behavior(&transitions, &columns, generator);
+        let policy =
+            clone_policy(&transitions, &columns, &settings.policy_widths, 2 * settings.policy_step_count, generator);
+        let saturations = apply_saturations(&mut transitions, &columns);
         let trend = Trend::fit(&transitions, &columns, settings, generator);
         let residuals = trend.compute_residuals(&transitions, &columns);
         let twins = [(); 2].map(|()| {
@@ -89,30 +93,32 @@ impl Night {
         let summary = Summary {
             coordinates,
             influences,
+            coverage: site.coverage.clone(),
             logged_states: Mixture::fit(&transitions.inputs, columns.observation_count, generator),
             visited_states: Mixture::default(),
             logged_value: horizon * compute_mean(site.log.rewards.iter().copied()),
             policy_value: 0.0,
         };
-        let step_count = 2 * settings.policy_step_count;
+
         let state = NightState {
             roles,
             is_calibrated: header.is_calibrated,
             summary,
-            behavior: fit_behavior(&transitions, &columns, generator),
-            policy: clone_policy(&transitions, &columns, &settings.policy_widths, step_count, generator),
+            behavior,
+            policy,
             columns,
             trend,
             twins,
             step_state: StepState::default(),
         };
-        Self { state, transitions, residuals }
+        Self { state, transitions, residuals, saturations }
     }
 
     pub fn restore(site: &Site, state: NightState) -> Self {
-        let transitions = Transitions::new(&site.log, &state.summary.coordinates, &state.columns);
+        let mut transitions = Transitions::new(&site.log, &state.summary.coordinates, &state.columns);
+        let saturations = apply_saturations(&mut transitions, &state.columns);
         let residuals = state.trend.compute_residuals(&transitions, &state.columns);
-        Self { state, transitions, residuals }
+        Self { state, transitions, residuals, saturations }
     }
 
     pub fn get_state(&self) -> &NightState {
@@ -138,7 +144,13 @@ impl Night {
         generator: &mut Generator,
     ) -> TensorMap<'static> {
         let coordinates = &self.state.summary.coordinates;
-        let round = Round { site, action_limits: model.get_action_limits(&coordinates.action), position, should_stop };
+        let round = Round {
+            site,
+            action_limits: model.get_action_limits(&coordinates.action),
+            observation_limits: model.get_observation_limits(&coordinates.observation),
+            position,
+            should_stop,
+        };
         let follows_global_policy = model.header.is_started && site.settings.method != Method::SingleSite;
         let mut policy = match follows_global_policy {
             true => model.header.coordinates.convert_policy(&model.network, coordinates),
@@ -154,6 +166,26 @@ impl Night {
         }
         // The models train last, so that a round that is stopped early still updates the critics.
         self.train_dynamics(&round, generator);
+        if site.settings.x("debug", 0.0) == 1.0 && position.index_in_run.is_multiple_of(13) {
+            let p = crate::training::predict_rows(&self.state.twins[0].dynamics, &self.transitions.inputs);
+            let e: Vec<f32> = (0..self.residuals.deviations.len())
+                .map(|c| {
+                    crate::statistics::compute_root_mean_square(
+                        p.rows().zip(self.residuals.values.rows()).map(|(p, t)| p[c] - t[c]),
+                    )
+                })
+                .collect();
+            eprint!("{:?} ", self.saturations.iter().map(|s| (s.observation, s.action)).collect::<Vec<_>>());
+            eprintln!(
+                "{} rows {} dev {:.3?} err {e:.3?} norm {:?} value {:.1} {:.1}",
+                site.id,
+                p.row_count(),
+                self.residuals.deviations,
+                self.state.twins[0].critic.get_max_norm(0.99999, &site.settings) / 10.0,
+                self.state.summary.logged_value,
+                self.state.summary.policy_value
+            );
+        }
         let upload = Upload {
             critics: self.get_critics(),
             behavior: self.state.behavior.clone(),
@@ -170,7 +202,8 @@ impl Night {
 
     /// Trains the critics of `policy`. Returns a sample of the observations that it visits.
     fn train_critics(&mut self, round: &Round, policy: &Mlp, generator: &mut Generator) -> Matrix {
-        let (Self { state, transitions, residuals }, &Round { site, position, should_stop, .. }) = (self, round);
+        let (Self { state, transitions, residuals, saturations }, &Round { site, position, should_stop, .. }) =
+            (self, round);
         let (settings, discount, width) = (&site.settings, site.task.discount as f32, state.columns.observation_count);
         let (mut observations, mut values) = (Vec::new(), Vec::new());
         for twin in &mut state.twins {
@@ -183,6 +216,8 @@ impl Night {
                 behavior: &state.behavior,
                 policy,
                 action_limits: &round.action_limits,
+                observation_limits: &round.observation_limits,
+                saturations,
                 discount,
                 noise_scale: settings.x("noise", 0.4) * position.get_decay(settings.x("final_noise", 0.5)),
                 settings,

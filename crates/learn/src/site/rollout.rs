@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::dynamics::{Residuals, compute_terminal_probability};
+use super::saturation::Saturation;
 use super::transitions::{Columns, Successor, Transitions};
 use crate::Settings;
 use crate::estimate::{MAX_INPUT, read_behavior_deviation};
@@ -16,11 +17,28 @@ use crate::random::{Generator, sample_normal};
 /// The correlation of consecutive exploration noise. Correlated noise moves slow states too.
 const NOISE_CORRELATION: f32 = 0.8;
 
+/// What determined an effective action.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Policy,
+    /// The edge of the logged behavior's support.
+    Behavior,
+    /// The task's action limit.
+    Limit,
+    /// The index of a saturation.
+    Saturation(usize),
+}
+
 /// One time step of all rollouts, with a row for each.
+#[derive(Default)]
 pub struct Step {
     pub inputs: Matrix,
     /// The exploration noise in the actions, in the site's action units.
     pub noise: Matrix,
+    /// The policy's actions with noise. `inputs` holds the effective ones.
+    pub commands: Matrix,
+    /// One for each command.
+    pub sources: Vec<Source>,
     pub next_states: Matrix,
     pub rewards: Vec<f32>,
     /// Whether the rollout starts again from a logged state after this step.
@@ -37,6 +55,8 @@ pub struct Simulator<'a> {
     pub behavior: &'a Mlp,
     pub policy: &'a Mlp,
     pub action_limits: &'a [[f32; 2]],
+    pub observation_limits: &'a [[f32; 2]],
+    pub saturations: &'a [Saturation],
     pub discount: f32,
     pub noise_scale: f32,
     pub settings: &'a Settings,
@@ -70,9 +90,10 @@ impl Simulator<'_> {
             for value in noise.as_mut_slice() {
                 *value = NOISE_CORRELATION * *value + innovation * sample_normal(generator);
             }
-            let applied_noise = self.write_actions(&mut inputs, &noise, &mut tapes);
-            let mut step = self.advance_states(inputs, &logged_inputs, &rows, &mut tapes, generator);
-            step.noise = applied_noise;
+            let mut step = Step { inputs, noise: noise.clone(), ..Step::default() };
+            self.choose_commands(&mut step, &mut tapes);
+            self.apply_commands(&mut step);
+            self.advance_states(&mut step, &logged_inputs, &rows, &mut tapes, generator);
             for (index, (row, state)) in rows.iter_mut().zip(states.rows_mut()).enumerate() {
                 if step.restarts[index] {
                     *row = self.choose_start_row(generator);
@@ -96,39 +117,59 @@ impl Simulator<'_> {
         }
     }
 
-    /// Writes the policy's actions, limited to the logged behavior's support, into `inputs`. Returns the added noise.
-    fn write_actions(&self, inputs: &mut Matrix, noise: &Matrix, [tape, behavior_tape, _]: &mut [Tape; 3]) -> Matrix {
-        let observations = take_columns(inputs, self.columns.observation_count);
-        let proposals = self.policy.predict(&observations, tape);
+    /// Limits the policy's actions to the logged behavior's support, and adds `step.noise`, which it scales.
+    fn choose_commands(&self, step: &mut Step, [tape, behavior_tape, _]: &mut [Tape; 3]) {
+        let observations = take_columns(&step.inputs, self.columns.observation_count);
+        step.commands = self.policy.predict(&observations, tape).clone();
         let behaviors = self.behavior.predict(&observations, behavior_tape);
-        let mut noise = noise.clone();
-        for (index, input) in inputs.rows_mut().enumerate() {
-            for (action, value) in input[self.columns.get_actions()].iter_mut().enumerate() {
-                let (mean, deviation) =
-                    (behaviors[(index, action)], read_behavior_deviation(behaviors.row(index), action));
-                let (radius, [min, max]) = (self.settings.support_limit * deviation, self.action_limits[action]);
-                let supported = proposals[(index, action)].min(mean + radius).max(mean - radius).clamp(min, max);
-                *value = (supported + self.noise_scale * deviation * noise[(index, action)]).clamp(min, max);
-                noise[(index, action)] = *value - supported;
+        for ((commands, noise), behavior) in step.commands.rows_mut().zip(step.noise.rows_mut()).zip(behaviors.rows()) {
+            for (action, &[min, max]) in self.action_limits.iter().enumerate() {
+                let (mean, deviation) = (behavior[action], read_behavior_deviation(behavior, action));
+                let radius = self.settings.support_limit * deviation;
+                let supported = commands[action].min(mean + radius).max(mean - radius).clamp(min, max);
+                step.sources.push(match supported {
+                    _ if supported == min || supported == max => Source::Limit,
+                    _ if supported == commands[action] => Source::Policy,
+                    _ => Source::Behavior,
+                });
+                commands[action] = (supported + self.noise_scale * deviation * noise[action]).clamp(min, max);
+                noise[action] = commands[action] - supported;
             }
         }
-        noise
+    }
+
+    /// Writes the effective actions into `step.inputs`.
+    fn apply_commands(&self, step: &mut Step) {
+        let sources = step.sources.chunks_exact_mut(self.columns.action_count);
+        for ((input, commands), sources) in step.inputs.rows_mut().zip(step.commands.rows()).zip(sources) {
+            input[self.columns.get_actions()].copy_from_slice(commands);
+            for (index, saturation) in self.saturations.iter().enumerate() {
+                let (column, [min, max]) =
+                    (self.columns.get_actions().start + saturation.action, self.action_limits[saturation.action]);
+                let limits = self.observation_limits[saturation.observation];
+                let effective = saturation.limit_action(input, input[column], limits).clamp(min, max);
+                if effective != input[column] {
+                    (input[column], sources[saturation.action]) = (effective, Source::Saturation(index));
+                }
+            }
+        }
     }
 
     fn advance_states(
         &self,
-        inputs: Matrix,
+        step: &mut Step,
         logged_inputs: &Matrix,
         rows: &[usize],
         [tape, logged_tape, linear_tape]: &mut [Tape; 3],
         generator: &mut Generator,
-    ) -> Step {
+    ) {
+        let Step { inputs, next_states, rewards, restarts, .. } = step;
         let (columns, reward_column) = (self.columns, self.columns.controlled.len());
-        let predictions = self.network.predict(&inputs, tape);
+        let predictions = self.network.predict(inputs, tape);
         let logged_predictions = self.network.predict(logged_inputs, logged_tape);
-        let trends = self.linear.predict(&inputs, linear_tape);
-        let mut next_states = take_columns(&inputs, columns.count_state_columns());
-        let (mut rewards, mut restarts) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+        let trends = self.linear.predict(inputs, linear_tape);
+        *next_states = take_columns(inputs, columns.count_state_columns());
+
         for (index, (state, &row)) in next_states.rows_mut().zip(rows).enumerate() {
             let (input, prediction, trend) = (inputs.row(index), predictions.row(index), trends.row(index));
             let (logged_prediction, logged_residual) = (logged_predictions.row(index), self.residuals.values.row(row));
@@ -141,8 +182,9 @@ impl Simulator<'_> {
             let mut has_left_data = false;
             for (column, &observation) in columns.controlled.iter().enumerate() {
                 let value = state[observation] + get_outcome(column);
+                let [low, high] = self.observation_limits[observation];
                 state[observation] = value.clamp(-MAX_INPUT, MAX_INPUT);
-                has_left_data |= state[observation] != value;
+                has_left_data |= value.abs() > MAX_INPUT || !(low - 0.2..high + 0.2).contains(&value);
             }
             let changes = input[columns.get_disturbance_changes()].iter().zip(&self.transitions.change_deviations);
             for (&observation, (change, deviation)) in columns.disturbances.iter().zip(changes) {
@@ -153,6 +195,5 @@ impl Simulator<'_> {
             let is_terminal = generator.random::<f32>() < compute_terminal_probability(prediction[reward_column + 1]);
             restarts.push(is_terminal || has_left_data || successor != Successor::NextRow);
         }
-        Step { inputs, noise: Matrix::default(), next_states, rewards, restarts }
     }
 }

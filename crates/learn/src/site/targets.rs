@@ -7,7 +7,7 @@
 use pessimist_nn::{Matrix, Mlp, Tape};
 
 use super::dynamics::compute_terminal_probability;
-use super::rollout::{Simulator, Step, take_columns};
+use super::rollout::{Simulator, Source, Step, take_columns};
 use super::transitions::Columns;
 
 /// One row per visited state.
@@ -46,8 +46,8 @@ pub fn compute_targets(simulator: &Simulator, steps: &[Step], value_network: &Ml
                 next.iter_mut().zip(later).for_each(|(next, later)| *next += lambda * (later - *next));
             }
         }
-        let (mut values, slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
-        backpropagate_policy(simulator, step, &slopes, &mut values, &mut tape);
+        let (mut values, mut slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
+        backpropagate_actions(simulator, step, &mut slopes, &mut values, &mut tape);
         for row in values.rows_mut() {
             let norm = row[1..].iter().map(|value| value * value).sum::<f32>().sqrt();
             if norm > max_norm {
@@ -109,20 +109,44 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     (values, slopes)
 }
 
-/// Adds the effect that the state has through the policy's action.
-fn backpropagate_policy(simulator: &Simulator, step: &Step, slopes: &Matrix, values: &mut Matrix, tape: &mut Tape) {
-    let observations = take_columns(&step.inputs, simulator.columns.observation_count);
-    let actions = simulator.policy.forward(&observations, tape);
-    let action_gradient = Matrix::from_fn(slopes.row_count(), slopes.column_count(), |row, action| {
-        let [min, max] = simulator.action_limits[action];
-        if (min..max).contains(&actions[(row, action)]) { slopes[(row, action)] } else { 0.0 }
-    });
-    let mut gradients = Matrix::default();
-    simulator.policy.backward(tape, &action_gradient, None, Some(&mut gradients));
+/// Adds to `values` the effect that the state has through the actions: by the policy, or by a saturation.
+fn backpropagate_actions(
+    simulator: &Simulator,
+    step: &Step,
+    slopes: &mut Matrix,
+    values: &mut Matrix,
+    tape: &mut Tape,
+) {
+    let columns = simulator.columns;
+    let observations = take_columns(&step.inputs, columns.observation_count);
+    let get_gradient = |source: Source, width| {
+        Matrix::from_fn(slopes.row_count(), width, |row, action| {
+            let is_source =
+                action < columns.action_count && step.sources[row * columns.action_count + action] == source;
+            if is_source { slopes[(row, action)] } else { 0.0 }
+        })
+    };
+    let (mut gradients, mut behavior_gradients) = (Matrix::default(), Matrix::default());
+    simulator.policy.forward(&observations, tape);
+    simulator.policy.backward(tape, &get_gradient(Source::Policy, columns.action_count), None, Some(&mut gradients));
+    // With disturbances, the behavior model does not see the controlled observations.
+    if columns.disturbances.is_empty() {
+        let gradient = get_gradient(Source::Behavior, 2 * columns.action_count);
+        simulator.behavior.forward(&observations, tape);
+        simulator.behavior.backward(tape, &gradient, None, Some(&mut behavior_gradients));
+        gradients.as_mut_slice().iter_mut().zip(behavior_gradients.as_slice()).for_each(|(sum, term)| *sum += term);
+    }
+    for (index, &source) in step.sources.iter().enumerate() {
+        let Source::Saturation(saturation) = source else { continue };
+        let saturation = &simulator.saturations[saturation];
+        let at @ (row, action) = (index / columns.action_count, saturation.action);
+        gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
+        // The true slope is 0. A slope toward the effective action is kept, so that the policy can leave the plateau.
+        if slopes[at] * (step.commands[at] - step.inputs[(row, columns.get_actions().start + action)]) > 0.0 {
+            slopes[at] = 0.0;
+        }
+    }
     for (value, gradient) in values.rows_mut().zip(gradients.rows()) {
-        value[1..]
-            .iter_mut()
-            .zip(&simulator.columns.controlled)
-            .for_each(|(value, &column)| *value += gradient[column]);
+        value[1..].iter_mut().zip(&columns.controlled).for_each(|(value, &column)| *value += gradient[column]);
     }
 }
