@@ -1,5 +1,6 @@
 //! Commands that read a plant's log.
 
+mod advise;
 mod check_log;
 mod site_file;
 
@@ -7,10 +8,13 @@ mod site_file;
 pub enum Command {
     /// Report what import keeps and drops from a log, and why
     CheckLog(check_log::Arguments),
+    /// Recommend setpoints for a plant's log, or for live observations on standard input
+    Advise(advise::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::CheckLog(arguments) => check_log::check_log(&arguments),
+        Command::Advise(arguments) => advise::advise_plant(&arguments),
     }
 }

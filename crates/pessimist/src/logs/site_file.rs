@@ -7,7 +7,7 @@ use pessimist_task::{Limits, LogFormat, read_text_file};
 use serde::Deserialize;
 
 /// Keys that only the agent uses.
-const AGENT_KEYS: [&str; 2] = ["credentials_directory", "proxy"];
+const AGENT_KEYS: [&str; 3] = ["credentials_directory", "proxy", "replica_addresses"];
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
