@@ -6,26 +6,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
-use pessimist_ledger::Command;
+use pessimist_ledger::{Command, Queries};
 
 use crate::network::{NodeReport, Transport};
 use crate::startup::{apply_initial_entries, create_membership};
-use crate::storage::{DataDirectory, Database, FaultLatch, StateMachine, StorageResult, run_blocking};
+use crate::storage::{DataDirectory, Database, FaultLatch, StorageResult, run_blocking};
 use crate::types::{Cluster, Entry, Identity, Proposal, generate_id};
 use crate::{Config, Error, LedgerView};
 
-/// A ledger outside a data directory.
-pub struct LedgerFile(StateMachine);
-
-impl LedgerFile {
-    /// Opens the file that [`download_ledger`] wrote, and verifies every page.
-    pub fn open(path: &Path) -> Result<Self, Error> {
-        Ok(Self(StateMachine::new(Database::open(path)?, path, FaultLatch::default())))
-    }
-
-    pub fn create_view(&self) -> Result<LedgerView, Error> {
-        Ok(self.0.create_view()?)
-    }
+/// Opens the file that [`download_ledger`] wrote, and verifies every page. It needs write access to the file.
+pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
+    Ok(LedgerView::new(Database::open(path)?.into(), FaultLatch::default())?)
 }
 
 async fn fetch_reports(config: &Config, transport: &Transport) -> Vec<NodeReport> {
@@ -33,8 +24,8 @@ async fn fetch_reports(config: &Config, transport: &Transport) -> Vec<NodeReport
     join_all(peers.map(|peer| transport.fetch_report(&peer.consensus_address))).await.into_iter().flatten().collect()
 }
 
-/// Atomically replaces `path` with a linearizable copy of the running cluster's ledger. Returns the cluster ID.
-pub async fn download_ledger(config: &Config, path: &Path) -> Result<u64, Error> {
+/// Atomically replaces `path` with a linearizable copy of the running cluster's ledger.
+pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> {
     let transport = Transport::new(&config.credentials);
     let mut last_error = Error::from_unavailable("no replica is running");
     for report in fetch_reports(config, &transport).await {
@@ -42,8 +33,7 @@ pub async fn download_ledger(config: &Config, path: &Path) -> Result<u64, Error>
         match transport.download_ledger(&report.peer.consensus_address, target, path.into()).await {
             Ok(staged) => {
                 let path = path.to_path_buf();
-                run_blocking(move || staged.persist(&path).map(drop)).await?;
-                return Ok(target.cluster.id);
+                return Ok(run_blocking(move || staged.persist(&path).map(drop)).await?);
             }
             Err(error) => last_error = error,
         }
@@ -52,10 +42,10 @@ pub async fn download_ledger(config: &Config, path: &Path) -> Result<u64, Error>
 }
 
 /// Makes the stopped node of `config` the only voter of a new epoch with the ledger of a backup. Returns the epoch.
-pub async fn restore_ledger(config: &Config, cluster_id: u64, ledger: LedgerView) -> Result<u64, Error> {
+pub async fn restore_ledger(config: &Config, ledger: LedgerView) -> Result<u64, Error> {
     let directory = DataDirectory::lock(&config.data_directory)?;
     let reports = check_no_leader(config).await?;
-    let cluster = Cluster { id: cluster_id, epoch: select_epoch(&ledger, &reports)? };
+    let cluster = create_cluster(&ledger, &reports)?;
     let config = config.clone();
     run_blocking(move || create_epoch(&config, &directory, cluster, &ledger, Vec::new())).await?;
     Ok(cluster.epoch)
@@ -77,7 +67,7 @@ pub async fn override_quorum(config: &Config) -> Result<u64, Error> {
         return Err(Error::InvalidRequest(format!("replica {name:?} has a more recent log; run the override there")));
     }
     let ledger = storage.state_machine.create_view()?;
-    let cluster = Cluster { epoch: select_epoch(&ledger, &reports)?, ..storage.identity.cluster };
+    let cluster = create_cluster(&ledger, &reports)?;
     // Any entry of the log may have been acknowledged, so all of them are applied.
     let entries = storage.log.list_entries(ledger.get_applied_state()?.last_log_id.next_index());
     let config = config.clone();
@@ -103,10 +93,10 @@ fn get_unix_milliseconds() -> u64 {
 }
 
 /// The clock orders two restores of the same backup, which know nothing of each other.
-fn select_epoch(ledger: &LedgerView, reports: &[NodeReport]) -> StorageResult<u64> {
-    use pessimist_ledger::Queries;
+fn create_cluster(ledger: &LedgerView, reports: &[NodeReport]) -> StorageResult<Cluster> {
     let known_epochs = reports.iter().filter_map(|report| report.cluster).map(|cluster| cluster.epoch);
-    Ok((known_epochs.fold(ledger.get_state()?.epoch, u64::max) + 1).max(get_unix_milliseconds() / 1000))
+    let epoch = (known_epochs.fold(ledger.get_state()?.epoch, u64::max) + 1).max(get_unix_milliseconds() / 1000);
+    Ok(Cluster { id: generate_id(), epoch })
 }
 
 fn create_epoch(

@@ -31,7 +31,7 @@ mod tests;
 mod types;
 
 pub use config::{BlobHook, Config, Peer, Role};
-pub use epoch::{LedgerFile, download_ledger, override_quorum, restore_ledger};
+pub use epoch::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
 pub use error::Error;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};

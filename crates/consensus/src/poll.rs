@@ -43,9 +43,9 @@ impl Poll {
         self.reports.iter().filter(move |report| report.cluster == Some(cluster))
     }
 
+    /// The cluster ID is ignored, so that a restore also replaces a cluster that wiped replicas bootstrapped meanwhile.
     pub fn has_newer_epoch(&self, cluster: Cluster) -> bool {
-        let mut clusters = self.reports.iter().filter_map(|report| report.cluster);
-        clusters.any(|other| other.id == cluster.id && other.epoch > cluster.epoch)
+        self.reports.iter().filter_map(|report| report.cluster).any(|other| other.epoch > cluster.epoch)
     }
 
     /// Returns the voters according to the most recent log, since an old disk also has an old membership.

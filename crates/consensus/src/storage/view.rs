@@ -24,7 +24,7 @@ pub struct LedgerView {
 }
 
 impl LedgerView {
-    pub(super) fn new(database: Arc<Database>, faults: FaultLatch) -> StorageResult<Self> {
+    pub(crate) fn new(database: Arc<Database>, faults: FaultLatch) -> StorageResult<Self> {
         Ok(Self { table: faults.record_failure(database.read())?, faults, _database: database })
     }
 

@@ -3,7 +3,7 @@
 use pessimist_ledger::Queries;
 
 use super::cluster::TestCluster;
-use crate::{LedgerFile, download_ledger, override_quorum, restore_ledger};
+use crate::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
 
 async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
     for index in cluster.list_running_indexes() {
@@ -18,11 +18,10 @@ async fn restore_replaces_the_state_of_every_replica() {
     let mut cluster = TestCluster::start(3).await;
     cluster.commit_site(0, "saved").await;
     let path = cluster.directory.path().join("backup.redb");
-    let cluster_id = download_ledger(&cluster.configs[1], &path).await.unwrap();
+    download_ledger(&cluster.configs[1], &path).await.unwrap();
     cluster.commit_site(0, "unsaved").await;
-    let backup = LedgerFile::open(&path).unwrap();
     let config = cluster.configs[0].clone();
-    let restore = async || restore_ledger(&config, cluster_id, backup.create_view().unwrap()).await;
+    let restore = async || restore_ledger(&config, open_ledger_file(&path).unwrap()).await;
 
     assert!(restore().await.unwrap_err().to_string().contains("a running replica uses"));
     cluster.stop_node(0).await;
