@@ -25,6 +25,9 @@ pub struct CoordinatorConfig {
     /// Threads that score uploads. The default is the number of available cores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_thread_count: Option<std::num::NonZeroUsize>,
+    /// The lifetime of a certificate that a site gets at enrolment. The default is 365 days.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate_lifetime_seconds: Option<std::num::NonZeroU64>,
     #[serde(default)]
     pub storage: StorageConfig,
     /// The initial membership for `--bootstrap`. On other starts, the nodes to contact, this one included.

@@ -1,5 +1,30 @@
-//! The coordinator replica: blob store, round driver and HTTP API.
+//! A coordinator node: blob store, HTTP API, scoring and round driver, around the replicated ledger.
+//!
+//! ```text
+//! site -> api -> ingest -> blob (here and on f peers) -> ledger
+//!                                                          |  on the leader
+//!         publish <- driver (merge, gate) <- scoring <-----+
+//! ```
+//!
+//! A replica and a worker run the same code. A worker never votes or leads, and keeps no versions.
 
+mod api;
+mod blob;
+mod cache;
 mod config;
+mod driver;
+mod error;
+mod heartbeats;
+mod ingest;
+mod maintenance;
+mod metrics;
+mod peers;
+mod run_context;
+mod scoring;
+mod server;
+mod state;
 
+pub use api::generate_openapi_json;
+pub use blob::{BlobKey, BlobStore};
 pub use config::{CoordinatorConfig, NodeConfig, StorageConfig};
+pub use server::run_coordinator;

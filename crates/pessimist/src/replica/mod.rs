@@ -1,8 +1,37 @@
 //! Commands that run a coordinator node.
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use std::path::PathBuf;
 
-pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+use pessimist_coordinator::{CoordinatorConfig, run_coordinator};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a replica or a worker until SIGTERM or Ctrl-C
+    Coordinator {
+        /// The node's TOML configuration
+        #[arg(long)]
+        config: PathBuf,
+        /// Create the cluster if none of the configured nodes has ever been in one
+        #[arg(long)]
+        bootstrap: bool,
+    },
+}
+
+pub fn run_command(Command::Coordinator { config, bootstrap }: Command) -> anyhow::Result<()> {
+    let config = CoordinatorConfig::load(&config)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let shutdown = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        run_coordinator(config, bootstrap, shutdown).await
+    });
+    // A merge or a reference command may still be running. The next leader repeats it.
+    runtime.shutdown_background();
+    result
 }

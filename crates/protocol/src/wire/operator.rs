@@ -45,6 +45,12 @@ pub struct ClusterStatus {
     /// The leader's name.
     pub leader: Option<String>,
     pub nodes: Vec<Node>,
+    /// From the answering node's pings, so not linearizable. The same holds for `live_site_count`.
+    #[serde(default)]
+    pub node_reports: Vec<NodeReport>,
+    /// The sites that sent a heartbeat within the last run's `liveness_timeout_ms`.
+    #[serde(default)]
+    pub live_site_count: u32,
     pub state: LedgerState,
     /// The last run, active or not. The same holds for `round`.
     pub run: Option<Run>,
@@ -69,6 +75,35 @@ pub struct NodeHealth {
     pub applied_index: u64,
     pub free_disk_bytes: u64,
     pub certificate_expires_at_ms: u64,
+    /// Present on the leader.
+    pub driver_phase: Option<DriverPhase>,
+}
+
+/// What the leader's round driver is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DriverPhase {
+    Idle,
+    /// Creating the initial version or scoring the baselines of a run.
+    Preparing,
+    /// Waiting for the uploads of an open round.
+    Collecting,
+    /// Waiting for the last scores of a sealed round.
+    Scoring,
+    Merging,
+    /// Running the reference check on the candidate, and storing it.
+    Checking,
+    Publishing,
+}
+
+/// What one node last heard from a member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeReport {
+    pub name: String,
+    /// True if the member answered the last ping.
+    pub is_reachable: bool,
+    /// From the last ping that the member answered.
+    pub health: Option<NodeHealth>,
 }
 
 /// A site's record, and its last heartbeat since the answering node started.

@@ -1,0 +1,161 @@
+//! Who may make a call. TLS has authenticated the certificate; each handler names its callers by one extractor.
+
+use std::sync::Arc;
+
+use axum::extract::{ConnectInfo, FromRequestParts};
+use axum::http::request::Parts;
+use pessimist_ledger::{CommandError, Hash, Queries, Site, SiteId};
+use pessimist_protocol::pki::{CertificateInfo, Role};
+use pessimist_protocol::tls::Peer;
+use pessimist_protocol::wire::ErrorCode;
+
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
+
+pub fn get_certificate(parts: &Parts) -> Arc<CertificateInfo> {
+    let ConnectInfo(peer) = parts.extensions.get::<ConnectInfo<Peer>>().expect("the TLS listener adds the peer");
+    peer.certificate.clone()
+}
+
+fn require_role(parts: &Parts, roles: &[Role]) -> Result<Arc<CertificateInfo>> {
+    let certificate = get_certificate(parts);
+    if roles.contains(&certificate.identity.role) {
+        return Ok(certificate);
+    }
+    let roles = roles.iter().map(|role| role.as_str()).collect::<Vec<_>>().join(" or ");
+    let message = format!("this call needs the role {roles}, but the certificate is for {}", certificate.identity);
+    Err(Error::new(ErrorCode::Forbidden, message))
+}
+
+fn parse_site_id(certificate: &CertificateInfo) -> Result<SiteId> {
+    certificate.identity.name.parse().map_err(|error| Error::new(ErrorCode::Forbidden, error))
+}
+
+/// Returns the site that `certificate` may act as, according to the local ledger.
+pub fn find_authorized_site(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<Site> {
+    let id = parse_site_id(certificate)?;
+    match coordinator.read_ledger(|ledger| ledger.get_site(&id))? {
+        Some(site) if site.accepts_key(Hash(certificate.key_hash)) => Ok(site),
+        Some(_) => Err(CommandError::SiteRevoked(id).into()),
+        None => Err(Error::new(ErrorCode::SiteRevoked, CommandError::UnknownSite(id))),
+    }
+}
+
+/// An operator. The read barrier has passed, so the handler's reads are linearizable.
+pub struct OperatorCaller;
+
+/// An operator, without a read barrier, for calls that must work without a quorum.
+pub struct MonitoringCaller;
+
+/// An enrolled site that is not revoked. The read barrier has passed.
+pub struct SiteCaller {
+    pub id: SiteId,
+    pub certificate: Arc<CertificateInfo>,
+}
+
+/// An operator or an enrolled site. The read barrier has passed.
+pub enum ReadCaller {
+    Operator,
+    Site(SiteCaller),
+}
+
+/// The holder of an enrolment token.
+pub struct TokenCaller {
+    pub site: SiteId,
+    pub token_hash: Hash,
+}
+
+/// Another node. It is served in every phase, because recovery needs blobs.
+pub struct NodeCaller;
+
+/// The holder of a certificate that can be renewed. The read barrier has passed for a site.
+pub enum RenewalCaller {
+    Site(SiteCaller),
+    OperatorOrNode(Arc<CertificateInfo>),
+}
+
+impl SiteCaller {
+    pub fn require_own_site(&self, site: &SiteId) -> Result<()> {
+        if *site == self.id {
+            return Ok(());
+        }
+        Err(Error::new(ErrorCode::Forbidden, format!("the certificate is for site {}, not for site {site}", self.id)))
+    }
+}
+
+impl ReadCaller {
+    /// Refuses a site that asks about another one.
+    pub fn require_site_access(&self, site: &SiteId) -> Result<()> {
+        match self {
+            Self::Operator => Ok(()),
+            Self::Site(caller) => caller.require_own_site(site),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        require_role(parts, &[Role::Operator])?;
+        coordinator.wait_for_read_barrier().await.map(|()| Self)
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for MonitoringCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
+        require_role(parts, &[Role::Operator]).map(|_| Self)
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for SiteCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        let certificate = require_role(parts, &[Role::Site])?;
+        coordinator.wait_for_read_barrier().await?;
+        Ok(Self { id: find_authorized_site(coordinator, &certificate)?.id, certificate })
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for ReadCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        match require_role(parts, &[Role::Site, Role::Operator])?.identity.role {
+            Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
+            _ => OperatorCaller::from_request_parts(parts, coordinator).await.map(|_| Self::Operator),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for TokenCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
+        let certificate = require_role(parts, &[Role::Enrolment])?;
+        Ok(Self { site: parse_site_id(&certificate)?, token_hash: Hash(certificate.key_hash) })
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for NodeCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
+        require_role(parts, &[Role::Node]).map(|_| Self)
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for RenewalCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        let certificate = require_role(parts, &[Role::Site, Role::Operator, Role::Node])?;
+        match certificate.identity.role {
+            Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
+            _ => Ok(Self::OperatorOrNode(certificate)),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Routes that issue certificates. A node without the issuing key answers `unavailable`, so clients try another.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
+use pessimist_protocol::pki::{
+    Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
+};
+use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, TokenReply, TokenRequest};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, RenewalCaller, TokenCaller};
+use super::poll::list_addresses;
+use super::{CoordinatorState, Routes};
+use crate::error::{Error, Result};
+use crate::state::{Coordinator, convert_to_ms, get_now_ms};
+
+pub fn create_routes() -> Routes {
+    Routes::new().routes(routes!(create_token)).routes(routes!(enrol_site)).routes(routes!(renew_certificate))
+}
+
+fn get_authority(coordinator: &Coordinator) -> Result<&Authority> {
+    let authority = coordinator.authority.as_ref();
+    authority
+        .ok_or_else(|| Error::new(ErrorCode::Unavailable, "this node has no ca-key.pem, so it issues no certificates"))
+}
+
+fn describe_certificate(pem: &str) -> Result<SiteCertificate> {
+    let info = CertificateInfo::from_pem(pem)?;
+    Ok(SiteCertificate { key_hash: Hash(info.key_hash), expires_at_ms: convert_to_ms(info.not_after) })
+}
+
+/// Create a one-time enrolment token
+///
+/// It replaces the site's unused token. The site's current certificate stays valid until the token is used.
+#[utoipa::path(post, path = "/v1/sites/{site}/token", tag = "operator", responses((status = OK, description = "The token", body = TokenReply)))]
+async fn create_token(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(site): Path<SiteId>,
+    Json(request): Json<TokenRequest>,
+) -> Result<Json<TokenReply>> {
+    let addresses = list_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
+    let lifetime = Duration::from_secs(request.lifetime_seconds);
+    let token = EnrolmentToken::issue(get_authority(&coordinator)?, site.as_str(), addresses, lifetime);
+    let token = token.map_err(Error::from_invalid_input)?;
+    let info = token.get_certificate_info()?;
+    let expires_at_ms = convert_to_ms(info.not_after);
+    let record = pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms };
+    coordinator.propose_command(Command::InviteSite { site, token: record }).await?;
+    Ok(Json(TokenReply { token: token.encode(), expires_at_ms }))
+}
+
+/// Exchange an enrolment token for a site certificate
+///
+/// The token works once. Only a repeat with the same public key succeeds again.
+#[utoipa::path(post, path = "/v1/enrol", tag = "enrolment", responses((status = OK, description = "The certificate", body = IssuedCertificate)))]
+async fn enrol_site(
+    State(coordinator): CoordinatorState,
+    caller: TokenCaller,
+    Json(request): Json<EnrolRequest>,
+) -> Result<Json<IssuedCertificate>> {
+    let TokenCaller { site, token_hash } = caller;
+    let signing_request = SigningRequest::from_pem(&request.signing_request).map_err(Error::from_invalid_input)?;
+    let lifetime = coordinator.config.certificate_lifetime_seconds;
+    let lifetime = lifetime.map_or(DEFAULT_CERTIFICATE_LIFETIME, |seconds| Duration::from_secs(seconds.get()));
+    let identity = Identity::new(Role::Site, site.as_str());
+    let pem = get_authority(&coordinator)?.sign_request(&identity, &signing_request, lifetime)?;
+    let certificate = describe_certificate(&pem)?;
+    coordinator.propose_command(Command::EnrolSite { site, token_hash, certificate, now_ms: get_now_ms() }).await?;
+    Ok(Json(IssuedCertificate { certificate: pem }))
+}
+
+/// Renew the caller's certificate
+///
+/// The new certificate has the same key, subject and lifetime.
+#[utoipa::path(
+    post, path = "/v1/renew", tags = ["site", "operator", "node"],
+    responses((status = OK, description = "The certificate", body = IssuedCertificate)),
+)]
+async fn renew_certificate(
+    State(coordinator): CoordinatorState,
+    caller: RenewalCaller,
+) -> Result<Json<IssuedCertificate>> {
+    let authority = get_authority(&coordinator)?;
+    let certificate = match caller {
+        RenewalCaller::OperatorOrNode(presented) => authority.renew_certificate(&presented)?,
+        RenewalCaller::Site(caller) => {
+            let pem = authority.renew_certificate(&caller.certificate)?;
+            let (presented_key_hash, certificate) = (Hash(caller.certificate.key_hash), describe_certificate(&pem)?);
+            coordinator
+                .propose_command(Command::RenewCertificate { site: caller.id, presented_key_hash, certificate })
+                .await?;
+            pem
+        }
+    };
+    Ok(Json(IssuedCertificate { certificate }))
+}

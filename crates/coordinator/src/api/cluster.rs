@@ -1,0 +1,173 @@
+//! Routes about the cluster as a whole: health, status, metrics, membership and the ledger's export.
+
+use std::io;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use pessimist_consensus::{Member, Peer, Role};
+use pessimist_ledger::{Queries, RoundTiming, export_ledger};
+use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
+use tokio::io::AsyncSeekExt;
+use tokio_util::io::ReaderStream;
+use utoipa_axum::routes;
+
+use super::access::{MonitoringCaller, OperatorCaller};
+use super::{CoordinatorState, Routes};
+use crate::error::{Error, Result};
+use crate::state::run_blocking;
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(answer_ping))
+        .routes(routes!(get_health))
+        .routes(routes!(check_readiness))
+        .routes(routes!(get_metrics))
+        .routes(routes!(get_status))
+        .routes(routes!(download_ledger))
+        .routes(routes!(add_node, remove_node))
+}
+
+/// Check that the process responds
+///
+/// It answers at once, even without a quorum.
+#[utoipa::path(get, path = "/v1/ping", tag = "any", responses((status = NO_CONTENT, description = "The process is alive")))]
+async fn answer_ping() -> StatusCode {
+    StatusCode::NO_CONTENT
+}
+
+/// Get this node's own view of its health
+///
+/// It answers even without a quorum, and is not linearizable.
+#[utoipa::path(get, path = "/v1/health", tag = "any", responses((status = OK, description = "The node's health", body = NodeHealth)))]
+async fn get_health(State(coordinator): CoordinatorState) -> Json<NodeHealth> {
+    Json(coordinator.get_health())
+}
+
+/// Check that this node can serve linearizable reads
+///
+/// The answer is `unavailable` while the node recovers or has no contact with a quorum.
+#[utoipa::path(get, path = "/v1/ready", tag = "any", responses((status = NO_CONTENT, description = "The node is ready")))]
+async fn check_readiness(State(coordinator): CoordinatorState) -> Result<StatusCode> {
+    match coordinator.get_health().detail {
+        Some(detail) => Err(Error::new(ErrorCode::Unavailable, detail)),
+        None => coordinator.wait_for_read_barrier().await.map(|()| StatusCode::NO_CONTENT),
+    }
+}
+
+/// Get this node's metrics for Prometheus
+///
+/// It answers even without a quorum, and is not linearizable.
+#[utoipa::path(
+    get, path = "/metrics", tag = "operator",
+    responses((status = OK, description = "OpenMetrics text", body = String, content_type = "application/openmetrics-text")),
+)]
+async fn get_metrics(State(coordinator): CoordinatorState, _: MonitoringCaller) -> Result<impl IntoResponse> {
+    let text = run_blocking(move || Ok(coordinator.encode_metrics())).await?;
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}
+
+/// Get the cluster's status
+#[utoipa::path(
+    get, path = "/v1/status", tag = "operator", params(StatusQuery),
+    responses((status = OK, description = "The status", body = ClusterStatus)),
+)]
+async fn get_status(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Query(query): Query<StatusQuery>,
+) -> Result<Json<ClusterStatus>> {
+    let mut consensus_status = coordinator.consensus.watch_status();
+    if let Some(after_index) = query.after_index {
+        let change = consensus_status.wait_for(|status| status.applied_index > after_index);
+        tokio::time::timeout(Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS)), change).await.ok();
+    }
+    // Taking the index first means that a client who waits for a higher one misses no change.
+    let NodeHealth { applied_index, leader, .. } = coordinator.get_health();
+    let node_reports = coordinator.list_node_reports();
+    let mut status = coordinator.read_ledger(|ledger| {
+        let state = ledger.get_state()?;
+        Ok(ClusterStatus {
+            applied_index,
+            leader,
+            nodes: ledger.list_nodes()?,
+            node_reports,
+            live_site_count: 0,
+            run: ledger.list_runs(None, 1)?.pop(),
+            round: ledger.get_round(state.last_round)?,
+            latest_version: ledger.get_latest_version()?,
+            release: ledger.get_release()?,
+            schedule: ledger.get_schedule()?,
+            state,
+        })
+    })?;
+    let timing = status.run.as_ref().map_or_else(RoundTiming::default, |run| run.timing);
+    status.live_site_count = coordinator.heartbeats.count_live_sites(Duration::from_millis(timing.liveness_timeout_ms));
+    Ok(Json(status))
+}
+
+/// Export the whole history
+///
+/// The body is `ledger.json`: one consistent snapshot with the lists `versions`, `rounds`, `uploads` and `releases`.
+#[utoipa::path(get, path = "/v1/ledger", tag = "operator", responses((status = OK, description = "The history", body = Object)))]
+async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<impl IntoResponse> {
+    // The file keeps memory flat, and keeps a slow client from holding the ledger's read transaction open.
+    let file = run_blocking(move || {
+        let file = tempfile::tempfile_in(&coordinator.config.data_directory)?;
+        coordinator.read_ledger(|ledger| Ok(export_ledger(ledger, &file)))??;
+        Ok(file)
+    });
+    let mut file = tokio::fs::File::from_std(file.await?);
+    file.seek(io::SeekFrom::Start(0)).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(ReaderStream::with_capacity(file, 256 << 10))))
+}
+
+/// Add a node
+///
+/// Start the node first. The call returns when it has joined and, for a replica, holds every version. After two
+/// minutes it returns `conflict`, and the node can still join later.
+#[utoipa::path(put, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn add_node(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(name): Path<String>,
+    Json(request): Json<AddNodeRequest>,
+) -> Result<StatusCode> {
+    let peer = Peer { name, api_address: request.api_address, consensus_address: request.raft_address };
+    if !request.worker {
+        coordinator.consensus.admit_replica(peer.clone()).await?;
+    }
+    let has_joined = |member: &Member| member.peer == peer && (member.is_voter || member.role == Role::Worker);
+    let mut status = coordinator.consensus.watch_status();
+    match tokio::time::timeout(JOIN_TIMEOUT, status.wait_for(|status| status.members.iter().any(has_joined))).await {
+        Ok(Ok(_)) => Ok(StatusCode::NO_CONTENT),
+        _ => {
+            let Peer { name, api_address, consensus_address } = &peer;
+            let message = format!(
+                "node {name} may join, but has not yet; check that it runs, and that its entry in `nodes` has \
+                 api_address {api_address:?} and raft_address {consensus_address:?}"
+            );
+            Err(Error::new(ErrorCode::Conflict, message))
+        }
+    }
+}
+
+/// Remove a node
+///
+/// The call returns when every live blob has f+1 verified copies on the remaining nodes, and the node has left. A
+/// name that is not a member gets `conflict`.
+#[utoipa::path(delete, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn remove_node(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(name): Path<String>,
+) -> Result<StatusCode> {
+    coordinator.consensus.remove_replica(&name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

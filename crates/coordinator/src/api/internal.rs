@@ -1,0 +1,85 @@
+//! The routes that only nodes call. `peers::calls` is their client, and they are not part of the public description.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use pessimist_ledger::{Hash, Queries};
+
+use super::CoordinatorState;
+use super::access::NodeCaller;
+use crate::blob::BlobKey;
+use crate::error::Result;
+use crate::peers::{CopyQuery, CopyReply, PingQuery, PingReply};
+use crate::scoring::ScoreRequest;
+use crate::state::Coordinator;
+
+pub fn create_routes() -> Router<Arc<Coordinator>> {
+    Router::new()
+        .route("/v1/internal/ping", get(answer_ping))
+        .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
+        .route("/v1/internal/synchronize", post(synchronize_versions))
+        .route("/v1/internal/scores", post(compute_scores))
+}
+
+async fn answer_ping(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Query(query): Query<PingQuery>,
+) -> Json<PingReply> {
+    let heartbeats = coordinator.heartbeats.list_direct_heartbeats(Duration::from_millis(query.max_age_ms));
+    Json(PingReply { health: coordinator.get_health(), heartbeats })
+}
+
+async fn read_blob(State(coordinator): CoordinatorState, _: NodeCaller, Query(key): Query<BlobKey>) -> Result<Bytes> {
+    Ok(coordinator.blobs.read_blob(key, &coordinator.read_buffers).await?.bytes)
+}
+
+async fn store_copy(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Query(key): Query<BlobKey>,
+    Query(query): Query<CopyQuery>,
+    body: Body,
+) -> Result<Json<CopyReply>> {
+    let node_id = coordinator.get_node_id()?;
+    let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
+    writer.append_body(&mut body.into_data_stream(), std::future::pending()).await?;
+    writer.finish_writing().await?.persist_blob().await?;
+    Ok(Json(CopyReply { node_id }))
+}
+
+async fn ensure_copy(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Query(key): Query<BlobKey>,
+) -> Result<Json<CopyReply>> {
+    let node_id = coordinator.get_node_id()?;
+    coordinator.ensure_own_copy(key).await?;
+    Ok(Json(CopyReply { node_id }))
+}
+
+async fn synchronize_versions(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Vec<Hash>>> {
+    coordinator.scrub_version_blobs().await.map(Json)
+}
+
+/// Answers 200 with the scores, or 202 with the reason why the upload cannot be merged.
+async fn compute_scores(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Json(request): Json<ScoreRequest>,
+) -> Result<Response> {
+    if coordinator.read_ledger(|ledger| ledger.get_round(request.probes.round))?.is_none() {
+        coordinator.wait_for_read_barrier().await?;
+    }
+    Ok(match coordinator.compute_scores(&request).await? {
+        Ok(scores) => scores.into_response(),
+        Err(rejection) => (StatusCode::ACCEPTED, Json(rejection)).into_response(),
+    })
+}

@@ -1,0 +1,66 @@
+//! The HTTP API. Every node serves every call, and the handlers' comments become `docs/openapi.json`.
+
+mod access;
+mod certificates;
+mod cluster;
+mod internal;
+mod middleware;
+mod openapi;
+mod poll;
+mod releases;
+mod restore;
+mod runs;
+mod sites;
+mod uploads;
+mod versions;
+
+use std::sync::Arc;
+
+pub use access::find_authorized_site;
+use axum::Router;
+use axum::extract::State;
+use pessimist_protocol::wire::MAX_PAGE_SIZE;
+pub use poll::signal_long_polls;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::state::Coordinator;
+
+type CoordinatorState = State<Arc<Coordinator>>;
+type Routes = OpenApiRouter<Arc<Coordinator>>;
+
+fn create_public_routes() -> Routes {
+    [
+        certificates::create_routes(),
+        cluster::create_routes(),
+        poll::create_routes(),
+        releases::create_routes(),
+        restore::create_routes(),
+        runs::create_routes(),
+        sites::create_routes(),
+        uploads::create_routes(),
+        versions::create_routes(),
+    ]
+    .into_iter()
+    .fold(Routes::with_openapi(openapi::create_base_document()), Routes::merge)
+}
+
+/// Returns the OpenAPI description of the calls that sites and operators make, as JSON.
+pub fn generate_openapi_json() -> String {
+    openapi::complete_document(create_public_routes().into_openapi())
+}
+
+pub fn create_router(coordinator: Arc<Coordinator>) -> Router {
+    Router::from(create_public_routes())
+        .merge(internal::create_routes())
+        .layer(axum::middleware::from_fn(middleware::handle_request))
+        .with_state(coordinator)
+}
+
+fn clamp_page_size(limit: Option<usize>) -> usize {
+    limit.map_or(MAX_PAGE_SIZE, |limit| limit.min(MAX_PAGE_SIZE))
+}
+
+/// Converts the inclusive start of a newest-first page into the ledger's exclusive bound.
+fn convert_to_upper_bound(from: Option<u64>) -> Option<u64> {
+    from.and_then(|from| from.checked_add(1))
+}

@@ -1,0 +1,46 @@
+//! The parts of the OpenAPI description that no single handler owns.
+
+use pessimist_ledger::MergedUpload;
+use pessimist_protocol::wire::ApiError;
+use serde_json::json;
+use utoipa::OpenApi;
+
+/// Raw bytes.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub struct Binary(Vec<u8>);
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Pessimist coordinator API", description = include_str!("overview.md")),
+    components(schemas(ApiError, MergedUpload)),
+    tags(
+        (name = "any", description = "Any certificate of the cluster."),
+        (name = "site", description = "A site's certificate. A `{site}` in the path must be the site that it names."),
+        (name = "operator", description = "An operator's certificate."),
+        (name = "node", description = "A replica's or worker's certificate."),
+        (name = "enrolment", description = "The certificate inside an enrolment token."),
+    ),
+)]
+struct BaseDocument;
+
+pub fn create_base_document() -> utoipa::openapi::OpenApi {
+    BaseDocument::openapi()
+}
+
+/// Adds mutual TLS and the error response to every operation.
+pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
+    let mut document = serde_json::to_value(document).expect("the description serializes");
+    document["components"]["securitySchemes"] = json!({"certificate": {"type": "mutualTLS"}});
+    document["security"] = json!([{"certificate": []}]);
+    let error_response = json!({
+        "description": "An error. `ErrorCode` gives the HTTP status of each code.",
+        "content": {"application/json": {"schema": {"$ref": "#/components/schemas/ApiError"}}},
+    });
+    let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
+    for operation in paths.filter_map(|path| path.as_object_mut()).flat_map(|path| path.values_mut()) {
+        operation["responses"]["default"] = error_response.clone();
+    }
+    format!("{document:#}\n")
+}

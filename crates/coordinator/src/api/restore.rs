@@ -1,0 +1,108 @@
+//! Routes by which sites hand back what a restored ledger has lost.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use pessimist_ledger::{Command, Hash, Queries, SiteHistory, Version};
+use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, SiteCaller};
+use super::openapi::Binary;
+use super::{CoordinatorState, Routes};
+use crate::error::{Error, Result};
+use crate::state::{Coordinator, get_now_ms};
+
+/// A site supplies the manifest that states a model's size, so that size needs a bound of its own.
+const MAX_MODEL_BYTES: u64 = 256 << 20;
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(report_history))
+        .routes(routes!(restore_manifests))
+        .routes(routes!(restore_model))
+        .routes(routes!(finish_restore))
+}
+
+fn require_restore(coordinator: &Coordinator) -> Result<()> {
+    let restore = coordinator.read_ledger(|ledger| ledger.get_state())?.restore;
+    restore.map(drop).ok_or_else(|| Error::new(ErrorCode::Conflict, "no restore is in progress"))
+}
+
+/// Report the highest numbers that the site has seen
+///
+/// It has no effect outside a restore.
+#[utoipa::path(post, path = "/v1/restore/history", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn report_history(
+    State(coordinator): CoordinatorState,
+    caller: SiteCaller,
+    Json(history): Json<SiteHistory>,
+) -> Result<StatusCode> {
+    coordinator
+        .propose_command(Command::ReportHistory { site: caller.id, history })
+        .await
+        .map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Hand back manifests during a restore
+///
+/// They are adopted in order. Each must be known already or be the child of the latest version.
+#[utoipa::path(post, path = "/v1/restore/manifests", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn restore_manifests(
+    State(coordinator): CoordinatorState,
+    _: SiteCaller,
+    Json(request): Json<ManifestList>,
+) -> Result<StatusCode> {
+    for text in request.manifests {
+        let version = Version::parse(text.as_bytes()).map_err(Error::from_invalid_input)?;
+        let known = coordinator.read_ledger(|ledger| ledger.get_version(version.manifest.version))?;
+        if known.is_none_or(|known| known.hash != version.hash) {
+            require_restore(&coordinator)?;
+            coordinator.propose_command(Command::AdoptVersion { manifest: text.into_bytes(), model: None }).await?;
+        }
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Hand back a version's model during a restore
+#[utoipa::path(
+    put, path = "/v1/restore/models/{version}", tag = "site",
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT, description = "The model is durable")),
+)]
+async fn restore_model(
+    State(coordinator): CoordinatorState,
+    _: SiteCaller,
+    Path(version): Path<u64>,
+    body: Body,
+) -> Result<StatusCode> {
+    let manifest = coordinator.get_version(version)?.manifest;
+    if coordinator.read_ledger(|ledger| ledger.get_blob(manifest.model_hash))?.is_some() {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    require_restore(&coordinator)?;
+    let max_bytes = manifest.model_size_bytes.min(MAX_MODEL_BYTES);
+    let bytes = axum::body::to_bytes(body, max_bytes as usize).await.map_err(|error| {
+        Error::new(ErrorCode::TransferFailed, format!("cannot read a model of at most {max_bytes} bytes: {error}"))
+    })?;
+    if Hash::compute(&bytes) != manifest.model_hash {
+        return Err(Error::from_invalid_input(format!("the body does not have the model_hash of version {version}")));
+    }
+    let model = Some(coordinator.store_version_blob(bytes).await?);
+    let manifest = coordinator.read_ledger(|ledger| ledger.get_manifest_bytes(version))?.unwrap_or_default();
+    coordinator.propose_command(Command::AdoptVersion { manifest, model }).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// End a restore
+///
+/// A restore ends by itself once every active site has reported and the latest model is back.
+#[utoipa::path(post, path = "/v1/restore/finish", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn finish_restore(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(request): Json<FinishRestoreRequest>,
+) -> Result<StatusCode> {
+    let command = Command::FinishRestore { force: request.force, now_ms: get_now_ms() };
+    coordinator.propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+}

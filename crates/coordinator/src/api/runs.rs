@@ -1,0 +1,131 @@
+//! Routes for runs, their rounds and their schedule.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
+use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, ReadCaller};
+use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
+use crate::error::{Error, Result};
+use crate::run_context::create_run_spec;
+use crate::state::{get_now_ms, propose_for};
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(start_run, list_runs))
+        .routes(routes!(get_run))
+        .routes(routes!(get_run_description))
+        .routes(routes!(cancel_run))
+        .routes(routes!(list_rounds))
+        .routes(routes!(set_schedule, clear_schedule))
+}
+
+/// Start a run
+///
+/// One run is active at a time. It continues the latest version, unless the task or the policy's widths have changed:
+/// then it starts a new policy. The answering node first checks that it can load the reference log and check.
+#[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
+async fn start_run(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(request): Json<StartRunRequest>,
+) -> Result<Json<Run>> {
+    let StartRunRequest { request_id, parameters, finish_by_ms } = request;
+    let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
+    let command =
+        Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
+    Ok(Json(propose_for!(Run, coordinator, command)))
+}
+
+/// List runs
+#[utoipa::path(
+    get, path = "/v1/runs", tag = "operator", params(PageQuery),
+    responses((status = OK, description = "One page, newest first", body = Vec<Run>)),
+)]
+async fn list_runs(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Vec<Run>>> {
+    coordinator
+        .read_ledger(|ledger| ledger.list_runs(convert_to_upper_bound(page.from), clamp_page_size(page.limit)))
+        .map(Json)
+}
+
+/// Get a run
+#[utoipa::path(get, path = "/v1/runs/{run}", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
+async fn get_run(State(coordinator): CoordinatorState, _: OperatorCaller, Path(run): Path<u64>) -> Result<Json<Run>> {
+    let record = coordinator.read_ledger(|ledger| ledger.get_run(run))?;
+    record.map(Json).ok_or_else(|| Error::from_missing_item(format!("run {run}")))
+}
+
+/// Get what a site needs in order to train in a run
+#[utoipa::path(
+    get, path = "/v1/runs/{run}/description", tags = ["site", "operator"],
+    responses((status = OK, description = "The task, the settings and the upload layout", body = RunDescription)),
+)]
+async fn get_run_description(
+    State(coordinator): CoordinatorState,
+    _: ReadCaller,
+    Path(run): Path<u64>,
+) -> Result<Json<RunDescription>> {
+    let context = coordinator.get_run_context(run).await?;
+    Ok(Json(RunDescription {
+        run,
+        spec: context.spec.clone(),
+        upload_layout: context.layout.shapes.clone(),
+        max_upload_bytes: context.get_max_upload_bytes(),
+    }))
+}
+
+/// Cancel a run
+///
+/// Its pending uploads are rejected, and nothing is released. A finished run is returned unchanged.
+#[utoipa::path(post, path = "/v1/runs/{run}/cancel", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
+async fn cancel_run(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(run): Path<u64>,
+) -> Result<Json<Run>> {
+    let command = Command::FinishRun { run, status: RunStatus::Cancelled, detail: None, now_ms: get_now_ms() };
+    Ok(Json(propose_for!(Run, coordinator, command)))
+}
+
+/// List rounds
+#[utoipa::path(
+    get, path = "/v1/rounds", tag = "operator", params(PageQuery),
+    responses((status = OK, description = "One page, oldest first", body = Vec<Round>)),
+)]
+async fn list_rounds(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Vec<Round>>> {
+    coordinator.read_ledger(|ledger| ledger.list_rounds(page.from.unwrap_or(0), clamp_page_size(page.limit))).map(Json)
+}
+
+/// Schedule a nightly run
+///
+/// The task text is fixed now. After a change to task.toml, set the schedule again.
+#[utoipa::path(put, path = "/v1/schedule", tag = "operator", responses((status = OK, description = "The schedule", body = Schedule)))]
+async fn set_schedule(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(request): Json<ScheduleRequest>,
+) -> Result<Json<Schedule>> {
+    let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
+    let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
+    let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
+    schedule.validate()?;
+    coordinator.propose_command(Command::SetSchedule { schedule: Some(schedule.clone()) }).await?;
+    Ok(Json(schedule))
+}
+
+/// Remove the schedule
+#[utoipa::path(delete, path = "/v1/schedule", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn clear_schedule(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<StatusCode> {
+    coordinator.propose_command(Command::SetSchedule { schedule: None }).await.map(|_| StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,65 @@
+//! Routes that manage the roster.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use pessimist_ledger::{Command, Queries, Site, SiteId};
+use pessimist_protocol::wire::{RegisterSitesRequest, SitePageQuery, SiteReport, SiteStatusRequest};
+use utoipa_axum::routes;
+
+use super::access::OperatorCaller;
+use super::{CoordinatorState, Routes, clamp_page_size};
+use crate::error::Result;
+use crate::state::propose_for;
+
+/// Bounds the size of one Raft entry.
+const REGISTRATION_BATCH_SIZE: usize = 1000;
+
+pub fn create_routes() -> Routes {
+    Routes::new().routes(routes!(list_sites, register_sites)).routes(routes!(set_site_status))
+}
+
+/// List sites
+///
+/// The heartbeat fields cover the contacts with all nodes. They are not linearizable.
+#[utoipa::path(
+    get, path = "/v1/sites", tag = "operator", params(SitePageQuery),
+    responses((status = OK, description = "One page, sorted by site", body = Vec<SiteReport>)),
+)]
+async fn list_sites(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Query(page): Query<SitePageQuery>,
+) -> Result<Json<Vec<SiteReport>>> {
+    let sites =
+        coordinator.read_ledger(|ledger| ledger.list_sites(page.after.as_ref(), clamp_page_size(page.limit)))?;
+    Ok(Json(sites.into_iter().map(|site| coordinator.heartbeats.create_report(site)).collect()))
+}
+
+/// Add sites whose certificates were issued without a token
+///
+/// They count from the next round that opens. Known sites are unchanged.
+#[utoipa::path(post, path = "/v1/sites", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn register_sites(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(request): Json<RegisterSitesRequest>,
+) -> Result<StatusCode> {
+    for sites in request.sites.chunks(REGISTRATION_BATCH_SIZE) {
+        coordinator.propose_command(Command::RegisterSites { sites: sites.to_vec() }).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Suspend, resume or revoke a site
+///
+/// Suspending and revoking reject the site's pending uploads. A suspended site can still read, and a revoked one cannot.
+#[utoipa::path(put, path = "/v1/sites/{site}/status", tag = "operator", responses((status = OK, description = "The site", body = Site)))]
+async fn set_site_status(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(site): Path<SiteId>,
+    Json(request): Json<SiteStatusRequest>,
+) -> Result<Json<Site>> {
+    Ok(Json(propose_for!(Site, coordinator, Command::SetSiteStatus { site, status: request.status })))
+}

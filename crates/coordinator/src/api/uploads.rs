@@ -1,0 +1,127 @@
+//! Routes that send uploads and read their outcomes.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use pessimist_ledger::{Queries, SiteId, Upload};
+use pessimist_protocol::wire::{PageQuery, SitePageQuery, TransferQuery, TransferStatus, UploadQuery};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, ReadCaller, SiteCaller};
+use super::openapi::Binary;
+use super::{CoordinatorState, Routes, clamp_page_size};
+use crate::blob::BlobKey;
+use crate::error::{Error, Result};
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(send_upload, get_upload))
+        .routes(routes!(get_transfer))
+        .routes(routes!(list_site_uploads))
+        .routes(routes!(list_round_uploads))
+}
+
+/// Send an upload
+///
+/// `round` is the round that was open when training began. The body is a safetensors file with exactly the F32 tensors
+/// of the run description's `upload_layout`, all finite, and these strings in `__metadata__`: `format_version` ("1"),
+/// `site`, `round`, `base_version` and `base_hash` (both from the round), and `task_hash` (from the run).
+///
+/// 200 is the acknowledgement: the record is committed and, if its status is `pending`, the bytes are on the disks of
+/// f+1 nodes. A file that has the declared hash but is malformed, non-finite, stale or for a finished run also gets
+/// 200, with the status `rejected` and a reason. The same site, round and hash return the same receipt on any node.
+///
+/// These record nothing: `upload_conflict` (another hash for this site and round), `conflict` (a future round),
+/// `too_large` (above `max_upload_bytes`), `transfer_failed` (a short body, a wrong hash or offset), `forbidden` (the
+/// path or the metadata names another site) and `invalid_request` (the metadata names another round).
+#[utoipa::path(
+    put, path = "/v1/sites/{site}/uploads/{round}", tag = "site", params(UploadQuery),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, description = "The upload's record", body = Upload)),
+)]
+async fn send_upload(
+    State(coordinator): CoordinatorState,
+    caller: SiteCaller,
+    Path((site, round)): Path<(SiteId, u64)>,
+    Query(query): Query<UploadQuery>,
+    body: Body,
+) -> Result<Json<Upload>> {
+    caller.require_own_site(&site)?;
+    // A separate task is not cancelled when the connection breaks, so it keeps a partial body and commits a whole one.
+    let task =
+        tokio::spawn(async move { coordinator.ingest_upload(&caller.certificate, site, round, query, body).await });
+    task.await?.map(Json)
+}
+
+/// Get an upload's receipt and outcome
+#[utoipa::path(
+    get, path = "/v1/sites/{site}/uploads/{round}", tags = ["site", "operator"],
+    responses((status = OK, description = "The upload's record", body = Upload)),
+)]
+async fn get_upload(
+    State(coordinator): CoordinatorState,
+    caller: ReadCaller,
+    Path((site, round)): Path<(SiteId, u64)>,
+) -> Result<Json<Upload>> {
+    caller.require_site_access(&site)?;
+    let upload = coordinator.read_ledger(|ledger| ledger.get_upload(&site, round))?;
+    upload.map(Json).ok_or_else(|| Error::from_missing_item(format!("the upload of site {site} for round {round}")))
+}
+
+/// Find where an interrupted upload continues
+///
+/// The offset is valid only on the answering node, until it restarts or the site starts another upload there. The call
+/// ends any request that is still sending this upload to the node.
+#[utoipa::path(
+    get, path = "/v1/sites/{site}/uploads/{round}/transfer", tag = "site", params(TransferQuery),
+    responses((status = OK, description = "The state of the transfer", body = TransferStatus)),
+)]
+async fn get_transfer(
+    State(coordinator): CoordinatorState,
+    caller: SiteCaller,
+    Path((site, round)): Path<(SiteId, u64)>,
+    Query(query): Query<TransferQuery>,
+) -> Result<Json<TransferStatus>> {
+    caller.require_own_site(&site)?;
+    let key = BlobKey::for_upload(round, query.hash);
+    let received_bytes = coordinator.partial_uploads.get_resume_offset(&site, key).await;
+    Ok(Json(TransferStatus {
+        received_bytes,
+        upload: coordinator.read_ledger(|ledger| ledger.get_upload(&site, round))?,
+    }))
+}
+
+/// List a site's uploads
+///
+/// The last recorded comes first. The next page starts at the last item's `previous_round`.
+#[utoipa::path(
+    get, path = "/v1/sites/{site}/uploads", tags = ["site", "operator"], params(PageQuery),
+    responses((status = OK, description = "One page", body = Vec<Upload>)),
+)]
+async fn list_site_uploads(
+    State(coordinator): CoordinatorState,
+    caller: ReadCaller,
+    Path(site): Path<SiteId>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Vec<Upload>>> {
+    caller.require_site_access(&site)?;
+    coordinator
+        .read_ledger(|ledger| ledger.get_site(&site))?
+        .ok_or_else(|| Error::from_missing_item(format!("site {site}")))?;
+    coordinator.read_ledger(|ledger| ledger.list_site_uploads(&site, page.from, clamp_page_size(page.limit))).map(Json)
+}
+
+/// List the uploads whose training began in a round
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/uploads", tag = "operator", params(SitePageQuery),
+    responses((status = OK, description = "One page, sorted by site", body = Vec<Upload>)),
+)]
+async fn list_round_uploads(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(round): Path<u64>,
+    Query(page): Query<SitePageQuery>,
+) -> Result<Json<Vec<Upload>>> {
+    let limit = clamp_page_size(page.limit);
+    coordinator.read_ledger(|ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit)).map(Json)
+}

@@ -1,0 +1,74 @@
+//! The content-addressed files of one node.
+//!
+//! A blob is written to `staging/`, checked against its hash, fsynced, and renamed to its final path, so a file
+//! outside `staging/` was complete when it was written. Disks can still corrupt it, so every read checks the hash.
+
+mod buffers;
+mod partial;
+mod store;
+mod sweep;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::io;
+
+pub use buffers::{BufferPool, LoadedBlob};
+pub use partial::PartialUploads;
+use pessimist_ledger::Hash;
+use serde::{Deserialize, Serialize};
+pub use store::BlobStore;
+pub use sweep::RoundUsage;
+pub use writer::{BlobWriter, StagedBlob};
+
+/// Names a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlobKey {
+    pub hash: Hash,
+    /// The round of an upload. It is `None` for the model or the merge state of a version.
+    pub round: Option<u64>,
+}
+
+impl BlobKey {
+    pub fn for_upload(round: u64, hash: Hash) -> Self {
+        Self { hash, round: Some(round) }
+    }
+
+    pub fn for_version(hash: Hash) -> Self {
+        Self { hash, round: None }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BlobError {
+    #[error("this node has no valid copy of blob {0}")]
+    NotFound(Hash),
+    #[error("the body has BLAKE3 hash {actual}, but {expected} was declared")]
+    HashMismatch { expected: Hash, actual: Hash },
+    #[error("the body is longer than the declared size of {size_bytes} bytes")]
+    TooLong { size_bytes: u64 },
+    #[error("the body ended after {offset} of the declared {size_bytes} bytes")]
+    Incomplete { offset: u64, size_bytes: u64 },
+    #[error("the transfer cannot resume at offset {requested}, because this node has {available} bytes")]
+    WrongOffset { requested: u64, available: u64 },
+    #[error("the node's disk is full")]
+    DiskFull,
+    #[error("blob storage failed: {0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for BlobError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Runs file I/O on tokio's blocking pool.
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T, BlobError> + Send + 'static,
+) -> Result<T, BlobError> {
+    tokio::task::spawn_blocking(operation).await.map_err(io::Error::from)?
+}

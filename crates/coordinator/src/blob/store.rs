@@ -1,0 +1,207 @@
+//! Paths, durability, verified reads and disk space.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pessimist_ledger::Hash;
+use tempfile::NamedTempFile;
+use tokio::sync::Semaphore;
+
+use super::writer::BLOCK_BYTES;
+use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob, run_blocking};
+
+/// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
+const MAX_WRITER_COUNT: usize = 8;
+
+/// A handle to the blob directory. Clones share state.
+#[derive(Clone)]
+pub struct BlobStore(pub(super) Arc<StoreState>);
+
+pub(super) struct StoreState {
+    pub staging_directory: PathBuf,
+    pub uploads_directory: PathBuf,
+    pub versions_directory: PathBuf,
+    reserved_bytes: u64,
+    /// Bytes that open writers have declared and not yet written.
+    pub unwritten_bytes: AtomicU64,
+    pub write_slots: Semaphore,
+    pub sync_slots: Semaphore,
+    /// Held from the creation of a round's directory until that creation is durable.
+    directory_lock: Mutex<()>,
+    /// Version blobs that the sweep may delete. Counting a file as a copy removes it from the set.
+    pub marked_hashes: Mutex<HashSet<Hash>>,
+    corrupt_count: AtomicU64,
+}
+
+impl BlobStore {
+    /// Opens or creates the store in `data_directory`. Uploads must leave `reserved_bytes` of the disk free.
+    pub fn open(data_directory: &Path, reserved_bytes: u64) -> io::Result<Self> {
+        let root_directory = data_directory.join("blobs");
+        let state = StoreState {
+            staging_directory: root_directory.join("staging"),
+            uploads_directory: root_directory.join("uploads"),
+            versions_directory: root_directory.join("versions"),
+            reserved_bytes,
+            unwritten_bytes: AtomicU64::new(0),
+            write_slots: Semaphore::new(MAX_WRITER_COUNT),
+            sync_slots: Semaphore::new(MAX_WRITER_COUNT),
+            directory_lock: Mutex::default(),
+            marked_hashes: Mutex::default(),
+            corrupt_count: AtomicU64::new(0),
+        };
+        for directory in [&state.staging_directory, &state.uploads_directory, &state.versions_directory] {
+            fs::create_dir_all(directory)?;
+        }
+        for entry in fs::read_dir(&state.staging_directory)? {
+            fs::remove_file(entry?.path())?;
+        }
+        // A killed process may have created directories without making them durable.
+        for directory in state.uploads_directory.ancestors().take(4).filter(|path| path.is_dir()) {
+            sync_directory(directory)?;
+        }
+        Ok(Self(Arc::new(state)))
+    }
+
+    fn get_directory(&self, key: BlobKey) -> PathBuf {
+        match key.round {
+            Some(round) => self.0.uploads_directory.join(round.to_string()),
+            None => self.0.versions_directory.clone(),
+        }
+    }
+
+    pub fn get_path(&self, key: BlobKey) -> PathBuf {
+        self.get_directory(key).join(key.hash.to_string())
+    }
+
+    /// Returns the disk's free space, less what open writers will still write.
+    pub fn measure_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.0.staging_directory)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        Ok(free_bytes.saturating_sub(self.0.unwritten_bytes.load(Ordering::Relaxed)))
+    }
+
+    /// Returns how many corrupt files this process has found.
+    pub fn get_corrupt_count(&self) -> u64 {
+        self.0.corrupt_count.load(Ordering::Relaxed)
+    }
+
+    /// Starts a blob of `size_bytes`, or refuses at once if the disk has no room for it.
+    pub async fn create_writer(&self, key: BlobKey, size_bytes: u64) -> Result<BlobWriter, BlobError> {
+        let store = self.clone();
+        run_blocking(move || {
+            // Versions may use half of the reserve, because finishing a round is what makes uploads deletable.
+            let reserved_bytes = if key.round.is_some() { store.0.reserved_bytes } else { store.0.reserved_bytes / 2 };
+            if store.measure_free_bytes()? < size_bytes.saturating_add(reserved_bytes) {
+                return Err(BlobError::DiskFull);
+            }
+            let file = NamedTempFile::new_in(&store.0.staging_directory)?;
+            Ok(BlobWriter::new(store, key, size_bytes, file))
+        })
+        .await
+    }
+
+    /// Stores `bytes` durably, after checking them against `key`.
+    pub async fn write_blob(&self, key: BlobKey, bytes: Bytes) -> Result<(), BlobError> {
+        let mut writer = self.create_writer(key, bytes.len() as u64).await?;
+        writer.append_chunk(bytes).await?;
+        writer.finish_writing().await?.persist_blob().await
+    }
+
+    /// Moves a complete, verified file to its final path and makes it durable.
+    pub(super) fn install_file(&self, key: BlobKey, file: NamedTempFile) -> Result<(), BlobError> {
+        file.as_file().sync_data()?;
+        let directory = self.get_directory(key);
+        if key.round.is_some() {
+            let _guard = self.0.directory_lock.lock();
+            if !directory.exists() {
+                fs::create_dir(&directory)?;
+                sync_directory(&self.0.uploads_directory)?;
+            }
+        }
+        {
+            let mut marked_hashes = self.0.marked_hashes.lock();
+            marked_hashes.remove(&key.hash);
+            file.persist(self.get_path(key)).map_err(io::Error::from)?;
+        }
+        Ok(sync_directory(&directory)?)
+    }
+
+    /// Tells whether a file for `key` exists, without reading it.
+    pub fn contains_file(&self, key: BlobKey) -> bool {
+        self.get_path(key).exists()
+    }
+
+    /// Reads a whole blob and checks its hash.
+    pub async fn read_blob(&self, key: BlobKey, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
+        let store = self.clone();
+        let size_bytes = run_blocking(move || Ok(store.open_file(key)?.metadata()?.len())).await?;
+        let mut buffer = pool.acquire_buffer(size_bytes).await;
+        let store = self.clone();
+        run_blocking(move || {
+            store.scan_file(key, |file, hasher| {
+                // Hashing each block while it is in the CPU cache saves a second pass over memory.
+                for block in buffer.get_mut_slice(size_bytes as usize).chunks_mut(BLOCK_BYTES) {
+                    file.read_exact(block)?;
+                    hasher.update(block);
+                }
+                Ok(())
+            })?;
+            Ok(buffer.into_blob())
+        })
+        .await
+    }
+
+    /// Succeeds if this node has a valid, durable copy, which the sweep then leaves alone.
+    pub async fn confirm_copy(&self, key: BlobKey) -> Result<(), BlobError> {
+        let store = self.clone();
+        run_blocking(move || {
+            store.0.marked_hashes.lock().remove(&key.hash);
+            store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
+            // The writer of the file may not have reached this step yet, or may have been killed before it.
+            Ok(sync_directory(&store.get_directory(key))?)
+        })
+        .await
+    }
+
+    fn open_file(&self, key: BlobKey) -> Result<File, BlobError> {
+        File::open(self.get_path(key)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => BlobError::NotFound(key.hash),
+            _ => error.into(),
+        })
+    }
+
+    /// Lets `read_content` feed the file to a hasher. A corrupt file is deleted, so that repair sees it as missing.
+    fn scan_file(
+        &self,
+        key: BlobKey,
+        read_content: impl FnOnce(&mut File, &mut blake3::Hasher) -> io::Result<()>,
+    ) -> Result<(), BlobError> {
+        use std::os::unix::fs::MetadataExt;
+
+        let mut file = self.open_file(key)?;
+        let mut hasher = blake3::Hasher::new();
+        read_content(&mut file, &mut hasher)?;
+        if Hash::from(hasher.finalize()) == key.hash {
+            return Ok(());
+        }
+        tracing::warn!(hash = %key.hash, "deleting a corrupt blob");
+        self.0.corrupt_count.fetch_add(1, Ordering::Relaxed);
+        // `install_file` renames under this lock, so a valid replacement of the file is never deleted.
+        let _guard = self.0.marked_hashes.lock();
+        let path = self.get_path(key);
+        if fs::metadata(&path).is_ok_and(|current| file.metadata().is_ok_and(|read| read.ino() == current.ino())) {
+            fs::remove_file(path)?;
+        }
+        Err(BlobError::NotFound(key.hash))
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

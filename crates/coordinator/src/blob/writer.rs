@@ -1,0 +1,144 @@
+//! Streams a body to a staging file while hashing it.
+
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use pessimist_ledger::Hash;
+use tempfile::NamedTempFile;
+
+use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob, run_blocking};
+
+/// BLAKE3 is 3.6 times slower on TLS-record-sized updates than on blocks of this size.
+pub(super) const BLOCK_BYTES: usize = 256 << 10;
+
+/// A body that delivers no byte for this long is abandoned. The client can resume it.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An incomplete blob. Dropping it deletes its file.
+pub struct BlobWriter {
+    store: BlobStore,
+    key: BlobKey,
+    size_bytes: u64,
+    /// The number of bytes accepted, `block` included.
+    offset: u64,
+    block: Vec<u8>,
+    /// `None` while a block is being written, and after such a write failed or was cancelled.
+    output: Option<Box<HashedFile>>,
+}
+
+struct HashedFile {
+    file: NamedTempFile,
+    hasher: blake3::Hasher,
+}
+
+/// A complete blob with the declared hash that is not durable yet. Dropping it deletes its file.
+pub struct StagedBlob {
+    store: BlobStore,
+    key: BlobKey,
+    size_bytes: u64,
+    file: NamedTempFile,
+}
+
+impl BlobWriter {
+    pub(super) fn new(store: BlobStore, key: BlobKey, size_bytes: u64, file: NamedTempFile) -> Self {
+        store.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
+        Self { store, key, size_bytes, offset: 0, block: Vec::new(), output }
+    }
+
+    /// Returns the offset at which the transfer can continue.
+    pub fn get_offset(&self) -> u64 {
+        self.offset
+    }
+
+    pub(super) async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), BlobError> {
+        if chunk.len() as u64 > self.size_bytes - self.offset {
+            return Err(BlobError::TooLong { size_bytes: self.size_bytes });
+        }
+        let mut remainder = &chunk[..];
+        while !remainder.is_empty() {
+            let (head, tail) = remainder.split_at(remainder.len().min(BLOCK_BYTES - self.block.len()));
+            self.block.reserve_exact(BLOCK_BYTES.min(self.size_bytes as usize) - self.block.len());
+            self.block.extend_from_slice(head);
+            self.offset += head.len() as u64;
+            self.store.0.unwritten_bytes.fetch_sub(head.len() as u64, Ordering::Relaxed);
+            if self.block.len() == BLOCK_BYTES {
+                self.flush_block().await?;
+            }
+            remainder = tail;
+        }
+        Ok(())
+    }
+
+    /// Appends `body` until it ends, fails, stalls or `interruption` completes. After `Incomplete`, the writer can
+    /// take another body that starts at its offset.
+    pub async fn append_body<E>(
+        &mut self,
+        body: &mut (impl Stream<Item = Result<Bytes, E>> + Unpin),
+        interruption: impl Future<Output = ()>,
+    ) -> Result<(), BlobError> {
+        let mut body = std::pin::pin!(body.take_until(interruption));
+        while let Ok(Some(Ok(chunk))) = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.next()).await {
+            self.append_chunk(chunk).await?;
+        }
+        if self.offset < self.size_bytes {
+            return Err(BlobError::Incomplete { offset: self.offset, size_bytes: self.size_bytes });
+        }
+        Ok(())
+    }
+
+    async fn flush_block(&mut self) -> Result<(), BlobError> {
+        let _slot = self.store.0.write_slots.acquire().await;
+        let mut output = self.output.take().ok_or_else(|| std::io::Error::other("an earlier write failed"))?;
+        let mut block = std::mem::take(&mut self.block);
+        let write_block = move || {
+            output.hasher.update(&block);
+            output.file.write_all(&block)?;
+            block.clear();
+            Ok((Some(output), block))
+        };
+        (self.output, self.block) = run_blocking(write_block).await?;
+        Ok(())
+    }
+
+    /// Checks the content against the declared hash.
+    pub async fn finish_writing(mut self) -> Result<StagedBlob, BlobError> {
+        self.flush_block().await?;
+        let HashedFile { file, hasher } = *self.output.take().expect("flush_block restores the output");
+        let actual = Hash::from(hasher.finalize());
+        if actual != self.key.hash {
+            return Err(BlobError::HashMismatch { expected: self.key.hash, actual });
+        }
+        Ok(StagedBlob { store: self.store.clone(), key: self.key, size_bytes: self.size_bytes, file })
+    }
+}
+
+impl Drop for BlobWriter {
+    fn drop(&mut self) {
+        self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.offset, Ordering::Relaxed);
+    }
+}
+
+impl StagedBlob {
+    /// Reads the content back, normally from the page cache.
+    pub async fn read_bytes(&self, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
+        let mut buffer = pool.acquire_buffer(self.size_bytes).await;
+        let (file, length) = (self.file.as_file().try_clone()?, self.size_bytes as usize);
+        run_blocking(move || {
+            file.read_exact_at(buffer.get_mut_slice(length), 0)?;
+            Ok(buffer.into_blob())
+        })
+        .await
+    }
+
+    /// Makes the blob durable under its final name.
+    pub async fn persist_blob(self) -> Result<(), BlobError> {
+        let store = self.store.clone();
+        let _slot = store.0.sync_slots.acquire().await;
+        run_blocking(move || self.store.install_file(self.key, self.file)).await
+    }
+}

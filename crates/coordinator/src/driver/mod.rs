@@ -1,0 +1,193 @@
+//! The round driver, which runs on the leader and carries out the planner's actions.
+//!
+//! It keeps no state that matters: every step starts from the ledger, and the ledger checks every result. A new leader
+//! therefore continues in any phase, and a deposed one can only propose commands that are valid or refused.
+
+mod baselines;
+mod merge;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pessimist_ledger::{Action, Command, Planner, PlannerInput, Queries, Response, Round, RoundStatus, RunStatus};
+use pessimist_protocol::wire::{DriverPhase, ErrorCode};
+
+use crate::cache::RecentCache;
+use crate::error::{Error, Result};
+use crate::scoring::ScoreCollector;
+use crate::state::{Coordinator, get_now_ms, wait_for_change};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The planner's times are on the wall clock, which can jump while the driver sleeps on the monotonic one.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+
+/// The driver of one leadership term.
+struct Driver {
+    coordinator: Arc<Coordinator>,
+    collector: RecentCache<u64, Arc<ScoreCollector>>,
+}
+
+/// Runs a driver whenever this node is the leader.
+pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
+    let mut status = coordinator.consensus.watch_status();
+    loop {
+        let Ok(term) = status.wait_for(|status| status.is_leader()).await.map(|status| status.term) else { return };
+        tracing::info!(term, "this node is the leader");
+        let driver = Driver { coordinator: coordinator.clone(), collector: RecentCache::new(1) };
+        tokio::select! {
+            () = driver.execute_actions() => {}
+            () = driver.score_arrivals() => {}
+            _ = status.wait_for(|status| !status.is_leader() || status.term != term) => {}
+        }
+        *coordinator.driver_phase.lock() = None;
+    }
+}
+
+impl Driver {
+    fn set_phase(&self, phase: DriverPhase) {
+        *self.coordinator.driver_phase.lock() = Some(phase);
+    }
+
+    async fn execute_actions(&self) {
+        // Until the barrier passes, the local ledger may lack entries of the previous leader.
+        while self.coordinator.wait_for_read_barrier().await.is_err() {
+            tokio::time::sleep(MIN_RETRY_DELAY).await;
+        }
+        let (mut planner, mut retry_delay) = (Planner::default(), MIN_RETRY_DELAY);
+        loop {
+            let Err(error) = self.execute_next_action(&mut planner).await else {
+                retry_delay = MIN_RETRY_DELAY;
+                continue;
+            };
+            tracing::warn!(%error, "the round driver retries a step");
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+        }
+    }
+
+    async fn execute_next_action(&self, planner: &mut Planner) -> Result<()> {
+        let active_run = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_run;
+        let result = self.plan_and_execute(planner, active_run).await;
+        match (result, active_run) {
+            // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
+            (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
+                let detail = Some(format!("on node {}: {error}", self.coordinator.config.name));
+                self.commit_command(Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() })
+                    .await
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn plan_and_execute(&self, planner: &mut Planner, active_run: Option<u64>) -> Result<()> {
+        let coordinator = &self.coordinator;
+        let check = match active_run {
+            Some(run) => Some(coordinator.get_run_context(run).await?.get_reference_check().await?),
+            None => None,
+        };
+        let check_id = check.as_ref().map_or("", |check| check.get_id());
+        let mut status = coordinator.consensus.watch_status();
+        status.mark_unchanged();
+        let (state, action) = coordinator.heartbeats.read_activity(|activity| {
+            let input = PlannerInput { now_ms: get_now_ms(), check_id, activity };
+            coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, planner.plan_next_action(ledger, &input)?)))
+        })?;
+        if state.active_run != active_run {
+            return Ok(());
+        }
+        let prepare_command = async {
+            match action {
+                Action::Wait { until_ms } => {
+                    self.set_phase(if state.active_round.is_some() {
+                        DriverPhase::Collecting
+                    } else {
+                        DriverPhase::Idle
+                    });
+                    let delay = until_ms.map(|until_ms| Duration::from_millis(until_ms.saturating_sub(get_now_ms())));
+                    let delay = delay.map_or(MAX_SLEEP, |delay| delay.min(MAX_SLEEP));
+                    tokio::time::timeout(delay, wait_for_change(&mut status)).await.ok();
+                    Ok(None)
+                }
+                Action::Propose(command) => Ok(Some(command)),
+                Action::CreateInitialVersion { run } => self.create_initial_version(run).await.map(Some),
+                Action::ScoreBaselines { run, previous, best } => {
+                    self.score_baselines(run, previous, best).await.map(Some)
+                }
+                Action::Merge { round } => self.merge_round(round).await.map(Some),
+            }
+        };
+        // A merge or a reference check can take minutes. It is abandoned when an operator cancels its run.
+        let run_ended = coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.active_run != active_run));
+        let command = tokio::select! {
+            biased;
+            command = prepare_command => command?,
+            () = run_ended => None,
+        };
+        match command {
+            Some(command) => self.commit_command(command).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn commit_command(&self, command: Command) -> Result<()> {
+        match self.coordinator.propose_command(command).await? {
+            Response::Run(run) => {
+                tracing::info!(run = run.run, status = ?run.status, detail = run.detail, "run updated")
+            }
+            Response::Round(Round { round, status: RoundStatus::Refused, reason, detail, .. }) => {
+                tracing::warn!(round, ?reason, detail, "round refused");
+            }
+            Response::Round(Round { round, status, reported_count, roster_size, .. }) => {
+                tracing::info!(round, ?status, reported_count, roster_size, "round updated");
+            }
+            Response::Version(version) => {
+                let manifest = version.manifest;
+                tracing::info!(
+                    version = manifest.version,
+                    round = manifest.round,
+                    score = manifest.score,
+                    "version published"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn get_collector(&self, round: &Round) -> Result<Arc<ScoreCollector>> {
+        let create_collector = async { ScoreCollector::new(self.coordinator.clone(), round).await.map(Arc::new) };
+        self.collector.get_or_load(round.round, create_collector).await
+    }
+
+    fn get_round(&self, round: u64) -> Result<Round> {
+        let record = self.coordinator.read_ledger(|ledger| ledger.get_round(round))?;
+        record.ok_or_else(|| Error::from_missing_item(format!("round {round}")))
+    }
+
+    /// Requests each upload's scores as soon as it is committed. The merge requests whatever this has missed.
+    async fn score_arrivals(&self) {
+        let mut status = self.coordinator.consensus.watch_status();
+        loop {
+            if let Err(error) = self.request_pending_scores().await {
+                tracing::debug!(%error, "cannot score arrivals");
+            }
+            wait_for_change(&mut status).await;
+        }
+    }
+
+    async fn request_pending_scores(&self) -> Result<()> {
+        let Some(round) = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_round else {
+            return Ok(());
+        };
+        let collector = self.get_collector(&self.get_round(round)?).await?;
+        let start = Instant::now();
+        let receipts = self.coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?;
+        for receipt in receipts.iter().filter(|receipt| receipt.target_round <= round) {
+            drop(collector.request_scores(receipt));
+        }
+        // The scan is linear in the roster. The pause keeps it under 5% of a core, however many uploads arrive.
+        tokio::time::sleep(start.elapsed().min(Duration::from_millis(5)) * 20).await;
+        Ok(())
+    }
+}

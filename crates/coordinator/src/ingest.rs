@@ -1,0 +1,115 @@
+//! The path of an upload: receive, validate, copy to f+1 nodes, commit, and only then acknowledge.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::Body;
+use pessimist_learn::validate_upload;
+use pessimist_ledger::{
+    Blob, Command, CommandError, Queries, Rejection, RejectionReason, SiteId, Upload, UploadHeader,
+};
+use pessimist_nn::TensorMap;
+use pessimist_protocol::pki::CertificateInfo;
+use pessimist_protocol::wire::{ErrorCode, UploadQuery, decode_upload_header};
+
+use crate::api::find_authorized_site;
+use crate::blob::BlobKey;
+use crate::error::{Error, Result};
+use crate::run_context::RunContext;
+use crate::scoring::create_rejection;
+use crate::state::{Coordinator, get_now_ms, propose_for, run_blocking};
+
+impl Coordinator {
+    /// Takes an upload from the site that holds `certificate`. The caller has passed a read barrier.
+    pub async fn ingest_upload(
+        &self,
+        certificate: &CertificateInfo,
+        site: SiteId,
+        round: u64,
+        query: UploadQuery,
+        body: Body,
+    ) -> Result<Upload> {
+        let (existing, round_record) =
+            self.read_ledger(|ledger| Ok((ledger.get_upload(&site, round)?, ledger.get_round(round)?)))?;
+        match existing {
+            Some(upload) if upload.receipt.hash == query.hash => return Ok(upload),
+            Some(upload) => return Err(CommandError::UploadConflict(Box::new(upload)).into()),
+            None => {}
+        }
+        let round_record = round_record.ok_or(CommandError::UnknownRound(round))?;
+        let context = self.get_run_context(round_record.run).await?;
+        let UploadQuery { hash, size_bytes, offset } = query;
+        let max_bytes = context.get_max_upload_bytes();
+        if size_bytes > max_bytes {
+            let message =
+                format!("size_bytes is {size_bytes}, but an upload of this run has at most {max_bytes} bytes");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+
+        let (key, start) = (BlobKey::for_upload(round, hash), Instant::now());
+        let mut body = body.into_data_stream();
+        let staged =
+            self.partial_uploads.receive_upload(&self.blobs, &site, key, size_bytes, offset, &mut body).await?;
+        self.metrics.received_bytes.inc_by(size_bytes);
+        let start = self.metrics.record_upload_stage("receive", start);
+
+        let loaded = staged.read_bytes(&self.ingest_buffers).await?;
+        let expected_header = UploadHeader {
+            site,
+            round,
+            base_version: round_record.base_version,
+            base_hash: round_record.base_hash,
+            task_hash: context.spec.task_hash,
+        };
+        let bytes = loaded.bytes.clone();
+        let (header, defect) = run_blocking(move || inspect_upload(&bytes, expected_header, &context)).await?;
+        let start = self.metrics.record_upload_stage("validate", start);
+
+        // The ledger rejects every upload for a settled round, so those bytes need no copies.
+        let blob = if defect.is_some() || self.read_ledger(|ledger| ledger.is_round_settled(round))? {
+            Blob { hash, size_bytes, holders: Vec::new() }
+        } else {
+            self.store_copies(key, loaded.bytes.clone(), staged.persist_blob()).await?
+        };
+        drop(loaded);
+        let start = self.metrics.record_upload_stage("replicate", start);
+
+        // A slow transfer can outlast the replacement of the site's key.
+        find_authorized_site(self, certificate)?;
+        let upload = propose_for!(Upload, self, Command::RecordUpload { header, blob, defect, now_ms: get_now_ms() });
+        self.metrics.record_upload_stage("commit", start);
+        Ok(upload)
+    }
+}
+
+/// Returns the upload's header, and its defect if it has one. An unreadable header is replaced by `expected`.
+///
+/// A file for another site or round is an error, not a defect, so that it does not use up the sender's own round.
+fn inspect_upload(
+    bytes: &[u8],
+    expected: UploadHeader,
+    context: &Arc<RunContext>,
+) -> Result<(UploadHeader, Option<Rejection>)> {
+    let tensors = TensorMap::from_bytes(bytes).map_err(|error| error.to_string());
+    let header = match tensors.and_then(|tensors| decode_upload_header(&tensors.metadata)) {
+        Ok(header) => header,
+        Err(cause) => {
+            return Ok((expected, Some(Rejection { reason: RejectionReason::Malformed, detail: Some(cause) })));
+        }
+    };
+    if header.site != expected.site {
+        let message = format!("the metadata names site {}, but the certificate is for {}", header.site, expected.site);
+        return Err(Error::new(ErrorCode::Forbidden, message));
+    }
+    if header.round != expected.round {
+        let message = format!("the metadata names round {}, but the path names round {}", header.round, expected.round);
+        return Err(Error::from_invalid_input(message));
+    }
+    let defect = if header.task_hash == expected.task_hash {
+        validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error))
+    } else {
+        let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);
+        Some(Rejection { reason: RejectionReason::WrongTask, detail: Some(detail) })
+    };
+    Ok((header, defect))
+}

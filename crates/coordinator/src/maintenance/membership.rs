@@ -1,0 +1,98 @@
+//! Makes a membership change wait until every live blob has f+1 verified copies in the new membership.
+
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, Either};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use pessimist_consensus::{BlobHook, Consensus, Member, Role};
+use pessimist_ledger::{Node, NodeRole, Queries, count_required_copies};
+use pessimist_protocol::wire::ErrorCode;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
+
+/// The future members, and where the verdict goes.
+type MembershipRequest = (Vec<Member>, oneshot::Sender<Result<()>>);
+
+/// Passes the consensus layer's requests to `serve_membership_requests`, since that layer starts first and has its own
+/// runtime.
+pub struct MembershipHook(mpsc::UnboundedSender<MembershipRequest>);
+
+impl MembershipHook {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<MembershipRequest>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+}
+
+impl BlobHook for MembershipHook {
+    fn prepare_voters(&self, _: Consensus, members: Vec<Member>) -> BoxFuture<'static, Result<(), String>> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.send((members, sender)).ok();
+        async { receiver.await.map_err(|_| "the node is stopping")?.map_err(|error| error.to_string()) }.boxed()
+    }
+}
+
+pub async fn serve_membership_requests(
+    coordinator: Arc<Coordinator>,
+    mut requests: mpsc::UnboundedReceiver<MembershipRequest>,
+) {
+    while let Some((members, mut sender)) = requests.recv().await {
+        let convert_member = |member: Member| {
+            let role = if member.role == Role::Worker { NodeRole::Worker } else { NodeRole::Voter };
+            Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
+        };
+        let nodes: Vec<Node> = members.into_iter().map(convert_member).collect();
+        tokio::select! {
+            result = prepare_membership(&coordinator, &nodes) => drop(sender.send(result)),
+            () = sender.closed() => {}
+        }
+    }
+}
+
+async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
+    synchronize_voters(coordinator, nodes).await?;
+    coordinator.wait_for_read_barrier().await?;
+    coordinator.repair_uploads(coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?, nodes).await
+}
+
+/// Waits until a majority of the future voters has verified every version blob. If this node is one of them, it must
+/// be part of that majority.
+async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
+    let voters =
+        nodes.iter().filter(|node| node.role == NodeRole::Voter).map(|node| coordinator.peers.get_node_peer(node));
+    let voters: Vec<_> = voters.collect();
+    let mut replies: FuturesUnordered<_> = voters
+        .iter()
+        .map(|peer| match coordinator.is_own_peer(peer) {
+            true => Either::Left(coordinator.scrub_version_blobs().map(move |result| (peer, result))),
+            false => Either::Right(peer.synchronize_versions().map(move |result| (peer, result))),
+        })
+        .collect();
+    let mut is_own_copy_needed = voters.iter().any(|peer| coordinator.is_own_peer(peer));
+    let (mut complete_count, mut missing_lists, mut causes) = (0, Vec::new(), Vec::new());
+    while let Some((peer, result)) = replies.next().await {
+        match result {
+            Ok(missing) if missing.is_empty() => {
+                complete_count += 1;
+                is_own_copy_needed &= !coordinator.is_own_peer(peer);
+            }
+            Ok(missing) => {
+                causes.push(peer.create_error(ErrorCode::Unavailable, format!("it lacks {} blobs", missing.len())));
+                missing_lists.push(missing);
+            }
+            Err(error) => causes.push(error),
+        }
+        if complete_count >= count_required_copies(nodes) && !is_own_copy_needed {
+            return Ok(());
+        }
+    }
+    // Waiting cannot bring back a blob that no future voter can get, and would keep the cluster from being repaired.
+    if missing_lists.len() == voters.len() && missing_lists.windows(2).all(|pair| pair[0] == pair[1]) {
+        tracing::error!(hashes = ?missing_lists.first(), "changing the membership although version blobs are lost");
+        return Ok(());
+    }
+    Err(Error::from_causes(ErrorCode::Unavailable, "too few replicas have every version", &causes))
+}

@@ -1,0 +1,11 @@
+//! Background work that keeps a node's files and certificate in order.
+
+mod membership;
+mod renewal;
+mod repair;
+mod retention;
+
+pub use membership::{MembershipHook, serve_membership_requests};
+pub use renewal::renew_own_certificate;
+pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
+pub use retention::{sweep_uploads, sweep_version_blobs};

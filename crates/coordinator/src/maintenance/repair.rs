@@ -1,0 +1,209 @@
+//! Keeps every version on every replica, and every pending upload on f+1 nodes.
+//!
+//! Each node repairs its own files, since only it can see that they are missing. The leader replaces the copies of
+//! nodes that have left or stopped answering.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::Either;
+use futures::{StreamExt, stream};
+use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, count_required_copies};
+use pessimist_protocol::wire::ErrorCode;
+
+use crate::blob::BlobKey;
+use crate::error::{Error, Result};
+use crate::peers::{collect_successes, compute_hedge_delay};
+use crate::state::{Coordinator, run_blocking};
+
+const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+/// How often every version blob is read and checked against its hash.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(15);
+/// Blobs that one task repairs at a time. Each is held in memory.
+const REPAIR_CONCURRENCY: usize = 4;
+
+impl Coordinator {
+    fn is_worker(&self) -> bool {
+        self.config.get_own_node().is_ok_and(|node| node.worker)
+    }
+
+    /// Verifies and repairs this node's copy of every model and of the merge state. Returns those that it still lacks.
+    pub async fn scrub_version_blobs(self: &Arc<Self>) -> Result<Vec<Hash>> {
+        self.wait_for_read_barrier().await?;
+        let coordinator = self.clone();
+        let hashes = run_blocking(move || {
+            coordinator.read_ledger(|ledger| {
+                let models = ledger.list_blobs(BlobKind::Model, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
+                Ok(ledger.get_state()?.merge_state.into_iter().chain(models).collect::<Vec<_>>())
+            })
+        });
+        let missing = self.repair_blobs(hashes.await?.into_iter().map(BlobKey::for_version).collect()).await?;
+        self.metrics.missing_version_blobs.set(missing.len() as i64);
+        Ok(missing)
+    }
+
+    /// Verifies and repairs this node's copies. Returns the sorted hashes of the live blobs that it still lacks.
+    async fn repair_blobs(&self, keys: Vec<BlobKey>) -> Result<Vec<Hash>> {
+        let repair_blob =
+            |key: BlobKey| async move { self.ensure_own_copy(key).await.err().map(|error| (key.hash, error)) };
+        let results = stream::iter(keys).map(repair_blob).buffer_unordered(REPAIR_CONCURRENCY);
+        let mut failures: Vec<_> = results.filter_map(std::future::ready).collect().await;
+        self.read_ledger(|ledger| {
+            failures.retain(|(hash, _)| !matches!(ledger.get_blob(*hash), Ok(None)));
+            Ok(())
+        })?;
+        if let Some((_, error)) = failures.first() {
+            tracing::warn!(blob_count = failures.len(), %error, "cannot repair this node's copies");
+        }
+        let mut missing: Vec<Hash> = failures.into_iter().map(|(hash, _)| hash).collect();
+        missing.sort_unstable();
+        Ok(missing)
+    }
+
+    /// Returns the pending uploads whose ledger entries name this node as a holder.
+    fn list_held_uploads(&self) -> Result<Vec<BlobKey>> {
+        let node_id = self.get_node_id()?;
+        self.read_ledger(|ledger| {
+            let mut keys = Vec::new();
+            for receipt in ledger.list_pending_uploads()? {
+                if ledger.get_blob(receipt.hash)?.is_some_and(|blob| blob.holders.contains(&node_id)) {
+                    keys.push(BlobKey::for_upload(receipt.round, receipt.hash));
+                }
+            }
+            Ok(keys)
+        })
+    }
+
+    /// Gives each of `receipts` f+1 verified copies among `nodes`, and records the holders.
+    pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
+        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, nodes));
+        repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    async fn repair_upload(&self, receipt: Receipt, nodes: &[Node]) -> Result<()> {
+        let key = BlobKey::for_upload(receipt.round, receipt.hash);
+        let Some(blob) = self.read_ledger(|ledger| ledger.get_blob(key.hash))? else { return Ok(()) };
+        let attempts = self.rank_peers(nodes, key.hash, &blob.holders).into_iter().map(|peer| {
+            (peer.health.clone(), async move {
+                let own_copy = async { self.ensure_own_copy(key).await.and_then(|()| self.get_node_id()) };
+                if self.is_own_peer(&peer) { Either::Left(own_copy) } else { Either::Right(peer.ensure_copy(key)) }
+                    .await
+            })
+        });
+        let hedge_delay = compute_hedge_delay(blob.size_bytes);
+        match collect_successes(attempts.collect(), count_required_copies(nodes), hedge_delay).await {
+            Ok(mut added) => {
+                added.retain(|id| !blob.holders.contains(id));
+                if !added.is_empty() {
+                    self.propose_command(Command::UpdateHolders { hash: key.hash, added, removed: Vec::new() }).await?;
+                }
+                Ok(())
+            }
+            // The merge rejects an upload that no node has, and a resolved one needs no copies.
+            Err(causes) if causes.iter().any(|cause| cause.get_code() == ErrorCode::NotFound) => Ok(()),
+            Err(_) if self.read_ledger(|ledger| ledger.get_blob(key.hash))?.is_none() => Ok(()),
+            Err(causes) => {
+                let summary = format!("cannot copy the upload of site {} for round {}", receipt.site, receipt.round);
+                Err(Error::from_causes(ErrorCode::Unavailable, &summary, &causes))
+            }
+        }
+    }
+}
+
+/// Reads and verifies this node's live blobs at each start, after each rejoin, and once a day.
+pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
+    let mut status = coordinator.consensus.watch_status();
+    loop {
+        let Ok(node_id) = status.wait_for(|status| status.is_ready()).await.map(|status| status.node_id) else {
+            return;
+        };
+        let scrub_blobs = async {
+            coordinator.wait_for_read_barrier().await?;
+            let mut missing = coordinator.repair_blobs(coordinator.list_held_uploads()?).await?;
+            if !coordinator.is_worker() {
+                missing.extend(coordinator.scrub_version_blobs().await?);
+            }
+            Ok::<_, Error>(missing.is_empty())
+        };
+        let delay = match scrub_blobs.await {
+            Ok(true) => SCRUB_INTERVAL,
+            Ok(false) => SCRUB_RETRY_DELAY,
+            Err(_) => Duration::from_secs(1),
+        };
+        tokio::time::timeout(delay, status.wait_for(|status| status.node_id != node_id)).await.ok();
+    }
+}
+
+/// Fetches each new version as it is published, and replaces files that a read has found corrupt.
+pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
+    // Every version before `next_version` had a file when `corrupt_count` was read.
+    let (mut next_version, mut corrupt_count) = (0, 0);
+    loop {
+        let mut latest_version = None;
+        let repair_copies = async {
+            let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
+            latest_version = state.latest_version;
+            let mut keys = coordinator.list_held_uploads()?;
+            if !coordinator.is_worker() {
+                let found_count = coordinator.blobs.get_corrupt_count();
+                if std::mem::replace(&mut corrupt_count, found_count) < found_count {
+                    next_version = 0;
+                }
+                let versions = coordinator.read_ledger(|ledger| ledger.list_versions(next_version, usize::MAX))?;
+                let hashes = versions.iter().map(|version| version.manifest.model_hash).chain(state.merge_state);
+                keys.extend(hashes.map(BlobKey::for_version));
+            }
+            keys.retain(|key| !coordinator.blobs.contains_file(*key));
+            if coordinator.repair_blobs(keys).await?.is_empty() {
+                next_version = state.next_version;
+            }
+            Ok::<_, Error>(())
+        };
+        if let Err(error) = repair_copies.await {
+            tracing::debug!(%error, "cannot check this node's copies");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            continue;
+        }
+        let publication =
+            coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.latest_version != latest_version));
+        tokio::time::timeout(REPAIR_INTERVAL, publication).await.ok();
+    }
+}
+
+/// On the leader, replaces the copies of pending uploads whose holders are gone.
+///
+/// It acts on the second sighting, so that a node's restart in the middle of a burst does not double the traffic.
+pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
+    let mut previous_hashes = HashSet::new();
+    loop {
+        tokio::time::sleep(REPAIR_INTERVAL).await;
+        let is_leader = coordinator.consensus.watch_status().borrow().is_leader();
+        let (mut receipts, nodes) =
+            if is_leader { find_exposed_uploads(&coordinator).unwrap_or_default() } else { Default::default() };
+        let hashes = receipts.iter().map(|receipt| receipt.hash).collect();
+        receipts.retain(|receipt| previous_hashes.contains(&receipt.hash));
+        previous_hashes = hashes;
+        if let Err(error) = coordinator.repair_uploads(receipts, &nodes).await {
+            tracing::warn!(%error, "cannot restore the copies of an upload");
+        }
+    }
+}
+
+/// Returns the pending uploads with fewer than f+1 reachable holders, and the membership.
+fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
+    coordinator.read_ledger(|ledger| {
+        let nodes = ledger.list_nodes()?;
+        let reachable: Vec<_> =
+            nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
+        let mut receipts = Vec::new();
+        for receipt in ledger.list_pending_uploads()? {
+            let holders = ledger.get_blob(receipt.hash)?.map(|blob| blob.holders).unwrap_or_default();
+            if reachable.iter().filter(|node| holders.contains(&node.id)).count() < count_required_copies(&nodes) {
+                receipts.push(receipt);
+            }
+        }
+        Ok((receipts, nodes))
+    })
+}

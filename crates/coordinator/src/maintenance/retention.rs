@@ -1,0 +1,127 @@
+//! Deletes resolved and never-committed uploads, refused candidates and replaced merge states.
+//!
+//! `blob::sweep` explains why a deletion cannot race a commit.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pessimist_ledger::Queries;
+
+use crate::StorageConfig;
+use crate::blob::RoundUsage;
+use crate::error::Result;
+use crate::state::{Coordinator, run_blocking};
+
+const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const VERSION_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+const PARTIAL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+
+/// The usage of settled rounds, which no longer changes, and when it was measured.
+type UsageCache = HashMap<u64, (RoundUsage, Instant)>;
+
+pub async fn sweep_uploads(coordinator: Arc<Coordinator>) {
+    let mut cache = UsageCache::new();
+    loop {
+        tokio::time::sleep(UPLOAD_SWEEP_INTERVAL).await;
+        let (coordinator, previous_cache) = (coordinator.clone(), std::mem::take(&mut cache));
+        match run_blocking(move || remove_expired_rounds(&coordinator, previous_cache)).await {
+            Ok(kept) => cache = kept,
+            Err(error) => tracing::debug!(%error, "cannot sweep uploads"),
+        }
+    }
+}
+
+/// Returns the usage of the settled rounds that remain.
+fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Result<UsageCache> {
+    coordinator.partial_uploads.remove_idle_uploads(PARTIAL_UPLOAD_TIMEOUT);
+    let mut rounds = Vec::new();
+    for round in coordinator.blobs.list_upload_rounds()? {
+        if !cache.contains_key(&round) && coordinator.read_ledger(|ledger| ledger.is_round_settled(round))? {
+            cache.insert(round, (coordinator.blobs.measure_round_usage(round)?, Instant::now()));
+        }
+        if let Some((usage, measured_at)) = cache.get(&round) {
+            rounds.push((round, RoundUsage { age: usage.age + measured_at.elapsed(), ..*usage }));
+        }
+    }
+    let kept_count = count_kept_rounds(&rounds, &coordinator.config.storage, coordinator.blobs.measure_free_bytes()?);
+    for (round, _) in &rounds[kept_count..] {
+        coordinator.blobs.remove_round(*round)?;
+        cache.remove(round);
+    }
+    Ok(cache)
+}
+
+/// Returns how many of the settled `rounds`, which are sorted newest first, fit the limits.
+fn count_kept_rounds(rounds: &[(u64, RoundUsage)], limits: &StorageConfig, free_bytes: u64) -> usize {
+    // Resolved uploads are only a convenience, so they get at most a quarter of the space that new ones could use.
+    let used_bytes: u64 = rounds.iter().map(|(_, usage)| usage.size_bytes).sum();
+    let usable_bytes = (free_bytes + used_bytes).saturating_sub(limits.reserved_bytes);
+    let max_bytes = limits.upload_retention_bytes.min(usable_bytes / 4);
+    let max_age = Duration::from_secs(u64::from(limits.upload_retention_hours) * 3600);
+    let mut kept_bytes = 0;
+    let is_kept = |(_, usage): &&(u64, RoundUsage)| {
+        kept_bytes += usage.size_bytes;
+        kept_bytes <= max_bytes && usage.age < max_age
+    };
+    rounds.iter().take_while(is_kept).count()
+}
+
+pub async fn sweep_version_blobs(coordinator: Arc<Coordinator>) {
+    loop {
+        tokio::time::sleep(VERSION_SWEEP_INTERVAL).await;
+        if let Err(error) = remove_unreferenced_blobs(coordinator.clone()).await {
+            tracing::debug!(%error, "cannot sweep version blobs");
+        }
+    }
+}
+
+/// A copy that was counted before the marking belongs to a round that had opened by then, or to the preparation of a
+/// run that had started. Once a later round has opened, no such entry can be committed any more.
+async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> {
+    let marker = coordinator.clone();
+    let hashes = run_blocking(move || {
+        let mut hashes = marker.blobs.list_version_blobs()?;
+        marker.read_ledger(|ledger| {
+            hashes.retain(|hash| matches!(ledger.get_blob(*hash), Ok(None)));
+            Ok(())
+        })?;
+        marker.blobs.mark_version_blobs(&hashes);
+        Ok(hashes)
+    })
+    .await?;
+    coordinator.wait_for_read_barrier().await?;
+    let marked_round = coordinator.read_ledger(|ledger| ledger.get_state())?.last_round;
+    coordinator
+        .wait_for_ledger(|ledger| Ok(ledger.get_state()?.active_round.is_some_and(|round| round > marked_round)))
+        .await;
+    run_blocking(move || {
+        for hash in hashes {
+            if coordinator.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {
+                coordinator.blobs.remove_marked_blob(hash)?;
+            }
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_are_kept_within_the_age_the_byte_limit_and_the_free_space() {
+        let rounds = [1, 2, 3, 4]
+            .map(|hours| (10 - hours, RoundUsage { size_bytes: 100, age: Duration::from_secs(hours * 3600) }));
+        let count_kept = |upload_retention_hours, upload_retention_bytes, free_bytes| {
+            let limits = StorageConfig { upload_retention_hours, upload_retention_bytes, reserved_bytes: 1000 };
+            count_kept_rounds(&rounds, &limits, free_bytes)
+        };
+        assert_eq!(count_kept(5, 400, 10_000), 4);
+        assert_eq!(count_kept(3, 400, 10_000), 2);
+        assert_eq!(count_kept(5, 399, 10_000), 3);
+        assert_eq!(count_kept(5, 400, 1000), 1);
+        assert_eq!(count_kept(5, 400, 0), 0);
+    }
+}

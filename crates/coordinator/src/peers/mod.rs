@@ -1,0 +1,68 @@
+//! The other nodes: their health, the calls to them, and the placement of blobs on them.
+
+mod calls;
+mod health;
+mod monitor;
+mod placement;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+pub use calls::{CopyQuery, CopyReply, PingQuery, PingReply};
+pub use health::{Health, collect_successes};
+pub use monitor::monitor_peers;
+use parking_lot::Mutex;
+use pessimist_ledger::Node;
+use pessimist_protocol::pki::Credentials;
+use pessimist_protocol::tls::create_http_client_builder;
+use pessimist_protocol::wire::NodeHealth;
+pub use placement::compute_hedge_delay;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Every node that this one has heard of, itself included.
+pub struct Peers {
+    http: reqwest::Client,
+    /// Keyed by (name, address). Both stay when a node rejoins under a new ID.
+    peers: Mutex<HashMap<(String, String), Arc<Peer>>>,
+}
+
+pub struct Peer {
+    pub name: String,
+    address: String,
+    http: reqwest::Client,
+    pub health: Arc<Health>,
+    /// The node's own report in the last ping that it answered.
+    pub last_report: Mutex<Option<NodeHealth>>,
+    /// The score requests that this node is waiting for.
+    pub score_request_count: AtomicUsize,
+}
+
+impl Peers {
+    pub fn new(credentials: &Credentials) -> reqwest::Result<Self> {
+        let http = create_http_client_builder(credentials).connect_timeout(CONNECT_TIMEOUT).build()?;
+        Ok(Self { http, peers: Mutex::default() })
+    }
+
+    pub fn get_peer(&self, name: &str, address: &str) -> Arc<Peer> {
+        let create_peer = || Peer {
+            name: name.to_owned(),
+            address: address.to_owned(),
+            http: self.http.clone(),
+            health: Arc::default(),
+            last_report: Mutex::default(),
+            score_request_count: AtomicUsize::new(0),
+        };
+        self.peers
+            .lock()
+            .entry((name.to_owned(), address.to_owned()))
+            .or_insert_with(|| Arc::new(create_peer()))
+            .clone()
+    }
+
+    pub fn get_node_peer(&self, node: &Node) -> Arc<Peer> {
+        self.get_peer(&node.name, &node.address)
+    }
+}

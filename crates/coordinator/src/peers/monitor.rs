@@ -1,0 +1,72 @@
+//! Pings every other member. A reply carries the member's health and the site heartbeats that it received.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pessimist_protocol::wire::{ErrorCode, NodeReport};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Peer;
+use crate::state::{Coordinator, wait_for_change};
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+
+pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
+    let mut status = coordinator.consensus.watch_status();
+    let (mut members, mut tasks) = (Vec::new(), HashMap::new());
+    loop {
+        if status.borrow_and_update().members != members {
+            members = status.borrow().members.clone();
+            let others = members.iter().map(|member| &member.peer).filter(|peer| peer.name != coordinator.config.name);
+            let keys: BTreeSet<_> = others.map(|peer| (peer.name.clone(), peer.api_address.clone())).collect();
+            tasks.retain(|key, _| keys.contains(key));
+            for key in keys {
+                let task = ping_peer(coordinator.clone(), coordinator.peers.get_peer(&key.0, &key.1));
+                tasks.entry(key).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(task)));
+            }
+        }
+        wait_for_change(&mut status).await;
+    }
+}
+
+async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
+    let mut last_answered_start: Option<Instant> = None;
+    loop {
+        let start = Instant::now();
+        // The margin covers the request's delay. A heartbeat that is still missed is replaced by the site's next one.
+        let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + PING_INTERVAL).as_millis() as u64);
+        let result = peer.send_ping(max_age_ms).await.and_then(|reply| match &reply.health.name {
+            name if *name == peer.name => Ok(reply),
+            name => Err(peer.create_error(ErrorCode::Unavailable, format!("node {name} answers at its address"))),
+        });
+        match (peer.health.set_reachable(result.is_ok()), &result) {
+            (true, Ok(_)) => tracing::info!(node = peer.name, "node is reachable again"),
+            (true, Err(error)) => tracing::warn!(node = peer.name, %error, "node is unreachable"),
+            (false, _) => {}
+        }
+        if let Ok(reply) = result {
+            last_answered_start = Some(start);
+            *peer.last_report.lock() = Some(reply.health);
+            for heartbeat in reply.heartbeats {
+                coordinator.heartbeats.record_heartbeat(heartbeat, false);
+            }
+        }
+        tokio::time::sleep(PING_INTERVAL).await;
+    }
+}
+
+impl Coordinator {
+    /// Returns what this node last heard from each member, itself included, sorted by name.
+    pub fn list_node_reports(&self) -> Vec<NodeReport> {
+        let members = self.consensus.get_status().members.into_iter();
+        let addresses: BTreeMap<_, _> = members.map(|member| (member.peer.name, member.peer.api_address)).collect();
+        let create_report = |(name, address): (String, String)| {
+            let peer = self.peers.get_peer(&name, &address);
+            let health =
+                if self.is_own_peer(&peer) { Some(self.get_health()) } else { peer.last_report.lock().clone() };
+            NodeReport { name, is_reachable: peer.health.is_reachable() && health.is_some(), health }
+        };
+        addresses.into_iter().map(create_report).collect()
+    }
+}

@@ -1,0 +1,132 @@
+//! Which nodes hold a blob, and how any node gets one.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Either;
+use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
+use pessimist_protocol::wire::ErrorCode;
+
+use super::{Peer, collect_successes};
+use crate::blob::{BlobError, BlobKey};
+use crate::error::{Error, Result};
+use crate::state::{Coordinator, run_blocking};
+
+/// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
+pub fn compute_hedge_delay(size_bytes: u64) -> Duration {
+    Duration::from_millis(2000 + size_bytes / 10_000)
+}
+
+impl Coordinator {
+    /// Orders `nodes` for the blob `hash`: responsive ones first, then `preferred_ids`, then by rendezvous hashing.
+    ///
+    /// A node that is rejoining is a member under two IDs, and is returned once.
+    pub fn rank_peers(&self, nodes: &[Node], hash: Hash, preferred_ids: &[NodeId]) -> Vec<Arc<Peer>> {
+        let mut candidates: Vec<_> = nodes.iter().map(|node| (node, self.peers.get_node_peer(node))).collect();
+        candidates.sort_by_cached_key(|(node, peer)| {
+            let weight = Hash::from(blake3::keyed_hash(&hash.0, node.name.as_bytes()));
+            (peer.health.get_sort_key(), !preferred_ids.contains(&node.id), node.role == NodeRole::Learner, weight)
+        });
+        let mut names = HashSet::new();
+        candidates.into_iter().filter(|(node, _)| names.insert(&node.name)).map(|(_, peer)| peer).collect()
+    }
+
+    pub fn is_own_peer(&self, peer: &Peer) -> bool {
+        peer.name == self.config.name
+    }
+
+    /// Makes `bytes` durable on f+1 nodes. This node is one of them if `write_own_copy` succeeds.
+    pub async fn store_copies(
+        &self,
+        key: BlobKey,
+        bytes: Bytes,
+        write_own_copy: impl Future<Output = Result<(), BlobError>>,
+    ) -> Result<Blob> {
+        let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
+        let required_count = count_required_copies(&nodes);
+        nodes.retain(|node| key.round.is_some() || node.role != NodeRole::Worker);
+        let (own_id, size_bytes) = (self.get_node_id()?, bytes.len() as u64);
+        let mut write_own_copy = Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?)));
+
+        let nodes = &nodes;
+        let attempts = self.rank_peers(nodes, key.hash, &[own_id]).into_iter().map(|peer| {
+            let (own_copy, bytes) = (write_own_copy.take_if(|_| self.is_own_peer(&peer)), bytes.clone());
+            (peer.health.clone(), async move {
+                let copy = own_copy.map_or_else(|| Either::Right(peer.send_copy(key, bytes)), Either::Left);
+                let node_id = copy.await.inspect_err(|_| peer.health.add_penalty())?;
+                // Comparing the name too keeps two names that lead to one node from counting as two copies.
+                let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
+                is_member.then_some(node_id).ok_or_else(|| peer.create_error(ErrorCode::Unavailable, "it is rejoining"))
+            })
+        });
+        match collect_successes(attempts.collect(), required_count, compute_hedge_delay(size_bytes)).await {
+            Ok(holders) => Ok(Blob { hash: key.hash, size_bytes, holders }),
+            Err(causes) => {
+                let is_disk_full = causes.iter().any(|cause| cause.get_code() == ErrorCode::DiskFull);
+                let code = if is_disk_full { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
+                Err(Error::from_causes(code, &format!("cannot store {required_count} durable copies"), &causes))
+            }
+        }
+    }
+
+    /// Makes a model or a merge state durable on f+1 replicas. The other replicas fetch it after the commit.
+    pub async fn store_version_blob(&self, bytes: Bytes) -> Result<Blob> {
+        let key = BlobKey::for_version(Hash::compute(&bytes));
+        self.version_blobs.get_or_load(key.hash, async { Ok::<_, Error>(bytes.clone()) }).await?;
+        self.store_copies(key, bytes.clone(), self.blobs.write_blob(key, bytes)).await
+    }
+
+    /// Returns a model or a merge state from memory, from the disk or from another node.
+    pub async fn load_version_blob(&self, hash: Hash) -> Result<Bytes> {
+        let key = BlobKey::for_version(hash);
+        let load_bytes = async {
+            match self.blobs.read_blob(key, &self.read_buffers).await {
+                Ok(blob) => Ok(blob.bytes),
+                Err(error) => self.fetch_blob(key, error).await,
+            }
+        };
+        self.version_blobs.get_or_load(hash, load_bytes).await
+    }
+
+    /// Downloads a blob from another node, after reading this node's copy failed with `own_error`.
+    ///
+    /// The error is `not_found` only if every node says that it has no copy.
+    pub async fn fetch_blob(&self, key: BlobKey, own_error: BlobError) -> Result<Bytes> {
+        let (mut nodes, blob) = self.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(key.hash)?)))?;
+        nodes.retain(|node| node.name != self.config.name);
+        let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
+        let attempts = self.rank_peers(&nodes, key.hash, &holders).into_iter().map(|peer| {
+            (peer.health.clone(), async move {
+                let bytes = peer.download_blob(key).await?;
+                run_blocking(move || match Hash::compute(&bytes) {
+                    hash if hash == key.hash => Ok(bytes),
+                    hash => {
+                        Err(peer.create_error(ErrorCode::Unavailable, format!("its copy arrived with hash {hash}")))
+                    }
+                })
+                .await
+            })
+        });
+        let result = collect_successes(attempts.collect(), 1, compute_hedge_delay(size_bytes)).await;
+        result.map(|mut copies| copies.remove(0)).map_err(|mut causes| {
+            causes.push(own_error.into());
+            if causes.iter().all(|cause| cause.get_code() == ErrorCode::NotFound) {
+                Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
+            } else {
+                Error::from_causes(ErrorCode::Unavailable, &format!("cannot fetch blob {}", key.hash), &causes)
+            }
+        })
+    }
+
+    /// Verifies this node's copy of a blob, and replaces a missing or corrupt one.
+    pub async fn ensure_own_copy(&self, key: BlobKey) -> Result<()> {
+        if let Err(error) = self.blobs.confirm_copy(key).await {
+            self.blobs.write_blob(key, self.fetch_blob(key, error).await?).await?;
+            self.metrics.fetched_copies.inc();
+        }
+        Ok(())
+    }
+}

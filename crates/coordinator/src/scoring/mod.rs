@@ -1,0 +1,146 @@
+//! Scores uploads on a round's probes.
+//!
+//! The leader asks a holder for each upload's scores as soon as the upload is committed, so little is left at the seal.
+//! Scores can be recomputed from the upload, so they live only in memory.
+
+mod collector;
+
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+pub use collector::ScoreCollector;
+use parking_lot::Mutex;
+use pessimist_learn::{GlobalModel, MergeState, Probes, score_upload};
+use pessimist_ledger::{Hash, Rejection, RejectionReason};
+use pessimist_protocol::wire::ErrorCode;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OnceCell, Semaphore, oneshot};
+
+use crate::blob::{BlobKey, BufferPool};
+use crate::cache::RecentCache;
+use crate::error::{Error, Result};
+use crate::state::{Coordinator, run_blocking};
+
+/// The nice value of scoring threads. An acknowledgement or a Raft heartbeat is more urgent than a score.
+const SCORING_NICE_VALUE: i32 = 10;
+/// Memory for the uploads that are being scored.
+const SCORING_BUDGET_BYTES: u32 = 200 << 20;
+
+/// Everything that determines a round's probes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProbeKey {
+    pub run: u64,
+    pub round: u64,
+    pub model_hash: Hash,
+    pub merge_state_hash: Option<Hash>,
+    pub reference_digest: Hash,
+    /// Another build may draw other probes.
+    pub software_version: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScoreRequest {
+    pub probes: ProbeKey,
+    pub upload: BlobKey,
+}
+
+/// Encoded `Scores`, or why the upload cannot be merged.
+pub type ScoreOutcome = Result<Bytes, Rejection>;
+
+pub struct Scorer {
+    threads: rayon::ThreadPool,
+    /// One for each thread. Requests queue here, where they hold no memory and can be cancelled.
+    slots: Arc<Semaphore>,
+    buffers: BufferPool,
+    current_round: RecentCache<ProbeKey, Arc<RoundScores>>,
+}
+
+/// A round's probes and this node's results, which a new leader gets without recomputation.
+pub struct RoundScores {
+    pub probes: Probes,
+    outcomes: Mutex<HashMap<Hash, Arc<OnceCell<ScoreOutcome>>>>,
+}
+
+/// Converts the learner's verdict on an upload into the ledger's.
+pub fn create_rejection(error: &pessimist_learn::Error) -> Rejection {
+    let is_non_finite = matches!(error, pessimist_learn::Error::NonFinite(_));
+    let reason = if is_non_finite { RejectionReason::NonFinite } else { RejectionReason::Malformed };
+    Rejection { reason, detail: Some(error.to_string()) }
+}
+
+impl Scorer {
+    pub fn new(thread_count: Option<NonZeroUsize>) -> anyhow::Result<Self> {
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count.map_or(0, NonZeroUsize::get))
+            .thread_name(|_| "scoring".to_owned())
+            // On Linux this affects only the calling thread. It fails if the process is already nicer, which is fine.
+            .start_handler(|_| _ = rustix::process::setpriority_process(None, SCORING_NICE_VALUE))
+            .build()?;
+        Ok(Self {
+            slots: Arc::new(Semaphore::new(threads.current_num_threads())),
+            threads,
+            buffers: BufferPool::new(SCORING_BUDGET_BYTES),
+            current_round: RecentCache::new(1),
+        })
+    }
+}
+
+impl Coordinator {
+    /// Builds the probes that `key` describes, once.
+    pub async fn get_round_scores(&self, key: &ProbeKey) -> Result<Arc<RoundScores>> {
+        self.scorer.current_round.get_or_load(key.clone(), self.build_probes(key)).await
+    }
+
+    async fn build_probes(&self, key: &ProbeKey) -> Result<Arc<RoundScores>> {
+        let context = self.get_run_context(key.run).await?;
+        let reference = context.get_reference_log().await?;
+        if (reference.digest, env!("CARGO_PKG_VERSION")) != (key.reference_digest, &key.software_version) {
+            let message = "its reference log or software version differs from the leader's";
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        let model = self.load_version_blob(key.model_hash).await?;
+        let merge_state = match key.merge_state_hash {
+            Some(hash) => Some(self.load_version_blob(hash).await?),
+            None => None,
+        };
+        let round = key.round;
+        let build = move || {
+            let model = GlobalModel::from_bytes(&model)?;
+            let merge_state = merge_state.as_deref().map(MergeState::from_bytes).transpose()?.unwrap_or_default();
+            Probes::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)
+        };
+        let probes = run_blocking(move || build().map_err(Error::from_invalid_input)).await?;
+        Ok(Arc::new(RoundScores { probes, outcomes: Mutex::default() }))
+    }
+
+    /// Scores an upload on this node, and fetches it first if this node has no valid copy.
+    pub async fn compute_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
+        let round = self.get_round_scores(&request.probes).await?;
+        let outcome = round.outcomes.lock().entry(request.upload.hash).or_default().clone();
+        outcome.get_or_try_init(|| self.run_scoring_job(round, request.upload)).await.cloned()
+    }
+
+    async fn run_scoring_job(&self, round: Arc<RoundScores>, key: BlobKey) -> Result<ScoreOutcome> {
+        let slot = self.scorer.slots.clone().acquire_owned().await;
+        let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.buffers).await {
+            Ok(blob) => (blob.bytes.clone(), Some(blob)),
+            Err(error) => (self.fetch_blob(key, error).await?, None),
+        };
+        let (sender, receiver) = oneshot::channel();
+        let duration_histogram = self.metrics.scoring_seconds.clone();
+        self.scorer.threads.spawn(move || {
+            let start = Instant::now();
+            // An upload that crashes the scorer would do so on every node, so it is rejected like any other defect.
+            let result = catch_unwind(AssertUnwindSafe(|| score_upload(&bytes, &round.probes)))
+                .unwrap_or_else(|_| Err(pessimist_learn::Error::Malformed("scoring the upload panicked".into())));
+            duration_histogram.observe(start.elapsed().as_secs_f64());
+            drop((bytes, own_copy, slot));
+            sender.send(result.map(|scores| scores.to_bytes().into()).map_err(|error| create_rejection(&error))).ok();
+        });
+        receiver.await.map_err(|_| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
+    }
+}

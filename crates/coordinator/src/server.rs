@@ -1,0 +1,89 @@
+//! Starts a node's parts, and stops them together.
+
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use pessimist_consensus::{Consensus, Peer, Role};
+use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
+use pessimist_protocol::tls::{self, TlsListener, bind_listener};
+use tokio::task::JoinSet;
+
+use crate::blob::BlobStore;
+use crate::maintenance::{self, MembershipHook};
+use crate::state::Coordinator;
+use crate::{CoordinatorConfig, NodeConfig, api, driver, peers};
+
+/// Runs a node until `shutdown` completes or one of its parts fails.
+///
+/// With `bootstrap`, it creates the cluster if none of `config.nodes` has ever been in one.
+pub async fn run_coordinator(
+    config: CoordinatorConfig,
+    bootstrap: bool,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&config.credentials_directory)?;
+    let (identity, expected_identity) = (credentials.get_identity(), Identity::new(pki::Role::Node, &config.name));
+    let directory = config.credentials_directory.display();
+    ensure!(
+        identity == expected_identity,
+        "the certificate in {directory} is for {identity}, not for {expected_identity}"
+    );
+    let has_issuing_key = config.credentials_directory.join("ca-key.pem").exists();
+    let authority = has_issuing_key.then(|| Authority::load(&config.credentials_directory)).transpose()?;
+    let address = config.api_listen_address;
+    let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
+    let blobs = BlobStore::open(&config.data_directory, config.storage.reserved_bytes)
+        .with_context(|| format!("cannot open data_directory {}", config.data_directory.display()))?;
+
+    let (hook, membership_requests) = MembershipHook::new();
+    let consensus = Consensus::start(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
+    let listener = TlsListener::new(listener, &credentials);
+    let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
+    tracing::info!(name = coordinator.config.name, %address, "coordinator started");
+
+    let service = api::create_router(coordinator.clone()).into_make_service_with_connect_info::<tls::Peer>();
+    let mut tasks = JoinSet::new();
+    tasks.spawn(api::signal_long_polls(coordinator.clone()));
+    tasks.spawn(peers::monitor_peers(coordinator.clone()));
+    tasks.spawn(driver::drive_while_leader(coordinator.clone()));
+    tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
+    tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
+    tasks.spawn(maintenance::maintain_own_copies(coordinator.clone()));
+    tasks.spawn(maintenance::maintain_upload_copies(coordinator.clone()));
+    tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
+    tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
+    tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));
+
+    // Requests in progress are not awaited: nothing was promised for them, and clients repeat them on another node.
+    let result = tokio::select! {
+        () = shutdown => Ok(()),
+        result = axum::serve(listener, service) => result.context("the HTTP server failed"),
+        // A leader without its driver would stall the run, whereas a node that exits is replaced.
+        outcome = tasks.join_next() => Err(anyhow!("a background task ended: {outcome:?}")),
+    };
+    tasks.shutdown().await;
+    coordinator.consensus.shutdown().await;
+    result
+}
+
+pub(crate) fn create_consensus_config(
+    config: &CoordinatorConfig,
+    credentials: &Credentials,
+    bootstrap: bool,
+) -> anyhow::Result<pessimist_consensus::Config> {
+    let convert_node = |node: &NodeConfig| Peer {
+        name: node.name.clone(),
+        api_address: node.api_address.clone(),
+        consensus_address: node.raft_address.clone(),
+    };
+    let own_node = config.get_own_node()?;
+    Ok(pessimist_consensus::Config {
+        data_directory: config.data_directory.clone(),
+        listen_address: config.raft_listen_address,
+        node: convert_node(own_node),
+        role: if own_node.worker { Role::Worker } else { Role::Voter },
+        peers: config.nodes.iter().filter(|node| !node.worker).map(convert_node).collect(),
+        bootstrap,
+        credentials: credentials.clone(),
+    })
+}

@@ -1,0 +1,173 @@
+//! What the tasks of one node share, and their access to the ledger.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pessimist_consensus::{Consensus, LedgerView, Phase};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Version};
+use pessimist_protocol::pki::{Authority, Credentials};
+use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
+use tokio::sync::watch;
+
+use crate::CoordinatorConfig;
+use crate::blob::{BlobStore, BufferPool, PartialUploads};
+use crate::cache::RecentCache;
+use crate::error::{Error, Result};
+use crate::heartbeats::Heartbeats;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+use crate::run_context::RunContext;
+use crate::scoring::Scorer;
+
+/// Memory for uploads that are being validated and copied: about 8 of 20 MB, as many as the disk has writers.
+const INGEST_BUDGET_BYTES: u32 = 160 << 20;
+/// Memory for blobs that are being read for sites and other nodes.
+const READ_BUDGET_BYTES: u32 = 64 << 20;
+
+pub struct Coordinator {
+    pub config: CoordinatorConfig,
+    pub credentials: Credentials,
+    /// Absent on a node without the issuing key.
+    pub authority: Option<Authority>,
+    pub consensus: Consensus,
+    pub blobs: BlobStore,
+    pub partial_uploads: PartialUploads,
+    pub ingest_buffers: BufferPool,
+    pub read_buffers: BufferPool,
+    pub version_blobs: RecentCache<Hash, Bytes>,
+    /// Keyed by (epoch, run), since a restore can reuse a run number.
+    pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
+    pub peers: Peers,
+    pub heartbeats: Heartbeats,
+    /// Changes when the sites' long polls may have a new answer.
+    pub poll_signal: watch::Sender<()>,
+    pub scorer: Scorer,
+    /// Present while this node is the leader.
+    pub driver_phase: Mutex<Option<DriverPhase>>,
+    pub metrics: Metrics,
+}
+
+/// Returns the Unix time in milliseconds.
+pub fn get_now_ms() -> u64 {
+    convert_to_ms(jiff::Timestamp::now())
+}
+
+pub fn convert_to_ms(timestamp: jiff::Timestamp) -> u64 {
+    timestamp.as_millisecond().max(0) as u64
+}
+
+/// Runs blocking or CPU-bound work outside the async workers. A panic becomes an error.
+pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await?
+}
+
+/// Proposes a command and unwraps the `Response` variant that it is documented to return.
+macro_rules! propose_for {
+    ($variant:ident, $coordinator:expr, $command:expr) => {
+        match $coordinator.propose_command($command).await? {
+            pessimist_ledger::Response::$variant(record) => record,
+            response => unreachable!("expected Response::{}, got {response:?}", stringify!($variant)),
+        }
+    };
+}
+pub(crate) use propose_for;
+
+impl Coordinator {
+    pub fn new(
+        config: CoordinatorConfig,
+        credentials: Credentials,
+        authority: Option<Authority>,
+        blobs: BlobStore,
+        consensus: Consensus,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            peers: Peers::new(&credentials)?,
+            scorer: Scorer::new(config.scoring_thread_count)?,
+            config,
+            credentials,
+            authority,
+            consensus,
+            blobs,
+            partial_uploads: PartialUploads::default(),
+            ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
+            read_buffers: BufferPool::new(READ_BUDGET_BYTES),
+            version_blobs: RecentCache::new(6),
+            run_contexts: RecentCache::new(2),
+            heartbeats: Heartbeats::default(),
+            poll_signal: watch::Sender::new(()),
+            driver_phase: Mutex::default(),
+            metrics: Metrics::default(),
+        })
+    }
+
+    /// Reads one local snapshot of the ledger. It is linearizable only after `wait_for_read_barrier`.
+    pub fn read_ledger<T>(&self, query: impl FnOnce(&LedgerView) -> StoreResult<T>) -> Result<T> {
+        Ok(self.consensus.read(query)??)
+    }
+
+    /// Returns once the local ledger holds every entry that was committed before the call.
+    pub async fn wait_for_read_barrier(&self) -> Result<()> {
+        Ok(self.consensus.wait_for_read_barrier().await?)
+    }
+
+    /// Waits until `condition` holds for the local ledger.
+    pub async fn wait_for_ledger(&self, condition: impl Fn(&LedgerView) -> StoreResult<bool>) {
+        let mut status = self.consensus.watch_status();
+        // A read fails while the node recovers, and the status changes when that ends.
+        while !self.read_ledger(&condition).unwrap_or(false) {
+            wait_for_change(&mut status).await;
+        }
+    }
+
+    /// Commits `command`. A command that the ledger refuses becomes an error.
+    pub async fn propose_command(&self, command: Command) -> Result<Response> {
+        Ok(self.consensus.propose(command).await?.into_result()?)
+    }
+
+    pub fn get_version(&self, version: u64) -> Result<Version> {
+        let record = self.read_ledger(|ledger| ledger.get_version(version))?;
+        record.ok_or_else(|| Error::from_missing_item(format!("version {version}")))
+    }
+
+    /// Returns the ID under which this node's disk is a member. It changes when the node rejoins.
+    pub fn get_node_id(&self) -> Result<NodeId> {
+        let node_id = self.consensus.watch_status().borrow().node_id;
+        node_id.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the node has not joined the cluster yet"))
+    }
+
+    pub fn get_health(&self) -> NodeHealth {
+        let status = self.consensus.get_status();
+        let leader = status.members.iter().find(|member| Some(member.id) == status.leader);
+        let detail = match &status.phase {
+            Phase::Recovering { waiting_for } if waiting_for.is_empty() => {
+                Some("recovering; waiting for a leader".to_owned())
+            }
+            Phase::Recovering { waiting_for } => Some(format!("recovering; waiting for {}", waiting_for.join(", "))),
+            Phase::Joining => Some("joining the cluster".to_owned()),
+            Phase::DiskFull => Some("the disk is full".to_owned()),
+            Phase::Failed { cause } => Some(format!("the storage has failed: {cause}")),
+            Phase::Removed => Some("removed from the cluster".to_owned()),
+            Phase::Ready => leader.is_none().then(|| "no leader is known".to_owned()),
+        };
+        NodeHealth {
+            name: self.config.name.clone(),
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            is_ready: detail.is_none(),
+            detail,
+            leader: leader.map(|member| member.peer.name.clone()),
+            term: status.term,
+            applied_index: status.applied_index,
+            free_disk_bytes: self.blobs.measure_free_bytes().unwrap_or(0),
+            certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
+            driver_phase: *self.driver_phase.lock(),
+        }
+    }
+}
+
+/// Waits for the next value. It never returns after the sender is gone, which happens only during shutdown.
+pub async fn wait_for_change<T>(receiver: &mut watch::Receiver<T>) {
+    if receiver.changed().await.is_err() {
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,114 @@
+//! Lost and corrupt copies, membership changes, and deletion.
+
+use std::fs;
+
+use bytes::Bytes;
+use pessimist_ledger::{Hash, RejectionReason, RoundStatus};
+use pessimist_protocol::wire::PageQuery;
+
+use crate::harness::{Cluster, get_site_id, has_content, wait_until};
+
+async fn list_model_hashes(cluster: &Cluster) -> Vec<Hash> {
+    let versions = cluster.operator.list_versions(PageQuery::default()).await.unwrap();
+    versions.into_iter().map(|version| version.manifest.model_hash).collect()
+}
+
+async fn wait_for_models(cluster: &Cluster, node_index: usize, hashes: &[Hash]) {
+    let has_models = || hashes.iter().all(|hash| has_content(cluster.get_model_path(node_index, *hash), *hash));
+    wait_until("the node has every model", async || has_models().then_some(())).await;
+}
+
+#[tokio::test]
+async fn every_replica_gets_every_version_and_repairs_corrupt_files() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.start_run(2).await;
+    cluster.complete_round(1).await;
+    let upload = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
+    let hashes = list_model_hashes(&cluster).await;
+    for node_index in 0..3 {
+        wait_for_models(&cluster, node_index, &hashes).await;
+    }
+
+    let holder = cluster.list_holders(&upload)[0];
+    cluster.stop_node(holder);
+    fs::write(cluster.get_upload_path(holder, &upload), "corrupt").unwrap();
+    fs::write(cluster.get_model_path(holder, hashes[0]), "corrupt").unwrap();
+    fs::remove_file(cluster.get_model_path(holder, hashes[1])).unwrap();
+    cluster.start_node(holder);
+    let model =
+        cluster.call_available_node(&cluster.sites[0], holder, "GET", "/v1/versions/0/model", Bytes::new()).await;
+    assert_eq!(Hash::compute(&model.unwrap()), hashes[0]);
+    wait_for_models(&cluster, holder, &hashes).await;
+    wait_until("the upload is repaired", async || cluster.list_holders(&upload).contains(&holder).then_some(())).await;
+}
+
+#[tokio::test]
+async fn wiped_replica_has_its_copies_before_it_serves_again() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.start_run(2).await;
+    cluster.complete_round(1).await;
+    let upload = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
+    let holders = cluster.list_holders(&upload);
+    cluster.stop_node(holders[0]);
+    fs::remove_dir_all(&cluster.configs[holders[0]].data_directory).unwrap();
+    cluster.start_node(holders[0]);
+    cluster.wait_until_ready(holders[0]).await;
+    assert!(cluster.list_holders(&upload).len() >= 2);
+    for hash in list_model_hashes(&cluster).await {
+        assert!(has_content(cluster.get_model_path(holders[0], hash), hash));
+    }
+
+    cluster.stop_node(holders[1]);
+    assert_eq!(cluster.complete_round(2).await.version, Some(2));
+    assert_eq!(cluster.operator.get_upload(&get_site_id(0), 2).await.unwrap().version, Some(2));
+}
+
+#[tokio::test]
+async fn copies_move_off_a_removed_node_and_off_an_unreachable_one() {
+    let mut cluster = Cluster::start_with(3, 2, 3, |_| {}).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let bytes = cluster.create_tensors(0, &round).await.to_bytes();
+    let path = format!("/v1/sites/site 0/uploads/1?hash={}&size_bytes={}", Hash::compute(&bytes), bytes.len());
+    let reply = cluster.call_available_node(&cluster.sites[0], 4, "PUT", &path, bytes.into()).await.unwrap();
+    let upload = serde_json::from_slice(&reply).unwrap();
+    let count_holders = |cluster: &Cluster, excluded: &[usize]| {
+        cluster.list_holders(&upload).iter().filter(|holder| !excluded.contains(holder)).count()
+    };
+
+    cluster.operator.remove_node("node-4").await.unwrap();
+    assert!(count_holders(&cluster, &[4]) >= 2);
+    cluster.stop_node(4);
+    let stopped = cluster.list_holders(&upload)[0];
+    cluster.stop_node(stopped);
+    wait_until("the copy is replaced", async || (count_holders(&cluster, &[4, stopped]) >= 2).then_some(())).await;
+    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
+}
+
+#[tokio::test]
+async fn upload_without_any_copy_is_rejected_as_lost() {
+    let mut cluster = Cluster::start_with(1, 0, 3, |_| {}).await;
+    cluster.start_run(1).await;
+    let upload = cluster.send_upload(0, &cluster.wait_until_opened(1).await).await;
+    cluster.stop_node(0);
+    fs::write(cluster.get_upload_path(0, &upload), "corrupt").unwrap();
+    cluster.start_node(0);
+
+    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Refused);
+    assert_eq!(cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap().reason, Some(RejectionReason::BytesLost));
+}
+
+#[tokio::test]
+async fn sweep_deletes_settled_rounds_and_keeps_pending_uploads() {
+    let cluster = Cluster::start_with(3, 0, 3, |config| config.storage.upload_retention_bytes = 0).await;
+    let run = cluster.start_run(1).await;
+    let resolved = cluster.send_upload(0, &cluster.wait_until_opened(1).await).await;
+    cluster.operator.cancel_run(run.run).await.unwrap();
+    cluster.start_run(1).await;
+    let pending = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
+
+    wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
+        .await;
+    assert!(cluster.list_holders(&pending).len() >= 2);
+    assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
+}

@@ -1,0 +1,168 @@
+//! The round driver: publication, the gate, failures of the reference command, and failover.
+
+use std::time::Duration;
+
+use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
+use pessimist_nn::Policy;
+use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
+
+use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
+
+#[tokio::test]
+async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
+    let cluster = Cluster::start(3).await;
+    let run = cluster.start_run(3).await;
+    for (round, score) in [(1, 101), (2, 103), (3, 102)] {
+        cluster.wait_until_opened(round).await;
+        cluster.set_check_behavior(&format!("echo {score}"));
+        assert_eq!(cluster.complete_round(round).await.version, Some(round));
+    }
+    assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(2));
+
+    let site = &cluster.sites[2];
+    let mut parent = None;
+    for text in site.list_manifests(PageQuery::default()).await.unwrap() {
+        let version = Version::parse(text.as_bytes()).unwrap();
+        version.check_parent(parent.as_ref()).unwrap();
+        let uploads = version.parse_upload_list(&site.get_upload_list_bytes(version.manifest.version).await.unwrap());
+        assert_eq!(uploads.unwrap().len(), if parent.is_some() { 2 } else { 0 });
+        site.download_model(&version.manifest).await.unwrap();
+        parent = Some(version);
+    }
+    assert_eq!(parent.unwrap().manifest.version, 3);
+    Policy::from_onnx(&site.download_onnx(2).await.unwrap()).unwrap();
+    let ledger: serde_json::Value = serde_json::from_slice(&cluster.operator.export_ledger().await.unwrap()).unwrap();
+    assert_eq!(ledger["uploads"].as_array().unwrap().len(), 6);
+
+    assert_eq!(cluster.operator.release_version(1).await.unwrap().release, 2);
+    assert_eq!(site.poll_cluster(&PollRequest::default()).await.unwrap().release.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn low_failed_and_hanging_checks_refuse_the_round() {
+    let cluster = Cluster::start(1).await;
+    let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3"));
+    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None).await.unwrap();
+    let cases = [
+        ("echo 97.9", Some(RefusalReason::BelowPrevious)),
+        ("echo nan", Some(RefusalReason::CheckFailed)),
+        ("echo broken >&2; exit 1", Some(RefusalReason::CheckFailed)),
+        ("exec sleep 600", Some(RefusalReason::CheckFailed)),
+        ("echo 98.1", None),
+    ];
+    for (number, (script, expected_reason)) in (1..).zip(cases) {
+        cluster.wait_until_opened(number).await;
+        cluster.set_check_behavior(script);
+        assert_eq!(cluster.complete_round(number).await.reason, expected_reason, "{script}");
+        let upload = cluster.operator.get_upload(&get_site_id(0), number).await.unwrap();
+        assert_eq!(upload.reason, expected_reason.map(|_| RejectionReason::RoundRefused));
+    }
+    assert_eq!(cluster.operator.get_status().await.unwrap().state.latest_version, Some(1));
+}
+
+#[tokio::test]
+async fn invalid_run_inputs_are_named() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let parameters = Cluster::create_run_parameters(1);
+    for (parameters, expected_text) in [
+        (RunParameters { task_text: Some("name = 1".into()), ..parameters.clone() }, "invalid task file"),
+        (
+            RunParameters { task_text: Some(format!("{TASK_TEXT}log = 'absent.csv'")), ..parameters.clone() },
+            "absent.csv",
+        ),
+        (RunParameters { learner_settings: Some(r#"{"sead": 1}"#.into()), ..parameters.clone() }, "sead"),
+        (RunParameters { round_count: 0, ..parameters }, "round_count"),
+    ] {
+        let error = cluster.operator.start_run(parameters, None).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::InvalidRequest));
+        assert!(error.to_string().contains(expected_text), "{error}");
+    }
+
+    cluster.set_check_behavior("echo no simulator >&2; exit 3");
+    let run = cluster.wait_until_finished(cluster.start_run(1).await.run).await;
+    assert_eq!(run.status, RunStatus::Failed);
+    assert!(run.detail.unwrap().contains("no simulator"));
+}
+
+async fn wait_for_hanging_check(cluster: &Cluster) -> usize {
+    wait_until("the leader runs the check", async || {
+        let leader = cluster.find_leader().await;
+        let phase = cluster.operator.get_node_health(cluster.get_address(leader)).await.ok()?.driver_phase;
+        let is_hanging = cluster.directory.path().join("hanging").exists();
+        (is_hanging && matches!(phase, Some(DriverPhase::Merging | DriverPhase::Checking))).then_some(leader)
+    })
+    .await
+}
+
+const HANGING_CHECK: &str = "touch hanging; while grep -q hanging behavior.sh; do sleep 0.1; done; echo 100";
+
+#[tokio::test]
+async fn new_leader_repeats_the_merge_of_a_sealed_round() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.start_run(2).await;
+    let round = cluster.wait_until_opened(1).await;
+    cluster.set_check_behavior(HANGING_CHECK);
+    let uploads = [cluster.send_upload(0, &round).await, cluster.send_upload(1, &round).await];
+    cluster.stop_node(wait_for_hanging_check(&cluster).await);
+    cluster.set_check_behavior("echo 100");
+
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
+    for upload in uploads {
+        let outcome = cluster.operator.get_upload(&upload.receipt.site, 1).await.unwrap();
+        assert_eq!((outcome.receipt, outcome.status), (upload.receipt, UploadStatus::Merged));
+    }
+    assert_eq!(cluster.complete_round(2).await.version, Some(2));
+}
+
+#[tokio::test]
+async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_policy() {
+    let cluster = Cluster::start(1).await;
+    let run = cluster.start_run(2).await;
+    let round = cluster.wait_until_opened(1).await;
+    cluster.set_check_behavior(HANGING_CHECK);
+    cluster.send_upload(0, &round).await;
+    wait_for_hanging_check(&cluster).await;
+    assert_eq!(cluster.operator.cancel_run(run.run).await.unwrap().status, RunStatus::Cancelled);
+    assert_eq!(
+        cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap().reason,
+        Some(RejectionReason::RunFinished)
+    );
+
+    // The old check is still hanging, because this script keeps the word that it waits on.
+    cluster.set_check_behavior("echo 5 # hanging");
+    let task_text = Some(format!("{TASK_TEXT}[[observations]]\nname = 'speed'\nmin = -1.0\nmax = 1.0"));
+    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None).await.unwrap();
+    let mut old_task_round = cluster.wait_until_opened(2).await;
+    assert_eq!(cluster.operator.get_version(1).await.unwrap().manifest.kind, VersionKind::Initial);
+    old_task_round.run = run.run;
+    assert_eq!(cluster.send_upload(0, &old_task_round).await.reason, Some(RejectionReason::WrongTask));
+}
+
+#[tokio::test]
+async fn long_poll_reports_liveness_returns_on_a_new_round_and_never_goes_back() {
+    let cluster = Cluster::start(2).await;
+    let site = &cluster.sites[0];
+    let view = site.poll_cluster(&PollRequest::default()).await.unwrap();
+    let request = PollRequest { revision: Some(view.revision.clone()), wait_ms: 30_000, ..PollRequest::default() };
+    let (next_view, _) = tokio::join!(site.poll_cluster(&request), async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.start_run(1).await
+    });
+    assert_eq!(next_view.unwrap().active_run, Some(1));
+
+    for node_index in 0..3 {
+        wait_until("every node knows the heartbeat", async || {
+            let body =
+                cluster.call_node(&cluster.operator, node_index, "GET", "/v1/sites", Default::default()).await.ok()?;
+            let reports: serde_json::Value = serde_json::from_slice(&body).unwrap();
+            assert!(reports[1]["seen_at_ms"].is_null());
+            reports[0]["seen_at_ms"].as_u64()
+        })
+        .await;
+    }
+
+    cluster.wait_until_opened(1).await;
+    let request = PollRequest { highest_seen: Some(VersionMark { epoch: 0, version: 1 }), ..PollRequest::default() };
+    let result = cluster.call_node(site, 0, "POST", "/v1/poll", serde_json::to_vec(&request).unwrap().into()).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+}
