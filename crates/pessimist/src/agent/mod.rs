@@ -72,11 +72,16 @@ async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Outpu
     if let Some(addresses) = config.replica_addresses {
         token.replica_addresses = addresses;
     }
-    // The key is stored first, so that a retry after a lost reply presents the same key and succeeds.
-    let signing_request = SigningRequest::create_pem(&load_or_create_key(directory)?)?;
+    // The key is new, since an old one may have been stolen. It is stored first, so that a retry after a lost reply
+    // presents it again, and apart, so that a refused token leaves working credentials intact.
+    let pending_directory = directory.join("pending");
+    let key_pem = load_or_create_key(&pending_directory)?;
+    let signing_request = SigningRequest::create_pem(&key_pem)?;
     let options = ClientOptions { proxy: config.proxy, ..ClientOptions::default() };
     let certificate = Client::new(Credentials::from_token(&token)?, options)?.enrol_site(signing_request).await?;
-    let credentials = Credentials::create(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
+    let credentials =
+        Credentials::create(directory, &token.authority_pem, &certificate, &key_pem, &token.replica_addresses)?;
+    std::fs::remove_dir_all(pending_directory)?;
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {
         format!("Enrolled site {site}. Its agent renews the certificate, which is valid until {expires_at}.")

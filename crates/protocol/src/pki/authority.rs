@@ -10,7 +10,7 @@ use rcgen::{
 use time::OffsetDateTime;
 
 use super::identity::CLOCK_SKEW_ALLOWANCE;
-use super::{CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, load_or_create_key, read_text};
+use super::{CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key, read_text};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -67,7 +67,7 @@ impl Authority {
 
     /// Writes `ca.pem` and `ca-key.pem`. A replica's credentials directory needs both in order to enrol and renew.
     pub fn save(&self, directory: &Path) -> Result<(), PkiError> {
-        std::fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let key_pem = self.issuer.key().serialize_pem();
         write_atomically(&directory.join(AUTHORITY_KEY_FILE), key_pem.as_bytes(), PRIVATE_MODE)?;
         Ok(write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), self.certificate_pem.as_bytes(), PUBLIC_MODE)?)

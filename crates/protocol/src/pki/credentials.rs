@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::authority::AUTHORITY_CERTIFICATE_FILE;
 use super::identity::decode_certificate;
-use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, read_text};
+use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, create_directory, read_text};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -43,10 +43,14 @@ struct SharedCredentials {
 pub fn load_or_create_key(directory: &Path) -> Result<String, PkiError> {
     let path = directory.join(KEY_FILE);
     if !path.exists() {
-        std::fs::create_dir_all(directory).map_err(|error| PkiError::from_cause(directory.display(), error))?;
-        write_atomically(&path, rcgen::KeyPair::generate()?.serialize_pem().as_bytes(), PRIVATE_MODE)?;
+        store_key(directory, &rcgen::KeyPair::generate()?.serialize_pem())?;
     }
     read_text(path)
+}
+
+pub fn store_key(directory: &Path, key_pem: &str) -> Result<(), PkiError> {
+    create_directory(directory)?;
+    Ok(write_atomically(&directory.join(KEY_FILE), key_pem.as_bytes(), PRIVATE_MODE)?)
 }
 
 impl Credentials {

@@ -8,10 +8,10 @@ mod credentials;
 mod identity;
 mod token;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, SigningRequest};
-pub use credentials::{Credentials, load_or_create_key};
+pub use credentials::{Credentials, load_or_create_key, store_key};
 pub use identity::{CertificateInfo, Identity, Role};
 pub use token::EnrolmentToken;
 
@@ -38,4 +38,9 @@ impl PkiError {
 
 fn read_text(path: PathBuf) -> Result<String, PkiError> {
     std::fs::read_to_string(&path).map_err(|cause| PkiError::Read { path, cause })
+}
+
+fn create_directory(path: &Path) -> std::io::Result<()> {
+    std::fs::create_dir_all(path)
+        .map_err(|error| std::io::Error::new(error.kind(), format!("cannot create {}: {error}", path.display())))
 }
