@@ -4,6 +4,9 @@ use std::time::{Duration, Instant};
 
 use pessimist_ledger::{Round, SiteProgress};
 
+/// The first cycle of a run also imports the log and prepares the learner, which takes about three more cycles.
+const FIRST_CYCLE_FACTOR: u32 = 4;
+
 #[derive(Clone, Copy)]
 enum Phase {
     /// Includes the import at the start of a run.
@@ -22,14 +25,18 @@ struct Cycle {
 
 #[derive(Default)]
 pub struct ProgressTracker {
+    run: u64,
     cycle: Option<Cycle>,
-    /// How long each phase took the last time.
+    /// How long each phase took the last time in this run.
     durations: [Option<Duration>; 3],
 }
 
 impl ProgressTracker {
     /// Does nothing if the cycle of `round` has already started.
     pub fn start_cycle(&mut self, round: &Round, now: Instant) {
+        if self.run != round.run {
+            *self = Self { run: round.run, ..Self::default() };
+        }
         if self.cycle.as_ref().is_none_or(|cycle| cycle.round != round.round) {
             let (round, base_version) = (round.round, round.base_version);
             self.cycle = Some(Cycle { round, base_version, start: now, phase: Phase::Download, phase_start: now });
@@ -38,7 +45,8 @@ impl ProgressTracker {
 
     pub fn finish_phase(&mut self, now: Instant) {
         let Some(cycle) = &mut self.cycle else { return };
-        self.durations[cycle.phase as usize] = Some(now - cycle.phase_start);
+        let divisor = if self.durations[Phase::Train as usize].is_none() { FIRST_CYCLE_FACTOR } else { 1 };
+        self.durations[cycle.phase as usize] = Some((now - cycle.phase_start) / divisor);
         cycle.phase_start = now;
         match cycle.phase {
             Phase::Download => cycle.phase = Phase::Train,
@@ -61,7 +69,8 @@ impl ProgressTracker {
             round: cycle.round,
             base_version: cycle.base_version,
             elapsed_ms: (now - cycle.start).as_millis() as u64,
-            remaining_ms: Some(remaining.as_millis() as u64),
+            // A guess for the first training would hold rounds open too long (journal/straggler-policy.md).
+            remaining_ms: self.durations[Phase::Train as usize].map(|_| remaining.as_millis() as u64),
         })
     }
 }
