@@ -1,0 +1,18 @@
+//! Tests of the promises that need no processes, sockets or disks.
+//!
+//! [`faults`] and [`stragglers`] run the real ledger, planner and agent decisions on a simulated clock, network and
+//! disks. They assume one agreed log, and [`recovery`] model-checks the part of that assumption that is not plain Raft.
+
+mod checker;
+mod cluster;
+mod driver;
+pub mod faults;
+mod history;
+pub mod recovery;
+mod scheduler;
+mod site;
+pub mod stragglers;
+mod world;
+
+pub use checker::{Promise, Violation};
+pub use world::PlantedBug;

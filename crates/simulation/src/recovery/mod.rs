@@ -1,0 +1,375 @@
+//! An exhaustive model of Raft with disks that roll back, under the rules of `pessimist_consensus::rules`.
+//!
+//! Any node may restart with any older vote and log, an empty disk included, any number of times, as long as at most a
+//! minority has not caught up. Messages may be lost, repeated, reordered or delayed without limit. A reply is counted
+//! when it is sent, so it outlives the rollback of its sender. The numbers of campaigns and entries are bounded.
+//!
+//! Not modelled: membership changes and snapshots. A node that would rejoin under a new ID resumes under its old one
+//! here, which gives it more influence. A restart without a rollback only restricts a node, so it is left out too.
+
+mod state;
+
+use pessimist_consensus::rules::{self, Barrier, BarrierDecision, Fence, Report};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use state::{Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, Recovery, State};
+
+/// A weakened rule. Each one must lead to a violation, which shows that the rule is needed and that the model can fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Flaw {
+    /// The node does not raise its vote to the fence's.
+    NoVoteFence,
+    /// The node votes for candidates whose log is behind the fence.
+    NoLogFence,
+    /// Answers from a majority of recovered peers replace those from all voters.
+    MajorityPoll,
+    /// There is no second poll to detect restarts.
+    SinglePoll,
+    /// An entry from before the restart serves as the barrier.
+    OldBarrier,
+    /// A restarted leader resumes under its old ballot. openraft 0.10 campaigns for a new one instead.
+    LeaderRestore,
+    /// The fence ends when the node holds a current leader's committed entries, even if its log is behind the fence.
+    EarlyFenceEnd,
+    /// A majority may be rolled back at once.
+    MajorityRollback,
+}
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct RecoveryModel {
+    #[arg(long = "replicas", value_parser = clap::value_parser!(u8).range(3..=MAX_NODES as i64))]
+    pub node_count: u8,
+    /// Includes the first leader's.
+    #[arg(long = "campaigns", value_parser = clap::value_parser!(u8).range(1..=MAX_CAMPAIGNS as i64))]
+    pub campaign_limit: u8,
+    #[arg(long = "entries", value_parser = clap::value_parser!(u8).range(1..=MAX_ENTRIES as i64))]
+    pub log_limit: u8,
+    #[arg(long)]
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Step {
+    Campaign { node: usize, ballot: Ballot },
+    RestoreLeader { node: usize },
+    GrantVote { node: usize, campaign: usize },
+    Append { node: usize, campaign: usize },
+    Replicate { node: usize, campaign: usize, length: u8 },
+    Restart { node: usize, vote: Ballot, log: Log },
+    FinishFirstPoll { node: usize },
+    AnswerSecondPoll { node: usize, peer: usize },
+    FinishSecondPoll { node: usize },
+    ReceiveBarrier { node: usize, campaign: usize, length: u8 },
+    EndFence { node: usize },
+}
+
+#[derive(Debug)]
+pub struct Verdict {
+    pub state_count: usize,
+    /// The violated property and a shortest path to it. Nodes are renumbered after each step.
+    pub violation: Option<(&'static str, Vec<Step>)>,
+}
+
+impl RecoveryModel {
+    /// Explores every state, or stops at the first violation.
+    pub fn check_safety(self, thread_count: usize) -> Verdict {
+        let checker = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let violation = checker.discoveries().into_iter().next().map(|(name, path)| (name, path.into_actions()));
+        Verdict { state_count: checker.unique_state_count(), violation }
+    }
+
+    fn has_flaw(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        count * 2 > self.node_count as usize
+    }
+
+    fn may_vote(&self, state: &State, node: usize, candidate_log: Log) -> bool {
+        let candidate_id = state.get_last_log_id(candidate_log);
+        candidate_id >= state.get_last_log_id(state.nodes[node].log)
+            && match state.get_recovery(node) {
+                Some(Recovery::Fenced { last_log_id }) => {
+                    rules::may_vote_for(candidate_id, last_log_id) || self.has_flaw(Flaw::NoLogFence)
+                }
+                recovery => recovery.is_none(),
+            }
+    }
+
+    fn add_raft_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
+        let own = &state.nodes[node];
+        let campaigns = || state.get_campaigns().iter().enumerate();
+        if state.campaign_count < self.campaign_limit {
+            // A ballot names its candidate, so only the same node can use one twice.
+            let is_available =
+                |ballot: &Ballot| campaigns().all(|(index, other)| other.ballot != *ballot || own.is_owner[index]);
+            if self.may_vote(state, node, own.log) {
+                let ballots = (own.vote + 1..=self.campaign_limit).filter(is_available);
+                steps.extend(ballots.map(|ballot| Step::Campaign { node, ballot }));
+            }
+            let was_leader = campaigns()
+                .any(|(index, old)| own.is_owner[index] && old.has_won && !old.is_running && old.ballot == own.vote);
+            if was_leader && self.has_flaw(Flaw::LeaderRestore) {
+                steps.push(Step::RestoreLeader { node });
+            }
+        }
+        for (index, campaign) in campaigns().filter(|(_, campaign)| campaign.ballot >= own.vote) {
+            if campaign.is_running && own.is_owner[index] {
+                if campaign.has_won && own.log.length < self.log_limit {
+                    steps.push(Step::Append { node, campaign: index });
+                }
+            } else if campaign.has_won && !own.is_owner[index] {
+                steps.extend((0..=campaign.log.length).map(|length| Step::Replicate { node, campaign: index, length }));
+            } else if campaign.is_running && self.may_vote(state, node, campaign.log) {
+                steps.push(Step::GrantVote { node, campaign: index });
+            }
+        }
+    }
+
+    fn add_restart_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
+        let own = &state.nodes[node];
+        let behind_count = state.recoveries.iter().flatten().count() + usize::from(own.recovery.is_none());
+        if self.is_majority(behind_count - usize::from(self.has_flaw(Flaw::MajorityRollback))) {
+            return;
+        }
+        // An old disk can hold entries that the node has since replaced. Votes 0 and 1 differ only for the first leader.
+        let prefixes = |log: Log| (0..=log.length).map(move |length| log.get_prefix(length));
+        let mut logs: Vec<Log> = state.get_campaigns().iter().flat_map(|campaign| prefixes(campaign.log)).collect();
+        logs.sort_unstable();
+        logs.dedup();
+        for log in logs.into_iter().filter(|log| state.get_last_log_id(*log) <= state.get_last_log_id(own.log)) {
+            let lowest_vote = state.get_last_log_id(log).0.max(1 - u8::from(own.is_owner[0]));
+            steps.extend((lowest_vote..=own.vote).map(|vote| Step::Restart { node, vote, log }));
+        }
+    }
+
+    fn add_recovery_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
+        let leaders = || state.get_campaigns().iter().enumerate().filter(|(_, campaign)| campaign.has_won);
+        match state.get_recovery(node) {
+            Some(Recovery::Restarted { log_lengths }) => {
+                steps.push(Step::FinishFirstPoll { node });
+                for (campaign, leader) in leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
+                    let first_length = if self.has_flaw(Flaw::OldBarrier) { 1 } else { log_lengths[campaign] + 1 };
+                    let lengths = first_length..=leader.committed_length;
+                    let own_lengths =
+                        lengths.filter(|length| leader.log.get_entries()[*length as usize - 1] as usize == campaign);
+                    steps.extend(own_lengths.map(|length| Step::ReceiveBarrier { node, campaign, length }));
+                }
+            }
+            Some(Recovery::Polling { .. }) => {
+                let index = state.nodes[node].recovery.expect("the node is polling") as usize;
+                let answer_count = state.nodes.iter().filter(|peer| peer.has_reported[index]).count();
+                if answer_count == self.node_count as usize
+                    || (self.has_flaw(Flaw::MajorityPoll) && self.is_majority(answer_count))
+                {
+                    steps.push(Step::FinishSecondPoll { node });
+                } else {
+                    let peers = (0..self.node_count as usize).filter(|peer| self.may_answer(state, index, *peer));
+                    steps.extend(peers.map(|peer| Step::AnswerSecondPoll { node, peer }));
+                }
+            }
+            Some(Recovery::Fenced { .. }) if self.has_flaw(Flaw::EarlyFenceEnd) => {
+                let has_read_index = leaders().any(|(index, leader)| {
+                    let committed = leader.log.get_prefix(leader.committed_length);
+                    let follower_count = state.nodes.iter().filter(|node| node.vote == leader.ballot).count();
+                    leader.is_running
+                        && self.is_majority(follower_count)
+                        && (index == 0 || committed.get_entries().last() == Some(&(index as u8)))
+                        && state.nodes[node].log.starts_with(committed)
+                });
+                steps.extend(has_read_index.then_some(Step::EndFence { node }));
+            }
+            _ => {}
+        }
+    }
+
+    fn start_campaign(state: &mut State, node: usize, has_won: bool) {
+        let index = state.campaign_count as usize;
+        let own = &mut state.nodes[node];
+        state.campaigns[index] =
+            Campaign { ballot: own.vote, log: own.log, committed_length: 0, has_won, is_running: true };
+        state.campaign_count += 1;
+        own.is_owner[index] = true;
+        own.has_granted[index] = true;
+    }
+
+    fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log) {
+        state.stop_campaigns(node);
+        (state.nodes[node].vote, state.nodes[node].log) = (vote, log);
+        let restarted = Some(Recovery::Restarted { log_lengths: state.campaigns.map(|campaign| campaign.log.length) });
+        state.set_recovery(node, restarted);
+        if self.has_flaw(Flaw::SinglePoll) || self.has_flaw(Flaw::MajorityPoll) {
+            return;
+        }
+        // A poller that has yet to hear this node's second answer will see another incarnation, and start again.
+        for poller in 0..self.node_count as usize {
+            if let Some(index) = state.nodes[poller].recovery
+                && matches!(state.get_recovery(poller), Some(Recovery::Polling { .. }))
+                && !state.nodes[node].has_reported[index as usize]
+            {
+                state.set_recovery(poller, restarted);
+            }
+        }
+    }
+
+    fn may_answer(&self, state: &State, recovery_index: usize, peer: usize) -> bool {
+        let peer = &state.nodes[peer];
+        !peer.has_reported[recovery_index] && (peer.recovery.is_none() || !self.has_flaw(Flaw::MajorityPoll))
+    }
+
+    /// Only the running maximum of the answers is kept, which merges states that differ in who reported what.
+    fn add_answer(state: &State, highest: Fence<Ballot, LogId>, peer: usize) -> Fence<Ballot, LogId> {
+        let peer = &state.nodes[peer];
+        let reports = [(highest.vote, highest.last_log_id), (peer.vote, state.get_last_log_id(peer.log))]
+            .map(|(vote, last_log_id)| Some(Report { incarnation: 0, vote, last_log_id }));
+        rules::decide_from_reports(&reports, &reports).expect("both reports are present")
+    }
+
+    fn install_fence(&self, state: &mut State, node: usize, fence: Fence<Ballot, LogId>) {
+        if !self.has_flaw(Flaw::NoVoteFence) {
+            state.raise_vote(node, fence.vote);
+        }
+        state.set_recovery(node, Some(Recovery::Fenced { last_log_id: fence.last_log_id }));
+    }
+
+    /// Takes every step that only counts replies, ends a fence or answers a poll without raising it.
+    /// Taking them early allows more, never less.
+    fn settle_state(&self, state: &mut State) {
+        let nodes = &mut state.nodes[..self.node_count as usize];
+        for (index, campaign) in state.campaigns.iter_mut().enumerate() {
+            if campaign.is_running {
+                campaign.has_won |= self.is_majority(nodes.iter().filter(|node| node.has_granted[index]).count());
+                for length in campaign.committed_length + 1..=campaign.log.length {
+                    let holder_count = nodes.iter().filter(|node| node.acknowledged_length[index] >= length).count();
+                    if self.is_majority(holder_count)
+                        && campaign.log.get_entries()[length as usize - 1] as usize == index
+                    {
+                        campaign.committed_length = length;
+                    }
+                }
+            }
+            if !campaign.is_running && !campaign.has_won {
+                campaign.log = Log::default();
+            }
+            // Forgetting replies that can no longer matter merges equivalent states.
+            for node in nodes.iter_mut() {
+                node.has_granted[index] &= campaign.is_running && !campaign.has_won;
+                let length = &mut node.acknowledged_length[index];
+                let is_own_entry = *length > 0 && campaign.log.get_entries()[*length as usize - 1] as usize == index;
+                if !campaign.is_running || *length <= campaign.committed_length || !is_own_entry {
+                    *length = 0;
+                }
+            }
+        }
+        for node in 0..self.node_count as usize {
+            if let Some(Recovery::Fenced { last_log_id }) = state.get_recovery(node)
+                && state.get_last_log_id(state.nodes[node].log) >= last_log_id
+            {
+                state.set_recovery(node, None);
+            }
+        }
+        for (index, recovery) in state.recoveries.into_iter().enumerate() {
+            let Some(Recovery::Polling { highest }) = recovery else { continue };
+            for peer in 0..self.node_count as usize {
+                let is_answered =
+                    self.may_answer(state, index, peer) && Self::add_answer(state, highest, peer) == highest;
+                state.nodes[peer].has_reported[index] |= is_answered;
+            }
+        }
+        state.nodes[..self.node_count as usize].sort_unstable();
+    }
+}
+
+impl Model for RecoveryModel {
+    type State = State;
+    type Action = Step;
+
+    /// One node leads under ballot 1. Entries that every node holds are left out of the logs.
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        state.nodes[..self.node_count as usize].iter_mut().for_each(|node| node.vote = 1);
+        Self::start_campaign(&mut state, 0, true);
+        self.settle_state(&mut state);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for node in 0..self.node_count as usize {
+            if node > 0 && state.nodes[node] == state.nodes[node - 1] {
+                continue;
+            }
+            if matches!(state.get_recovery(node), None | Some(Recovery::Fenced { .. })) {
+                self.add_raft_steps(state, node, steps);
+            }
+            self.add_restart_steps(state, node, steps);
+            self.add_recovery_steps(state, node, steps);
+        }
+    }
+
+    fn next_state(&self, previous: &State, step: Step) -> Option<State> {
+        let mut state = *previous;
+        match step {
+            Step::Campaign { node, ballot } => {
+                state.raise_vote(node, ballot);
+                Self::start_campaign(&mut state, node, false);
+            }
+            Step::RestoreLeader { node } => Self::start_campaign(&mut state, node, true),
+            Step::GrantVote { node, campaign } => {
+                state.raise_vote(node, previous.campaigns[campaign].ballot);
+                state.nodes[node].has_granted[campaign] = true;
+            }
+            Step::Append { node, campaign } => {
+                let own = &mut state.nodes[node];
+                own.log.push_entry(campaign);
+                own.acknowledged_length[campaign] = own.log.length;
+                state.campaigns[campaign].log = own.log;
+            }
+            Step::Replicate { node, campaign, length } => {
+                state.raise_vote(node, previous.campaigns[campaign].ballot);
+                let prefix = previous.campaigns[campaign].log.get_prefix(length);
+                let own = &mut state.nodes[node];
+                if !own.log.starts_with(prefix) {
+                    own.log = prefix;
+                }
+                own.acknowledged_length[campaign] = own.acknowledged_length[campaign].max(length);
+            }
+            Step::Restart { node, vote, log } => self.restart_node(&mut state, node, vote, log),
+            Step::FinishFirstPoll { node } => {
+                state.set_recovery(node, Some(Recovery::Polling { highest: Fence::default() }))
+            }
+            Step::AnswerSecondPoll { node, peer } => {
+                let Some(Recovery::Polling { highest }) = previous.get_recovery(node) else { return None };
+                let highest = Self::add_answer(previous, highest, peer);
+                state.recoveries[previous.nodes[node].recovery? as usize] = Some(Recovery::Polling { highest });
+            }
+            Step::FinishSecondPoll { node } => {
+                let Some(Recovery::Polling { highest }) = previous.get_recovery(node) else { return None };
+                self.install_fence(&mut state, node, highest);
+            }
+            Step::ReceiveBarrier { node, campaign, length } => {
+                let vote = previous.campaigns[campaign].ballot;
+                let barrier = Barrier { vote, log_id: (vote, length), matched_log_id: Some((0, 0)) };
+                let BarrierDecision::Resume(fence) =
+                    rules::decide_after_barrier(previous.get_last_log_id(previous.nodes[node].log), barrier)
+                else {
+                    unreachable!("every log reaches the empty matched_log_id");
+                };
+                self.install_fence(&mut state, node, fence);
+            }
+            Step::EndFence { node } => state.set_recovery(node, None),
+        }
+        self.settle_state(&mut state);
+        (state != *previous).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("every later leader holds every committed entry", |_, state: &State| {
+                state.has_complete_leaders()
+            }),
+            Property::always("a log ID names one entry", |_, state: &State| state.has_unique_log_ids()),
+            Property::always("every committed entry is on a disk", |_, state: &State| state.has_durable_commits()),
+        ]
+    }
+}

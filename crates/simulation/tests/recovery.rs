@@ -1,0 +1,35 @@
+//! Model checks of restart recovery at sizes that take seconds. docs/guarantees.md has the larger ones.
+
+use pessimist_simulation::recovery::{Flaw, RecoveryModel};
+
+fn find_violation(node_count: u8, campaign_limit: u8, log_limit: u8, flaw: Option<Flaw>) -> Option<String> {
+    let verdict = RecoveryModel { node_count, campaign_limit, log_limit, flaw }.check_safety(4);
+    verdict.violation.map(|violation| format!("{violation:?}"))
+}
+
+#[test]
+fn three_replicas_lose_no_committed_entry() {
+    assert_eq!(find_violation(3, 2, 2, None), None);
+    assert_eq!(find_violation(3, 3, 1, None), None);
+}
+
+#[test]
+fn five_replicas_lose_no_committed_entry_under_one_leader() {
+    assert_eq!(find_violation(5, 1, 2, None), None);
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (node_count, campaign_limit, log_limit, flaw) in [
+        (3, 2, 2, Flaw::NoVoteFence),
+        (3, 2, 1, Flaw::NoLogFence),
+        (3, 2, 2, Flaw::OldBarrier),
+        (3, 2, 2, Flaw::LeaderRestore),
+        (3, 1, 1, Flaw::MajorityRollback),
+        (5, 2, 1, Flaw::MajorityPoll),
+        (5, 1, 1, Flaw::SinglePoll),
+        (5, 1, 1, Flaw::EarlyFenceEnd),
+    ] {
+        assert!(find_violation(node_count, campaign_limit, log_limit, Some(flaw)).is_some(), "{flaw:?} is harmless");
+    }
+}
