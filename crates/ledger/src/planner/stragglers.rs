@@ -37,16 +37,7 @@ pub struct SiteActivity {
 ///
 /// A late site skips the round that will merge its upload. Training again would only supersede that work.
 pub fn should_train(round: &Round, last_receipt: Option<&Receipt>) -> bool {
-    round.status == RoundStatus::Open
-        && last_receipt.is_none_or(|receipt| {
-            round.round > if has_variant("no-skip") { receipt.round } else { receipt.target_round }
-        })
-}
-
-fn has_variant(name: &str) -> bool {
-    static VARIANTS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("STRAGGLER_VARIANTS").unwrap_or_default());
-    VARIANTS.split(',').any(|variant| variant == name)
+    round.status == RoundStatus::Open && last_receipt.is_none_or(|receipt| round.round > receipt.target_round)
 }
 
 /// A live site that is working and has not reported. Times count from the opening of the round.
@@ -106,39 +97,24 @@ pub(super) fn compute_seal_time(
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
             started_this_round: progress.round == round.round,
-            is_last_chance: is_stale(progress.base_version, round.base_version + 1)
-                && (progress.remaining_ms.is_some() || !has_variant("first-cycle")),
+            is_last_chance: is_stale(progress.base_version, round.base_version + 1),
         });
     }
 
-    if has_variant("quorum-only") {
-        return Ok(0);
-    }
-    if has_variant("wait-for-all") && !stragglers.is_empty() {
-        return Ok(clock.opened_at_ms + cap_ms);
-    }
-    let divisor = if has_variant("no-pacing") {
-        u64::MAX
-    } else if has_variant("thirds") {
-        3
-    } else {
-        2
-    };
-    let target_ms = stragglers.iter().map(|straggler| straggler.cycle_ms / divisor).fold(quorum_ms, u64::max);
+    let target_ms = stragglers.iter().map(|straggler| straggler.cycle_ms / 2).fold(quorum_ms, u64::max);
     // The merge is part of the round, so it uses up part of the grace.
     let grace_ms = (target_ms.saturating_mul(timing.grace_percent.into()) / 100).saturating_sub(clock.merge_ms);
     let grace_end_ms = target_ms.saturating_add(grace_ms).max(min_grace_end_ms);
     for straggler in stragglers {
-        let wait_end_ms =
-            if !has_variant("no-last-chance") && straggler.is_last_chance && straggler.arrival_ms <= cap_ms {
-                cap_ms
-            } else if straggler.arrival_ms <= grace_end_ms {
-                grace_end_ms
-            } else if straggler.started_this_round {
-                straggler.arrival_ms / divisor
-            } else {
-                0
-            };
+        let wait_end_ms = if straggler.is_last_chance && straggler.arrival_ms <= cap_ms {
+            cap_ms
+        } else if straggler.arrival_ms <= grace_end_ms {
+            grace_end_ms
+        } else if straggler.started_this_round {
+            straggler.arrival_ms / 2
+        } else {
+            0
+        };
         seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
     }
     Ok(clock.opened_at_ms.saturating_add(seal_ms.min(cap_ms)))
