@@ -1,6 +1,8 @@
 //! The dashboard's read-only pages.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -19,6 +21,8 @@ use crate::page::{render_page, render_table};
 use crate::sites::{find_max_weight, render_evidence_cells, render_sites};
 
 const REFRESH_SECONDS: u32 = 3;
+/// Shorter than the client's retries, so that the page shows an outage instead of loading.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 const CHART_VERSION_COUNT: u64 = 200;
 
 /// Serves the pages under `/{secret}/`. The secret keeps other local users and other websites from reading them.
@@ -31,7 +35,8 @@ pub fn create_dashboard_router(client: Client, secret: &str) -> Router {
 
 async fn serve_overview(State(client): State<Client>) -> Html<String> {
     // Each node answers for itself, so the nodes' health is shown even when the ledger is unavailable.
-    let content = match render_overview(&client).await {
+    let overview = tokio::time::timeout(LEDGER_TIMEOUT, render_overview(&client)).await;
+    let content = match overview.context("no replica with a quorum answered").flatten() {
         Ok(content) => content,
         Err(error) => html! {
             section.bad { "The ledger is unavailable: " (format!("{error:#}")) }

@@ -1,8 +1,94 @@
 //! Commands that run a whole cluster on one machine.
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+mod layout;
+mod night;
+mod outputs;
+mod progress;
+mod supervisor;
+mod task_directory;
 
-pub fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use pessimist_learn::{Method, Settings};
+use pessimist_plant::{Fleet, FleetSettings};
+
+const DEFAULT_ROUND_COUNT: u32 = 40;
+const DEFAULT_REPLICA_COUNT: u8 = 3;
+const DEMO_SITE_COUNT: usize = 12;
+const DEMO_SCALE: f64 = 0.5;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Generate a small fleet, run one night on it, and compare the policy with the best plant's
+    Demo {
+        /// Receives the fleet and the results; the same directory again runs the next night
+        #[arg(long = "output", value_name = "OUT", default_value = "demo")]
+        output_directory: PathBuf,
+    },
+    /// Run one night on this machine, with every replica and site as its own process
+    Local(LocalArguments),
+}
+
+#[derive(clap::Args)]
+pub struct LocalArguments {
+    /// Holds task.toml and sites/<site_id>.parquet or .csv
+    #[arg(value_name = "DIR")]
+    task_directory: PathBuf,
+    /// Receives the results and the cluster's state; the same directory again runs the next night
+    #[arg(long = "output", value_name = "OUT")]
+    output_directory: PathBuf,
+    /// Number of rounds, refused ones included
+    #[arg(long = "rounds", value_name = "COUNT", default_value_t = DEFAULT_ROUND_COUNT)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    round_count: u32,
+    /// Number of replicas; 3 tolerate one failure, and 5 tolerate two
+    #[arg(long = "replicas", value_name = "COUNT", default_value_t = DEFAULT_REPLICA_COUNT)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=7))]
+    replica_count: u8,
+    /// ensemble (the default), or a baseline: ensemble-min, ensemble-mean, fedavg, fedora, single-site
+    #[arg(long, value_name = "NAME")]
+    method: Option<Method>,
+    /// Seed of the learner [default: 0]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Learner settings as a JSON object; see docs/method.md
+    #[arg(long, value_name = "JSON")]
+    settings: Option<String>,
+}
+
+impl LocalArguments {
+    fn parse_settings(&self) -> Result<Settings> {
+        let mut settings: Settings =
+            serde_json::from_str(self.settings.as_deref().unwrap_or("{}")).context("invalid --settings")?;
+        settings.method = self.method.unwrap_or(settings.method);
+        settings.seed = self.seed.unwrap_or(settings.seed);
+        settings.validate()?;
+        Ok(settings)
+    }
+}
+
+pub fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Demo { output_directory } => run_demo(output_directory),
+        Command::Local(arguments) => night::run_night(&arguments),
+    }
+}
+
+fn run_demo(output_directory: PathBuf) -> Result<()> {
+    let task_directory = output_directory.join("fleet");
+    if !Fleet::is_generated(&task_directory) {
+        eprintln!("Generating {DEMO_SITE_COUNT} heating plants in {}", task_directory.display());
+        let settings = FleetSettings { site_count: DEMO_SITE_COUNT, scale: DEMO_SCALE, ..FleetSettings::default() };
+        Fleet::new(settings)?.write_directory(&task_directory)?;
+    }
+    night::run_night(&LocalArguments {
+        task_directory,
+        output_directory,
+        round_count: DEFAULT_ROUND_COUNT,
+        replica_count: DEFAULT_REPLICA_COUNT,
+        method: None,
+        seed: None,
+        settings: None,
+    })
 }

@@ -1,0 +1,139 @@
+//! Creates the certificates and configuration files of a local cluster under OUT/state.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
+use pessimist_ledger::SiteId;
+use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
+use pessimist_site::SiteConfig;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::supervisor::{ProcessKind, ProcessSpec};
+use super::task_directory::TaskDirectory;
+
+/// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
+const PORT_RANGE: Range<u16> = 10_000..32_000;
+const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
+
+/// The replicas' addresses, which the Raft membership pins for later nights.
+#[derive(Serialize, Deserialize)]
+struct Membership {
+    format_version: u32,
+    nodes: Vec<NodeConfig>,
+}
+
+pub struct Layout {
+    pub operator_credentials: Credentials,
+    pub replicas: Vec<ProcessSpec>,
+    pub sites: Vec<ProcessSpec>,
+    /// Excludes a second `local` from the output directory.
+    _lock: File,
+}
+
+impl Layout {
+    /// Keeps the keys and data of earlier nights, and rewrites the certificates and configurations.
+    pub fn prepare(task_directory: &TaskDirectory, output_directory: &Path, replica_count: usize) -> Result<Self> {
+        let output_directory = std::path::absolute(output_directory)?;
+        let (state_directory, log_directory) = (output_directory.join("state"), output_directory.join("logs"));
+        for directory in [&state_directory, &log_directory.join("sites")] {
+            fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        }
+        let lock = File::create(state_directory.join("lock"))?;
+        lock.try_lock().with_context(|| format!("another run is using {}", output_directory.display()))?;
+        let (authority, nodes) = load_or_create_cluster(&state_directory, replica_count)?;
+        let writer = LayoutWriter { task_directory, state_directory, log_directory, authority, nodes };
+
+        let operator_directory = writer.state_directory.join("operator");
+        let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
+        let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
+        let sites = task_directory.site_logs.par_iter().map(|(site, log_path)| writer.write_site(site, log_path));
+        Ok(Self { operator_credentials, replicas, sites: sites.collect::<Result<_>>()?, _lock: lock })
+    }
+}
+
+struct LayoutWriter<'a> {
+    task_directory: &'a TaskDirectory,
+    state_directory: PathBuf,
+    log_directory: PathBuf,
+    authority: Authority,
+    nodes: Vec<NodeConfig>,
+}
+
+impl LayoutWriter<'_> {
+    fn issue_credentials(&self, directory: &Path, role: Role, name: &str) -> Result<Credentials> {
+        let addresses: Vec<String> = self.nodes.iter().map(|node| node.api_address.clone()).collect();
+        let identity = Identity::new(role, name);
+        Ok(self.authority.issue_credentials(directory, &identity, &addresses, DEFAULT_CERTIFICATE_LIFETIME)?)
+    }
+
+    fn write_replica(&self, node: &NodeConfig) -> Result<ProcessSpec> {
+        let directory = self.state_directory.join(&node.name);
+        let config = CoordinatorConfig {
+            name: node.name.clone(),
+            data_directory: directory.join("data"),
+            credentials_directory: directory.join("credentials"),
+            task_directory: self.task_directory.path.clone(),
+            api_listen_address: node.api_address.parse()?,
+            raft_listen_address: node.raft_address.parse()?,
+            scoring_thread_count: None,
+            certificate_lifetime_seconds: None,
+            storage: StorageConfig::default(),
+            nodes: self.nodes.clone(),
+        };
+        self.issue_credentials(&config.credentials_directory, Role::Node, &node.name)?;
+        self.authority.save(&config.credentials_directory)?;
+        let config_path = directory.join("coordinator.toml");
+        fs::write(&config_path, toml::to_string(&config)?)?;
+        let kind = ProcessKind::Replica { address: node.api_address.clone(), data_directory: config.data_directory };
+        Ok(ProcessSpec { kind, config_path, log_path: self.log_directory.join(format!("{}.log", node.name)) })
+    }
+
+    fn write_site(&self, site: &SiteId, site_log_path: &Path) -> Result<ProcessSpec> {
+        let directory = self.state_directory.join("sites").join(site.as_str());
+        let credentials_directory = directory.join("credentials");
+        self.issue_credentials(&credentials_directory, Role::Site, site.as_str())?;
+        let config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log_path.to_owned()]);
+        let config_path = directory.join("site.toml");
+        fs::write(&config_path, toml::to_string(&config)?)?;
+        let log_path = self.log_directory.join("sites").join(format!("{site}.log"));
+        Ok(ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path })
+    }
+}
+
+/// The membership file is written last, so its presence means that the authority is complete.
+fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Result<(Authority, Vec<NodeConfig>)> {
+    let (path, authority_directory) = (state_directory.join("membership.toml"), state_directory.join("authority"));
+    if !path.exists() {
+        Authority::generate()?.save(&authority_directory)?;
+        let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
+        write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
+    }
+    let Membership { format_version, nodes } =
+        toml::from_str(&fs::read_to_string(&path)?).with_context(|| format!("invalid {}", path.display()))?;
+    ensure!(format_version == MEMBERSHIP_FORMAT_VERSION, "{} has unknown format {format_version}", path.display());
+    ensure!(
+        nodes.len() == replica_count,
+        "the cluster in {} has {1} replicas; pass --replicas {1} or another --output",
+        state_directory.display(),
+        nodes.len()
+    );
+    Ok((Authority::load(&authority_directory)?, nodes))
+}
+
+fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {
+    let candidate_ports = PORT_RANGE.map(|_| rand::random_range(PORT_RANGE));
+    let listeners = candidate_ports.filter_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
+    let listeners: Vec<TcpListener> = listeners.take(2 * replica_count).collect();
+    ensure!(listeners.len() == 2 * replica_count, "too few free loopback ports in {PORT_RANGE:?}");
+    let create_node = |(number, pair): (usize, &[TcpListener])| {
+        let (api_address, raft_address) = (pair[0].local_addr()?.to_string(), pair[1].local_addr()?.to_string());
+        Ok(NodeConfig { name: format!("replica-{number}"), api_address, raft_address, worker: false })
+    };
+    (1..).zip(listeners.chunks(2)).map(create_node).collect()
+}

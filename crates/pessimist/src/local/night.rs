@@ -1,0 +1,152 @@
+//! Drives one night of a local cluster through the operator's API.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use pessimist_ledger::{RoundTiming, RunStatus, SiteId, SiteStatus};
+use pessimist_protocol::wire::{PageQuery, RunParameters};
+use pessimist_protocol::{Client, ClientOptions};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::LocalArguments;
+use super::layout::Layout;
+use super::outputs::Outputs;
+use super::progress::Progress;
+use super::supervisor::Supervisor;
+use super::task_directory::TaskDirectory;
+
+/// Dead replicas are restarted, so only paused ones can keep the cluster unavailable for this long.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
+/// Bounds the time from Ctrl-C to the exit when no replica answers.
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const HEALTH_INTERVAL: Duration = Duration::from_secs(2);
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
+    let started_at = Instant::now();
+    let parameters = RunParameters {
+        task_text: None,
+        learner_settings: Some(serde_json::to_string(&arguments.parse_settings()?)?),
+        round_count: arguments.round_count,
+        // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
+        timing: RoundTiming { grace_percent: 100, ..RoundTiming::default() },
+    };
+    let task_directory = TaskDirectory::load(&arguments.task_directory)?;
+    let layout = Layout::prepare(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
+    let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
+    let client = Client::new(layout.operator_credentials.clone(), options)?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut wait_for_signal = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
+
+    eprintln!("Starting {} replicas and {} sites", arguments.replica_count, task_directory.site_logs.len());
+    let progress = Progress::new();
+    let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
+    supervisor.start_processes(&layout.replicas)?;
+    let run_cluster = async {
+        // An agent that the roster does not list exits.
+        supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
+        supervisor.start_processes(&layout.sites)?;
+        supervisor.write_cluster_file()?;
+        supervisor.supervise_during(drive_run(&client, parameters, &progress)).await
+    };
+    let run_result = tokio::select! {
+        result = run_cluster => result,
+        () = wait_for_signal() => Err(anyhow!("the run was cancelled by a signal")),
+    };
+
+    supervisor.stop_sites();
+    let fetch_outputs = supervisor.supervise_during(async {
+        cancel_active_run(&client).await?;
+        Outputs::fetch(&client).await
+    });
+    let outputs = tokio::select! {
+        outputs = fetch_outputs => outputs,
+        () = tokio::time::sleep(CANCEL_TIMEOUT), if run_result.is_err() => Err(anyhow!("no replica answered")),
+        () = wait_for_signal() => Err(anyhow!("stopped by a signal before the results were written")),
+    };
+    drop(supervisor);
+    drop(progress);
+    let write_result = outputs.and_then(|outputs| {
+        outputs.write(&task_directory, &arguments.output_directory, started_at.elapsed())?;
+        outputs.check_outcome()
+    });
+    run_result.and(write_result)
+}
+
+async fn cancel_active_run(client: &Client) -> Result<()> {
+    if let Some(run) = client.get_status().await?.state.active_run {
+        client.cancel_run(run).await?;
+    }
+    Ok(())
+}
+
+async fn drive_run(client: &Client, parameters: RunParameters, progress: &Progress) -> Result<()> {
+    let run = client.start_run(parameters, None).await?;
+    tokio::select! {
+        result = follow_rounds(client, run.run, run.first_round, progress) => result,
+        result = watch_site_health(client, progress) => result,
+    }
+}
+
+/// Cancels the run of a `local` that was killed, and makes the roster equal to the sites that have a log.
+async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<()> {
+    cancel_active_run(client).await?;
+    client.register_sites(task_directory.site_logs.keys().cloned().collect()).await?;
+    for report in client.list_sites().await? {
+        let has_log = task_directory.site_logs.contains_key(&report.site.id);
+        let status = if has_log { SiteStatus::Active } else { SiteStatus::Suspended };
+        if report.site.status != status && report.site.status != SiteStatus::Revoked {
+            client.set_site_status(&report.site.id, status).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, progress: &Progress) -> Result<()> {
+    loop {
+        let run = client.get_run(run_number).await?;
+        for round in client.list_rounds(PageQuery { from: Some(next_round), limit: None }).await? {
+            if round.closed_at_ms.is_some() {
+                progress.print_closed_round(&run, &round);
+                next_round = round.round + 1;
+            } else {
+                progress.show_open_round(&run, &round);
+            }
+        }
+        if run.status != RunStatus::Running {
+            return Ok(());
+        }
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
+}
+
+/// Reports each site that cannot train, and fails when the others are too few for a quorum.
+async fn watch_site_health(client: &Client, progress: &Progress) -> Result<()> {
+    let mut reported_sites: BTreeSet<SiteId> = BTreeSet::new();
+    loop {
+        tokio::time::sleep(HEALTH_INTERVAL).await;
+        let mut problems = Vec::new();
+        for report in client.list_sites().await? {
+            let problem = report.health.and_then(|health| health.problem);
+            if let Some(problem) = problem.filter(|_| report.site.status == SiteStatus::Active) {
+                let line = format!("site {} cannot train: {problem}", report.site.id);
+                if reported_sites.insert(report.site.id) {
+                    progress.print_line(format!("warning: {line}"));
+                }
+                problems.push(line);
+            }
+        }
+        if let (Some(round), Some(first_problem)) = (client.get_status().await?.round, problems.first())
+            && problems.len() as u32 + round.quorum_size > round.roster_size
+        {
+            bail!(
+                "{} of {} sites cannot train, and a round needs {}; {first_problem}",
+                problems.len(),
+                round.roster_size,
+                round.quorum_size
+            );
+        }
+    }
+}

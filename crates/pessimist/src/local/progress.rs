@@ -1,0 +1,51 @@
+//! Progress on standard error: a live line on a terminal, and a line for each closed round everywhere.
+
+use std::time::Instant;
+
+use indicatif::{HumanDuration, ProgressBar};
+use pessimist_ledger::{Round, Run};
+use pessimist_report::{format_score, format_variant};
+
+pub struct Progress {
+    bar: ProgressBar,
+    started_at: Instant,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { bar: ProgressBar::new_spinner(), started_at: Instant::now() }
+    }
+
+    pub fn print_line(&self, line: String) {
+        self.bar.suspend(|| eprintln!("{line}"));
+    }
+
+    pub fn show_open_round(&self, run: &Run, round: &Round) {
+        self.bar.set_message(describe_round(run, round));
+    }
+
+    pub fn print_closed_round(&self, run: &Run, round: &Round) {
+        let mut line = describe_round(run, round);
+        line.extend(round.candidate_score.map(|score| format!(", score {}", format_score(score))));
+        line.extend(round.version.map(|version| format!(", published version {version}")));
+        line.extend(round.reason.map(|reason| format!(", refused: {}", format_variant(reason))));
+        line.extend(round.detail.as_ref().map(|detail| format!(" ({detail})")));
+        let closed_count = round.index_in_run + 1;
+        if closed_count < run.round_count {
+            let remaining = self.started_at.elapsed() / closed_count * (run.round_count - closed_count);
+            line += &format!(", {:#} left", HumanDuration(remaining));
+        }
+        self.print_line(line);
+    }
+}
+
+fn describe_round(run: &Run, round: &Round) -> String {
+    let number = round.index_in_run + 1;
+    format!("round {number}/{}: {}/{} sites", run.round_count, round.reported_count, round.roster_size)
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}

@@ -1,0 +1,186 @@
+//! Starts the cluster's processes, restarts those that die, and keeps cluster.json current.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use pessimist_ledger::SiteId;
+use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
+use serde::Serialize;
+
+use super::progress::Progress;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A process that exits by itself this many times in a row, each within `STARTUP_DURATION`, will not recover.
+const MAX_STARTUP_FAILURE_COUNT: u32 = 10;
+const STARTUP_DURATION: Duration = Duration::from_secs(5);
+/// Sites have their own machines in a deployment. Here they must not starve Raft or scoring.
+const SITE_NICE_VALUE: i32 = 15;
+
+/// Serializes to the fields of a process in cluster.json.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum ProcessKind {
+    Replica { address: String, data_directory: PathBuf },
+    Site { id: SiteId },
+}
+
+pub struct ProcessSpec {
+    pub kind: ProcessKind,
+    pub config_path: PathBuf,
+    pub log_path: PathBuf,
+}
+
+impl ProcessSpec {
+    fn is_site(&self) -> bool {
+        matches!(self.kind, ProcessKind::Site { .. })
+    }
+
+    fn spawn_child(&self, executable: &Path) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(&self.log_path)?;
+        let mut command = Command::new(executable);
+        let arguments: &[&str] = if self.is_site() { &["site"] } else { &["coordinator", "--bootstrap"] };
+        command.args(arguments).arg("--config").arg(&self.config_path);
+        // A separate process group keeps Ctrl-C from the children, which must outlive the run's cancellation.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let is_site = self.is_site();
+        let configure_child = move || {
+            #[cfg(target_os = "linux")]
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            if is_site {
+                // Fails only if this process already has a lower priority.
+                let _ = setpriority_process(None, SITE_NICE_VALUE);
+            }
+            Ok(())
+        };
+        // SAFETY: the closure makes only system calls, which are safe between fork and exec.
+        unsafe { command.pre_exec(configure_child) };
+        command.spawn().with_context(|| format!("cannot start {}", executable.display()))
+    }
+
+    /// Returns the last error that the process printed, with the path of its log.
+    fn describe_failure(&self) -> String {
+        let log = fs::read_to_string(&self.log_path).unwrap_or_default();
+        let last_error = log.rsplit_once("error: ").map_or(log.lines().last().unwrap_or_default(), |(_, text)| text);
+        format!("{} (see {})", last_error.trim(), self.log_path.display())
+    }
+}
+
+struct Process<'a> {
+    spec: &'a ProcessSpec,
+    child: Child,
+    started_at: Instant,
+    startup_failure_count: u32,
+}
+
+/// Stops its processes when dropped. It must stay on the main thread, whose death signals the children.
+pub struct Supervisor<'a> {
+    executable: PathBuf,
+    cluster_path: PathBuf,
+    progress: &'a Progress,
+    processes: Vec<Process<'a>>,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(output_directory: &Path, progress: &'a Progress) -> Result<Self> {
+        let cluster_path = output_directory.join("cluster.json");
+        Ok(Self { executable: std::env::current_exe()?, cluster_path, progress, processes: Vec::new() })
+    }
+
+    pub fn start_processes(&mut self, specs: &'a [ProcessSpec]) -> Result<()> {
+        for spec in specs {
+            let child = spec.spawn_child(&self.executable)?;
+            self.processes.push(Process { spec, child, started_at: Instant::now(), startup_failure_count: 0 });
+        }
+        Ok(())
+    }
+
+    /// Awaits `future`, and restarts the processes that die meanwhile.
+    pub async fn supervise_during<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match tokio::time::timeout(POLL_INTERVAL, &mut future).await {
+                Ok(result) => return result,
+                Err(_) => self.poll_processes()?,
+            }
+        }
+    }
+
+    fn poll_processes(&mut self) -> Result<()> {
+        let mut has_restarted = false;
+        for process in &mut self.processes {
+            if let Some(status) = process.child.try_wait()? {
+                let name = process.spec.log_path.file_stem().unwrap_or_default().display();
+                process.count_exit(status);
+                if process.startup_failure_count >= MAX_STARTUP_FAILURE_COUNT {
+                    bail!("{name} cannot start: {}", process.spec.describe_failure());
+                }
+                self.progress.print_line(format!("{name} stopped ({status}); restarting it"));
+                process.child = process.spec.spawn_child(&self.executable)?;
+                process.started_at = Instant::now();
+                has_restarted = true;
+            }
+        }
+        if has_restarted { self.write_cluster_file() } else { Ok(()) }
+    }
+
+    pub fn write_cluster_file(&self) -> Result<()> {
+        #[derive(Serialize)]
+        struct Entry<'a> {
+            pid: u32,
+            #[serde(flatten)]
+            kind: &'a ProcessKind,
+        }
+        let list_entries = |is_site: bool| -> Vec<Entry> {
+            let processes = self.processes.iter().filter(|process| process.spec.is_site() == is_site);
+            processes.map(|process| Entry { pid: process.child.id(), kind: &process.spec.kind }).collect()
+        };
+        let cluster = serde_json::json!({ "replicas": list_entries(false), "sites": list_entries(true) });
+        Ok(write_atomically(&self.cluster_path, &serde_json::to_vec_pretty(&cluster)?, PUBLIC_MODE)?)
+    }
+
+    /// Sends SIGTERM to the selected processes, and SIGKILL to those that remain after `STOP_TIMEOUT`.
+    fn stop_processes(&mut self, is_selected: impl Fn(&ProcessSpec) -> bool) {
+        let mut children: Vec<Child> =
+            self.processes.extract_if(.., |process| is_selected(process.spec)).map(|process| process.child).collect();
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for signal in [Signal::TERM, Signal::KILL] {
+            children.retain_mut(is_running);
+            for child in &children {
+                // Fails only if the group has just exited.
+                let _ = kill_process_group(Pid::from_child(child), signal);
+            }
+            while children.iter_mut().any(is_running) && (signal == Signal::KILL || Instant::now() < deadline) {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+    }
+
+    pub fn stop_sites(&mut self) {
+        self.stop_processes(ProcessSpec::is_site);
+    }
+}
+
+fn is_running(child: &mut Child) -> bool {
+    matches!(child.try_wait(), Ok(None))
+}
+
+impl Process<'_> {
+    /// Death by a signal is a fault from outside, and is not counted as a failure to start.
+    fn count_exit(&mut self, status: ExitStatus) {
+        let is_startup_failure =
+            status.code().is_some_and(|code| code != 0) && self.started_at.elapsed() < STARTUP_DURATION;
+        self.startup_failure_count = if is_startup_failure { self.startup_failure_count + 1 } else { 0 };
+    }
+}
+
+impl Drop for Supervisor<'_> {
+    fn drop(&mut self) {
+        self.stop_processes(|_| true);
+    }
+}
