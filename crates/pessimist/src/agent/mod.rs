@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key};
+use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site::{SiteConfig, run_agent};
 use serde_json::json;
@@ -79,8 +79,8 @@ async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Outpu
     let signing_request = SigningRequest::create_pem(&key_pem)?;
     let options = ClientOptions { proxy: config.proxy, ..ClientOptions::default() };
     let certificate = Client::new(Credentials::from_token(&token)?, options)?.enrol_site(signing_request).await?;
-    let credentials =
-        Credentials::create(directory, &token.authority_pem, &certificate, &key_pem, &token.replica_addresses)?;
+    store_key(directory, &key_pem)?;
+    let credentials = Credentials::create(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
     std::fs::remove_dir_all(pending_directory)?;
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {

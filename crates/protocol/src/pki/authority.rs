@@ -10,7 +10,10 @@ use rcgen::{
 use time::OffsetDateTime;
 
 use super::identity::CLOCK_SKEW_ALLOWANCE;
-use super::{CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key, read_text};
+use super::{
+    CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
+    read_text,
+};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
