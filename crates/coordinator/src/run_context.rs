@@ -7,7 +7,7 @@ use pessimist_check::ReferenceCheck;
 use pessimist_learn::{Settings, UploadLayout, get_upload_layout};
 use pessimist_ledger::{Hash, Queries, RunSpec};
 use pessimist_protocol::wire::RunParameters;
-use pessimist_task::{Log, LogFormat, Task, import_log};
+use pessimist_task::{Log, LogFormat, Task, import_log, read_text_file};
 use tokio::sync::OnceCell;
 
 use crate::error::{Error, Result};
@@ -46,7 +46,7 @@ pub async fn create_run_spec(parameters: RunParameters, task_directory: &Path) -
         Some(text) => text,
         None => {
             let path = task_directory.join("task.toml");
-            let text = tokio::fs::read_to_string(&path).await;
+            let text = read_text_file(&path);
             text.map_err(|error| Error::from_invalid_input(format!("cannot read {}: {error}", path.display())))?
         }
     };

@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use pessimist_consensus::{Consensus, Peer, Role};
 use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
 use pessimist_protocol::tls::{self, TlsListener, bind_listener};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::JoinSet;
 
 use crate::blob::BlobStore;
@@ -30,6 +31,10 @@ pub async fn run_coordinator(
     );
     let has_issuing_key = config.credentials_directory.join("ca-key.pem").exists();
     let authority = has_issuing_key.then(|| Authority::load(&config.credentials_directory)).transpose()?;
+    // Each site needs two connections and a file, so 1,000 sites exceed the usual soft limit of 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")?;
     let address = config.api_listen_address;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
     let blobs = BlobStore::open(&config.data_directory, config.storage.reserved_bytes)

@@ -93,7 +93,7 @@ impl Coordinator {
             ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
             read_buffers: BufferPool::new(READ_BUDGET_BYTES),
             version_blobs: RecentCache::new(6),
-            run_contexts: RecentCache::new(2),
+            run_contexts: RecentCache::new(4),
             heartbeats: Heartbeats::default(),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),

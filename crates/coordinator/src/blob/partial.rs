@@ -11,12 +11,18 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use pessimist_ledger::SiteId;
-use tokio::sync::{Notify, OwnedMutexGuard};
+use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
 
 use super::{BlobError, BlobKey, BlobStore, BlobWriter, StagedBlob};
 
+/// A site's further requests wait, since each one reserves disk space that other sites may need.
+const MAX_REQUESTS_PER_SITE: usize = 4;
+
 #[derive(Default)]
-pub struct PartialUploads(Mutex<HashMap<SiteId, Arc<Transfer>>>);
+pub struct PartialUploads {
+    transfers: Mutex<HashMap<SiteId, Arc<Transfer>>>,
+    request_slots: Mutex<HashMap<SiteId, Arc<Semaphore>>>,
+}
 
 struct Transfer {
     key: BlobKey,
@@ -43,7 +49,7 @@ impl Transfer {
 
 impl PartialUploads {
     fn find_transfer(&self, site: &SiteId, key: BlobKey) -> Option<Arc<Transfer>> {
-        self.0.lock().get(site).filter(|transfer| transfer.key == key).cloned()
+        self.transfers.lock().get(site).filter(|transfer| transfer.key == key).cloned()
     }
 
     /// Returns the offset at which `site` can resume `key`, and stops any request that is still receiving it.
@@ -64,12 +70,15 @@ impl PartialUploads {
         offset: u64,
         body: &mut (impl Stream<Item = Result<Bytes, E>> + Unpin),
     ) -> Result<StagedBlob, BlobError> {
+        let create_slots = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_SITE));
+        let request_slots = self.request_slots.lock().entry(site.clone()).or_insert_with(create_slots).clone();
+        let _request_slot = request_slots.acquire().await;
         let (transfer, mut slot) = if offset == 0 {
             let writer = Arc::new(tokio::sync::Mutex::new(Some(store.create_writer(key, size_bytes).await?)));
             let slot = writer.clone().lock_owned().await;
             let last_used = Mutex::new(Instant::now());
             let transfer = Arc::new(Transfer { key, size_bytes, writer, interruption: Notify::new(), last_used });
-            self.0.lock().insert(site.clone(), transfer.clone());
+            self.transfers.lock().insert(site.clone(), transfer.clone());
             (transfer, slot)
         } else {
             let transfer = self.find_transfer(site, key).filter(|transfer| transfer.size_bytes == size_bytes);
@@ -93,7 +102,7 @@ impl PartialUploads {
     }
 
     fn remove_transfer(&self, site: &SiteId, transfer: &Arc<Transfer>) {
-        let mut transfers = self.0.lock();
+        let mut transfers = self.transfers.lock();
         if transfers.get(site).is_some_and(|current| Arc::ptr_eq(current, transfer)) {
             transfers.remove(site);
         }
@@ -102,6 +111,8 @@ impl PartialUploads {
     /// Deletes the partial uploads that no request has continued for `max_idle_time`.
     pub fn remove_idle_uploads(&self, max_idle_time: Duration) {
         let is_in_use = |transfer: &Transfer| transfer.writer.try_lock().is_err();
-        self.0.lock().retain(|_, transfer| is_in_use(transfer) || transfer.last_used.lock().elapsed() < max_idle_time);
+        self.transfers
+            .lock()
+            .retain(|_, transfer| is_in_use(transfer) || transfer.last_used.lock().elapsed() < max_idle_time);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A node may have counted a file as a copy for a ledger entry that is not committed yet. No clock can bound that
 //! interval, so deletion relies on ledger facts alone:
-//! - Uploads are deleted by round, once the ledger can no longer accept an upload of that round as pending.
+//! - An upload is deleted once it is resolved, or once the ledger can no longer accept one of its round as pending.
 //! - A version blob is marked first, and deleted only if nothing has counted it as a copy since.
 
 use std::path::Path;
@@ -39,6 +39,14 @@ impl BlobStore {
 
     pub fn remove_round(&self, round: u64) -> io::Result<()> {
         fs::remove_dir_all(self.0.uploads_directory.join(round.to_string()))
+    }
+
+    /// Deletes an upload, if this node has it.
+    pub fn remove_upload(&self, round: u64, hash: Hash) -> io::Result<()> {
+        match fs::remove_file(self.get_path(BlobKey::for_upload(round, hash))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     pub fn list_version_blobs(&self) -> io::Result<Vec<Hash>> {

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::Queries;
+use pessimist_ledger::{Queries, UploadStatus};
 
 use crate::StorageConfig;
 use crate::blob::RoundUsage;
@@ -35,6 +35,7 @@ pub async fn sweep_uploads(coordinator: Arc<Coordinator>) {
 /// Returns the usage of the settled rounds that remain.
 fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Result<UsageCache> {
     coordinator.partial_uploads.remove_idle_uploads(PARTIAL_UPLOAD_TIMEOUT);
+    let last_round = coordinator.read_ledger(|ledger| ledger.get_state())?.last_round;
     let mut rounds = Vec::new();
     for round in coordinator.blobs.list_upload_rounds()? {
         if !cache.contains_key(&round) && coordinator.read_ledger(|ledger| ledger.is_round_settled(round))? {
@@ -42,17 +43,27 @@ fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Re
         }
         if let Some((usage, measured_at)) = cache.get(&round) {
             rounds.push((round, RoundUsage { age: usage.age + measured_at.elapsed(), ..*usage }));
+        } else if round < last_round {
+            rounds.push((round, coordinator.blobs.measure_round_usage(round)?));
         }
     }
     let kept_count = count_kept_rounds(&rounds, &coordinator.config.storage, coordinator.blobs.measure_free_bytes()?);
-    for (round, _) in &rounds[kept_count..] {
-        coordinator.blobs.remove_round(*round)?;
-        cache.remove(round);
+    for &(round, _) in &rounds[kept_count..] {
+        if cache.remove(&round).is_some() {
+            coordinator.blobs.remove_round(round)?;
+            continue;
+        }
+        // While candidates are refused, no round settles, because late uploads do not go stale.
+        for upload in coordinator.read_ledger(|ledger| ledger.list_round_uploads(round, None, usize::MAX))? {
+            if upload.status != UploadStatus::Pending {
+                coordinator.blobs.remove_upload(round, upload.receipt.hash)?;
+            }
+        }
     }
     Ok(cache)
 }
 
-/// Returns how many of the settled `rounds`, which are sorted newest first, fit the limits.
+/// Returns how many of the closed `rounds`, which are sorted newest first, fit the limits.
 fn count_kept_rounds(rounds: &[(u64, RoundUsage)], limits: &StorageConfig, free_bytes: u64) -> usize {
     // Resolved uploads are only a convenience, so they get at most a quarter of the space that new ones could use.
     let used_bytes: u64 = rounds.iter().map(|(_, usage)| usage.size_bytes).sum();

@@ -20,7 +20,10 @@ use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
 pub use placement::compute_hedge_delay;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that delivers nothing for this long is dropped. After a partition heals, a new connection works at once,
+/// whereas an old one waits for its retransmission timer, which has been doubling.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Every node that this one has heard of, itself included.
 pub struct Peers {
@@ -42,7 +45,12 @@ pub struct Peer {
 
 impl Peers {
     pub fn new(credentials: &Credentials) -> reqwest::Result<Self> {
-        let http = create_http_client_builder(credentials).connect_timeout(CONNECT_TIMEOUT).build()?;
+        let http = create_http_client_builder(credentials)
+            .connect_timeout(CONNECTION_TIMEOUT)
+            .tcp_user_timeout(CONNECTION_TIMEOUT)
+            .tcp_keepalive(KEEPALIVE_INTERVAL)
+            .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
+            .build()?;
         Ok(Self { http, peers: Mutex::default() })
     }
 

@@ -24,6 +24,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long a sealed round waits for an upload whose holders are all unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout also passes while this process is paused, so several more attempts must fail after it.
+const MAX_OVERDUE_FAILURE_COUNT: u32 = 8;
 
 type Outcome = Result<Arc<Scores>, Rejection>;
 
@@ -92,13 +94,16 @@ async fn obtain_scores(
     request: ScoreRequest,
     sealed_at: Arc<OnceLock<Instant>>,
 ) -> Outcome {
+    let mut failure_count = 0;
     loop {
         let error = match ask_holders(&coordinator, &request).await {
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
         let is_lost = error.get_code() == ErrorCode::NotFound;
-        if sealed_at.get().is_some_and(|sealed_at| is_lost || sealed_at.elapsed() > UNREACHABLE_TIMEOUT) {
+        let is_overdue = sealed_at.get().is_some_and(|sealed_at| sealed_at.elapsed() > UNREACHABLE_TIMEOUT);
+        failure_count += u32::from(is_overdue);
+        if (is_lost && sealed_at.get().is_some()) || failure_count > MAX_OVERDUE_FAILURE_COUNT {
             tracing::error!(hash = %request.upload.hash, %error, "an acknowledged upload is lost");
             return Err(Rejection { reason: RejectionReason::BytesLost, detail: Some(error.to_string()) });
         }

@@ -112,3 +112,18 @@ async fn sweep_deletes_settled_rounds_and_keeps_pending_uploads() {
     assert!(cluster.list_holders(&pending).len() >= 2);
     assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
 }
+
+#[tokio::test]
+async fn sweep_deletes_the_resolved_uploads_of_a_round_that_still_takes_late_ones() {
+    let cluster = Cluster::start_with(1, 0, 5, |config| config.storage.upload_retention_bytes = 0).await;
+    cluster.start_run(2).await;
+    let round = cluster.wait_until_opened(1).await;
+    cluster.set_check_behavior("echo 0");
+    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Refused);
+    let late = cluster.send_upload(4, &round).await;
+    let resolved = cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap();
+
+    wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
+        .await;
+    assert_eq!(cluster.list_holders(&late), [0]);
+}
