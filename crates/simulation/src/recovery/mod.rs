@@ -89,12 +89,9 @@ impl RecoveryModel {
     fn may_vote(&self, state: &State, node: usize, candidate_log: Log) -> bool {
         let candidate_id = state.get_last_log_id(candidate_log);
         candidate_id >= state.get_last_log_id(state.nodes[node].log)
-            && match state.get_recovery(node) {
-                Some(Recovery::Fenced { last_log_id }) => {
-                    rules::may_vote_for(candidate_id, last_log_id) || self.has_flaw(Flaw::NoLogFence)
-                }
-                recovery => recovery.is_none(),
-            }
+            && state
+                .get_fence_log_id(node)
+                .is_some_and(|fence| rules::may_vote_for(candidate_id, fence) || self.has_flaw(Flaw::NoLogFence))
     }
 
     fn add_raft_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
@@ -180,7 +177,8 @@ impl RecoveryModel {
                 });
                 steps.extend(has_read_index.then_some(Step::EndFence { node }));
             }
-            _ => {}
+            Some(Recovery::Fenced { .. }) => steps.push(Step::FinishFirstPoll { node }),
+            None => {}
         }
     }
 
@@ -205,10 +203,11 @@ impl RecoveryModel {
         // A poller that has yet to hear this node's second answer will see another incarnation, and start again.
         for poller in 0..self.node_count as usize {
             if let Some(index) = state.nodes[poller].recovery
-                && matches!(state.get_recovery(poller), Some(Recovery::Polling { .. }))
+                && let Some(Recovery::Polling { fence_log_id, .. }) = state.get_recovery(poller)
                 && !state.nodes[node].has_reported[index as usize]
             {
-                state.set_recovery(poller, restarted);
+                let fenced = fence_log_id.map(|last_log_id| Recovery::Fenced { last_log_id });
+                state.set_recovery(poller, fenced.or(restarted));
             }
         }
     }
@@ -263,14 +262,15 @@ impl RecoveryModel {
             }
         }
         for node in 0..self.node_count as usize {
-            if let Some(Recovery::Fenced { last_log_id }) = state.get_recovery(node)
+            if state.nodes[node].recovery.is_some()
+                && let Some(last_log_id) = state.get_fence_log_id(node)
                 && state.get_last_log_id(state.nodes[node].log) >= last_log_id
             {
                 state.set_recovery(node, None);
             }
         }
         for (index, recovery) in state.recoveries.into_iter().enumerate() {
-            let Some(Recovery::Polling { highest }) = recovery else { continue };
+            let Some(Recovery::Polling { highest, .. }) = recovery else { continue };
             for peer in 0..self.node_count as usize {
                 let is_answered =
                     self.may_answer(state, index, peer) && Self::add_answer(state, highest, peer) == highest;
@@ -299,7 +299,7 @@ impl Model for RecoveryModel {
             if node > 0 && state.nodes[node] == state.nodes[node - 1] {
                 continue;
             }
-            if matches!(state.get_recovery(node), None | Some(Recovery::Fenced { .. })) {
+            if state.get_fence_log_id(node).is_some() {
                 self.add_raft_steps(state, node, steps);
             }
             self.add_restart_steps(state, node, steps);
@@ -335,17 +335,27 @@ impl Model for RecoveryModel {
                 own.acknowledged_length[campaign] = own.acknowledged_length[campaign].max(length);
             }
             Step::Restart { node, vote, log } => self.restart_node(&mut state, node, vote, log),
-            Step::FinishFirstPoll { node } => {
-                state.set_recovery(node, Some(Recovery::Polling { highest: Fence::default() }))
-            }
+            Step::FinishFirstPoll { node } => state.set_recovery(
+                node,
+                Some(Recovery::Polling { highest: Fence::default(), fence_log_id: previous.get_fence_log_id(node) }),
+            ),
             Step::AnswerSecondPoll { node, peer } => {
-                let Some(Recovery::Polling { highest }) = previous.get_recovery(node) else { return None };
+                let Some(Recovery::Polling { highest, fence_log_id }) = previous.get_recovery(node) else {
+                    return None;
+                };
                 let highest = Self::add_answer(previous, highest, peer);
-                state.recoveries[previous.nodes[node].recovery? as usize] = Some(Recovery::Polling { highest });
+                state.recoveries[previous.nodes[node].recovery? as usize] =
+                    Some(Recovery::Polling { highest, fence_log_id });
             }
             Step::FinishSecondPoll { node } => {
-                let Some(Recovery::Polling { highest }) = previous.get_recovery(node) else { return None };
-                self.install_fence(&mut state, node, highest);
+                let Some(Recovery::Polling { highest, fence_log_id }) = previous.get_recovery(node) else {
+                    return None;
+                };
+                match fence_log_id {
+                    Some(previous) => state
+                        .set_recovery(node, Some(Recovery::Fenced { last_log_id: previous.min(highest.last_log_id) })),
+                    None => self.install_fence(&mut state, node, highest),
+                }
             }
             Step::ReceiveBarrier { node, campaign, length } => {
                 let vote = previous.campaigns[campaign].ballot;

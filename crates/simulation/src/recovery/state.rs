@@ -71,9 +71,11 @@ pub enum Recovery {
     Restarted {
         log_lengths: [u8; MAX_CAMPAIGNS],
     },
-    /// Between the first poll and the end of the second. Holds the maximum of the answers.
+    /// Between the first poll and the end of the second. Holds the maximum of the answers, and the fence of a node
+    /// that polls again in order to lower it. Such a node keeps handling Raft messages.
     Polling {
         highest: Fence<Ballot, LogId>,
+        fence_log_id: Option<LogId>,
     },
     Fenced {
         last_log_id: LogId,
@@ -99,6 +101,16 @@ impl State {
 
     pub fn get_recovery(&self, node: usize) -> Option<Recovery> {
         self.nodes[node].recovery.and_then(|index| self.recoveries[index as usize])
+    }
+
+    /// Returns the log ID that candidates must reach, or `None` while the node ignores Raft messages.
+    pub fn get_fence_log_id(&self, node: usize) -> Option<LogId> {
+        match self.get_recovery(node) {
+            None => Some((0, 0)),
+            Some(Recovery::Restarted { .. }) => None,
+            Some(Recovery::Polling { fence_log_id, .. }) => fence_log_id,
+            Some(Recovery::Fenced { last_log_id }) => Some(last_log_id),
+        }
     }
 
     /// Moves the node's recovery to another phase, or ends it.
