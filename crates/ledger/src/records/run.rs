@@ -66,7 +66,7 @@ impl Default for RoundTiming {
         Self {
             quorum_timeout_ms: 900_000,
             straggler_cap_ms: 120_000,
-            grace_percent: 20,
+            grace_percent: 15,
             min_grace_ms: 200,
             liveness_timeout_ms: 10_000,
             training_timeout_ms: 600_000,

@@ -4,6 +4,15 @@ use pessimist_ledger::*;
 
 pub const CHECK_ID: &str = "check";
 pub const INITIAL_SCORE: f64 = 100.0;
+/// Fixed, so that tuning the defaults changes no expected value.
+pub const TIMING: RoundTiming = RoundTiming {
+    quorum_timeout_ms: 900_000,
+    straggler_cap_ms: 120_000,
+    grace_percent: 20,
+    min_grace_ms: 200,
+    liveness_timeout_ms: 10_000,
+    training_timeout_ms: 600_000,
+};
 
 pub fn get_site_id(index: usize) -> SiteId {
     format!("site-{index:04}").parse().unwrap()
@@ -24,7 +33,7 @@ pub fn create_spec(task_text: &str, round_count: u32) -> RunSpec {
         learner_settings: "{}".into(),
         model_signature: "2x64".into(),
         round_count,
-        timing: RoundTiming::default(),
+        timing: TIMING,
     }
 }
 

@@ -73,7 +73,7 @@ fn round_lasts_half_the_cycle_of_a_slow_site() {
 
 #[test]
 fn site_about_to_go_stale_is_awaited_up_to_the_cap() {
-    let cap_ms = QUORUM_MS + RoundTiming::default().straggler_cap_ms;
+    let cap_ms = QUORUM_MS + TIMING.straggler_cap_ms;
     assert_eq!(measure_seal_time(describe_work(2, 20_000, 50_000)), cap_ms);
     assert_eq!(measure_seal_time(describe_work(2, 0, cap_ms + 100)), QUORUM_MS);
     assert_eq!(measure_seal_time(describe_work(1, 20_000, 50_000)), QUORUM_MS);
@@ -84,7 +84,7 @@ fn round_without_a_quorum_is_refused_at_the_timeout_or_once_the_roster_is_too_sm
     let mut ledger = Harness::with_open_round(10);
     let mut small_ledger = ledger.clone();
     (5..10).for_each(|site| small_ledger.set_site_status(site, SiteStatus::Suspended));
-    for (ledger, expected_ms) in [(&mut ledger, RoundTiming::default().quorum_timeout_ms), (&mut small_ledger, 0)] {
+    for (ledger, expected_ms) in [(&mut ledger, TIMING.quorum_timeout_ms), (&mut small_ledger, 0)] {
         let (time_ms, command) = run_until_command(ledger, |_| None);
         ledger.apply_valid(command);
         assert_eq!((time_ms, ledger.get_last_round().reason), (expected_ms, Some(RefusalReason::NoQuorum)));
