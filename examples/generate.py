@@ -17,7 +17,6 @@ import gymnasium
 import numpy as np
 import pyarrow
 import pyarrow.parquet
-
 from check import FIRST_LOG_SEED, Controller, Vector, compute_returns, list_held_out_seeds, run_episode
 from operators import HOPPER_EXPERT_RETURNS, HOPPER_RETURNS, Quality, sample_hopper_operator, sample_pendulum_operator
 

@@ -6,7 +6,6 @@ from enum import Enum
 from pathlib import Path
 
 import numpy as np
-
 from check import Controller, Vector
 
 

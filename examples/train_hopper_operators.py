@@ -10,7 +10,6 @@ from pathlib import Path
 
 import gymnasium
 import numpy as np
-
 from check import Environment, Vector, run_episode
 
 DIRECTION_COUNT = 16

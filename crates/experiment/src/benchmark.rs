@@ -101,7 +101,7 @@ impl Benchmark {
     /// Adds the rows that each plant logs while it runs `policy`, after changing the costs if asked to.
     pub fn deploy_policy(&mut self, policy: &Policy, exploration: f32, should_change_costs: bool) {
         let Source::Fleet { fleet, simulator, added_logs, .. } = &mut self.source else {
-            unreachable!("--nights conflicts with a task directory");
+            unreachable!("consecutive nights need a fleet in memory");
         };
         if should_change_costs {
             fleet.change_costs();

@@ -36,7 +36,7 @@ pub(crate) struct HeldOutScores {
     pub episode_scores: Vec<f64>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct UnmetDemand {
     pub policy: f64,
     pub best_operator: f64,

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pessimist_learn::{Method, Settings};
 use pessimist_plant::{Fleet, FleetSettings};
 
@@ -17,7 +17,7 @@ use crate::single_site::load_or_train;
 #[derive(clap::Args)]
 pub struct Experiment {
     /// A task directory [default: a fleet generated in memory]
-    #[arg(conflicts_with_all = ["site_count", "poor_count", "scale", "scenario", "form", "night_count"])]
+    #[arg(conflicts_with_all = ["site_count", "poor_count", "scale", "scenario", "form"])]
     directory: Option<PathBuf>,
     #[command(flatten)]
     fleet: FleetSettings,
@@ -30,9 +30,10 @@ pub struct Experiment {
     #[command(flatten)]
     night: NightOptions,
     /// Compare with the best single-site learner: read it from FILE, or train it and write FILE if that is absent
-    #[arg(long, value_name = "FILE", conflicts_with = "night_count")]
+    #[arg(long, value_name = "FILE")]
     single_site: Option<PathBuf>,
-    /// Number of consecutive nights; between them, each site logs more rows under the released policy
+    /// Number of consecutive nights; between them, each site logs more rows under the released policy. With 0,
+    /// only the --single-site file is written
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
     night_count: usize,
     /// Factor on the operators' exploration while they run the released policy
@@ -52,6 +53,8 @@ pub struct Experiment {
 impl Experiment {
     /// Runs the nights, and writes one line for each to `output`.
     pub fn run(&self, output: &mut impl Write) -> Result<()> {
+        let is_sequence_possible = self.directory.is_none() && self.single_site.is_none();
+        ensure!(self.night_count <= 1 || is_sequence_possible, "--nights above 1 excludes DIRECTORY and --single-site");
         let settings = self.parse_settings()?;
         let mut benchmark = match &self.directory {
             Some(directory) => Benchmark::from_directory(directory)?,

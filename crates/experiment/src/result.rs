@@ -31,6 +31,7 @@ pub(crate) struct NightResult {
     flagged_other_sites: usize,
     curve: Vec<f64>,
     wall_seconds: f64,
+    episode_scores: Option<Vec<f64>>,
 }
 
 impl NightResult {
@@ -62,7 +63,7 @@ impl NightResult {
                 .zip(best_plant)
                 .map(|(ceiling, best)| (score - best.score) / (ceiling - best.score)),
             plants_no_worse_share: scores.as_ref().and_then(|scores| scores.plants_no_worse_share),
-            unmet_demand: scores.and_then(|scores| scores.unmet_demand),
+            unmet_demand: scores.as_ref().and_then(|scores| scores.unmet_demand),
             score_before_adaptation: None,
             rounds_refused: outcome.refused_count,
             faulty_sites: (0..benchmark.site_ids.len()).filter(|&index| is_faulty(index)).count(),
@@ -70,6 +71,7 @@ impl NightResult {
             flagged_other_sites: flagged_other.len(),
             curve: outcome.curve.clone(),
             wall_seconds,
+            episode_scores: scores.map(|scores| scores.episode_scores),
         })
     }
 }

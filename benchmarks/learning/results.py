@@ -1,0 +1,57 @@
+"""Reads the results of finished experiments."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from experiments import YARDSTICK, Experiment
+
+# One line of `pessimist compare --json`.
+Night = dict[str, Any]
+
+
+def get_result_path(directory: Path, experiment: Experiment, seed: int) -> Path:
+    return directory / experiment.problem / f"{experiment.learner}-{seed}.json"
+
+
+@dataclass(frozen=True)
+class Results:
+    directory: Path
+    seeds: list[int]
+
+    def load_sequences(self, problem: str, learner: str) -> list[list[Night]]:
+        """Returns each seed's nights, or nothing unless every seed has finished."""
+        paths = [get_result_path(self.directory, Experiment(problem, learner), seed) for seed in self.seeds]
+        if not all(path.exists() for path in paths):
+            return []
+        return [[json.loads(line) for line in path.read_text().splitlines()] for path in paths]
+
+    def load_nights(self, problem: str, learner: str) -> list[Night]:
+        """Returns each seed's only night, compared with the best plant if the single-site yardstick has finished."""
+        nights = [sequence[0] for sequence in self.load_sequences(problem, learner)]
+        for night, (yardstick,) in zip(nights, self.load_sequences(problem, YARDSTICK), strict=False):
+            single_site = yardstick["best_single_site"]
+            night["best_single_site"] = single_site["score"]
+            if single_site["score"] > night["best_operator"]:
+                night["gain_over_best_plant"] = compute_paired_difference(night, single_site)
+                if night["ceiling"] is not None:
+                    headroom = night["ceiling"] - single_site["score"]
+                    night["headroom_share"] = night["gain_over_best_plant"]["mean"] / headroom
+        return nights
+
+
+def compute_paired_difference(night: Night, baseline: Night) -> dict[str, float]:
+    differences = np.subtract(night["episode_scores"], baseline["episode_scores"])
+    return {"mean": differences.mean(), "standard_error": differences.std(ddof=1) / np.sqrt(len(differences))}
+
+
+def compute_mean(nights: list[Night], key: str = "score") -> float:
+    """Returns NaN if there are no nights or they lack the value."""
+    return float(np.mean(np.array([night[key] for night in nights], dtype=float))) if nights else np.nan
+
+
+def compute_ceiling_gap_percent(night: Night) -> float:
+    """Returns how much more than the ceiling the policy costs, which is comparable between different fleets."""
+    return float(100 * (night["score"] / night["ceiling"] - 1))

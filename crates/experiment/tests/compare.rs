@@ -1,0 +1,86 @@
+//! Whole nights on small seeded fleets.
+
+use anyhow::Result;
+use clap::Parser;
+use pessimist_experiment::Experiment;
+use pessimist_plant::{Fleet, FleetSettings};
+use serde_json::Value;
+
+/// A budget that exercises the code without learning anything.
+const TINY_NIGHT: &str = r#"--rounds 3 --settings {"dynamics_step_count":5,"rollout_count":4,"rollout_length":16,"critic_step_count":5,"policy_step_count":20,"probe_count":64}"#;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    experiment: Experiment,
+}
+
+/// Returns each night's result.
+fn run_experiment(arguments: &str) -> Result<Vec<Value>> {
+    let mut output = Vec::new();
+    let words = ["compare", "--json"].into_iter().chain(arguments.split_whitespace());
+    Arguments::try_parse_from(words)?.experiment.run(&mut output)?;
+    Ok(serde_json::Deserializer::from_slice(&output).into_iter().collect::<Result<_, _>>()?)
+}
+
+fn run_night(arguments: &str) -> Value {
+    run_experiment(arguments).unwrap().remove(0)
+}
+
+#[test]
+fn task_directory_gives_the_same_night_as_the_fleet_in_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let fleet = Fleet::new(FleetSettings { site_count: 4, scale: 0.01, ..FleetSettings::default() }).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+    let from_files = run_night(&format!("{} {TINY_NIGHT}", directory.path().display()));
+    assert_eq!(
+        from_files["episode_scores"],
+        run_night(&format!("--sites 4 --scale 0.01 {TINY_NIGHT}"))["episode_scores"]
+    );
+}
+
+#[test]
+fn every_staged_condition_changes_the_result() {
+    let compute_score =
+        |flags| run_night(&format!("--sites 8 --scale 0.005 --no-check {TINY_NIGHT} {flags}"))["score"].clone();
+    let mut scores = vec![compute_score("")];
+    for flags in [
+        "--scenario byzantine",
+        "--scenario low-participation",
+        "--scenario slow-best",
+        "--noise-critics",
+        "--no-reference-log",
+        "--pooled",
+        "--form hard",
+    ] {
+        let score = compute_score(flags);
+        assert!(!scores.contains(&score), "{flags} gave an earlier score, {score}");
+        scores.push(score);
+    }
+}
+
+#[test]
+fn cost_change_reaches_the_next_night() {
+    let nights =
+        run_experiment(&format!("--sites 3 --scale 0.01 --nights 3 --change-costs-after 2 {TINY_NIGHT}")).unwrap();
+    assert_eq!(nights[0]["best_operator"], nights[1]["best_operator"]);
+    assert_ne!(nights[1]["best_operator"], nights[2]["best_operator"]);
+    assert!(nights[1]["score_before_adaptation"].is_null() && nights[2]["score_before_adaptation"].is_number());
+}
+
+#[test]
+fn single_site_file_is_reused_for_its_own_fleet_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("single-site.json");
+    let arguments = format!("--sites 2 --scale 0.01 --single-site {} {TINY_NIGHT}", path.display());
+    assert!(run_experiment(&format!("{arguments} --nights 0")).unwrap().is_empty());
+    let cached: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert_eq!(run_night(&arguments)["best_single_site"], cached["best_single_site"]["score"]);
+    assert!(run_experiment(&format!("{arguments} --seed 1")).unwrap_err().to_string().contains("another fleet"));
+}
+
+#[test]
+fn unknown_setting_is_refused_by_name() {
+    let error = run_experiment(r#"--settings {"widht":3}"#).unwrap_err();
+    assert!(format!("{error:#}").contains("widht"));
+}
