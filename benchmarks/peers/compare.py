@@ -24,7 +24,10 @@ def list_commands(benchmark: str) -> dict[str, list[str]]:
     if benchmark == "train":
         return commands | {"jax": [sys.executable, str(PEER_DIRECTORY / "train_jax.py")]}
     script = str(PEER_DIRECTORY / "score_heads.py")
-    return commands | {library: [sys.executable, script, library] for library in ("numpy", "torch", "torch-bf16")}
+    # Without the instructions, PyTorch emulates BF16 about 30 times slower than it runs f32.
+    has_bf16 = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
+    libraries = ["numpy", "torch", "torch-bf16"] if has_bf16 else ["numpy", "torch"]
+    return commands | {library: [sys.executable, script, library] for library in libraries}
 
 
 def run_command(command: list[str]) -> dict[str, float]:
