@@ -45,14 +45,12 @@ impl History {
         };
         let trigger = RunTrigger::Manual { request_id: run.to_string() };
         self.commit_command(Command::StartRun { trigger, spec, finish_by_ms: None, now_ms }).await;
-        let check_id = CHECK_ID.to_owned();
-        self.commit_command(if run == 1 {
-            Command::PublishInitialVersion { run, model: self.create_blob("initial"), check_id, score: SCORE, now_ms }
-        } else {
-            let baselines = Baselines { check_id, previous_score: SCORE, best_score: SCORE };
-            Command::RecordBaselines { run, version: (run - 1) * ROUNDS_PER_RUN, baselines }
-        })
-        .await;
+        if run == 1 {
+            let (model, check_id) = (self.create_blob("initial"), CHECK_ID.into());
+            self.commit_command(Command::PublishInitialVersion { run, model, check_id, score: SCORE, now_ms }).await;
+        }
+        let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: SCORE, best_score: SCORE };
+        self.commit_command(Command::RecordBaselines { run, version: (run - 1) * ROUNDS_PER_RUN, baselines }).await;
         for round in (run - 1) * ROUNDS_PER_RUN + 1..=run * ROUNDS_PER_RUN {
             self.commit_round(run, round, now_ms).await;
         }
