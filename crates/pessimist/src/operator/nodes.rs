@@ -1,5 +1,7 @@
 //! `pessimist nodes`.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use futures::future::join_all;
 use pessimist_ledger::Node;
@@ -10,6 +12,9 @@ use serde::Serialize;
 use super::Output;
 use super::output::{format_option, format_table, format_variant};
 use super::setup::NodeAddress;
+
+/// Without a quorum the membership cannot be read, and the list shows the known addresses instead.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,7 +60,8 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             client.get_credentials().set_replica_addresses(&addresses)?;
         }
     }
-    let members = client.get_status().await.map(|status| status.nodes).unwrap_or_default();
+    let status = tokio::time::timeout(MEMBERSHIP_TIMEOUT, client.get_status()).await;
+    let members = status.ok().and_then(Result::ok).map(|status| status.nodes).unwrap_or_default();
     let reports = inspect_nodes(client, &members).await?;
     output.print_result(&reports, || format_nodes(&reports))
 }

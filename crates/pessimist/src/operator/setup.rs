@@ -1,4 +1,4 @@
-//! Writes a cluster directory: `authority/`, `operator/`, and `nodes/NAME/` to copy to each machine. It needs no network.
+//! Writes a cluster directory: `authority/`, `operator/`, `monitor/`, and `nodes/NAME/` to copy to each machine.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -15,6 +15,9 @@ use pessimist_task::Task;
 use serde_json::json;
 
 use super::Output;
+
+/// Prometheus cannot renew a certificate, and this one can only read metrics.
+const MONITOR_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -160,9 +163,10 @@ impl ClusterDirectory {
             "{} is not empty; choose another --directory",
             self.path.display()
         );
-        let mut directories = vec![self.path.join("authority"), self.path.join("operator")];
+        let mut directories = vec![self.path.join("authority"), self.path.join("operator"), self.path.join("monitor")];
         self.authority.save(&directories[0])?;
         self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &nodes)?;
+        self.issue_credentials(&directories[2], &Identity::new(Role::Monitor, "monitor"), &nodes)?;
         for replica in replicas {
             directories.push(self.create_node(replica, &nodes, task_directory)?);
         }
@@ -196,7 +200,8 @@ impl ClusterDirectory {
 
     fn issue_credentials(&self, directory: &Path, identity: &Identity, nodes: &[NodeConfig]) -> anyhow::Result<()> {
         let addresses: Vec<_> = nodes.iter().map(|node| node.api_address.clone()).collect();
-        self.authority.issue_credentials(directory, identity, &addresses, self.certificate_lifetime)?;
+        let lifetime = if identity.role == Role::Monitor { MONITOR_LIFETIME } else { self.certificate_lifetime };
+        self.authority.issue_credentials(directory, identity, &addresses, lifetime)?;
         Ok(())
     }
 

@@ -48,7 +48,9 @@ fn diagnose_tls_error(error: &rustls::Error, own: &CertificateInfo) -> Failure {
     let now = jiff::Timestamp::now();
     let remedy = match own.identity.role {
         Role::Site | Role::Enrolment => "ask the operator for a new token and run `pessimist enrol`",
-        Role::Operator | Role::Node => "issue new credentials from the cluster directory (docs/operate.md)",
+        Role::Operator | Role::Node | Role::Monitor => {
+            "issue new credentials from the cluster directory (docs/operate.md)"
+        }
     };
     Failure::Persistent(match error {
         rustls::Error::AlertReceived(AlertDescription::CertificateExpired) if own.not_after <= now => {

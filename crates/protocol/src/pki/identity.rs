@@ -21,6 +21,8 @@ pub enum Role {
     Node,
     /// The short-lived certificate inside an enrolment token. It can only enrol the site that it names.
     Enrolment,
+    /// Reads metrics and health, and nothing else.
+    Monitor,
 }
 
 impl Role {
@@ -30,6 +32,7 @@ impl Role {
             Self::Operator => "operator",
             Self::Node => "node",
             Self::Enrolment => "enrolment",
+            Self::Monitor => "monitor",
         }
     }
 }
@@ -78,7 +81,7 @@ impl CertificateInfo {
         let (_, certificate) = x509_parser::parse_x509_certificate(der).map_err(|error| to_error(&error))?;
         let subject = certificate.subject();
         let unit = get_first_text(subject.iter_organizational_unit());
-        let role = [Role::Site, Role::Operator, Role::Node, Role::Enrolment]
+        let role = [Role::Site, Role::Operator, Role::Node, Role::Enrolment, Role::Monitor]
             .into_iter()
             .find(|role| Some(role.as_str()) == unit)
             .ok_or_else(|| to_error(&"the subject's OU is not a role"))?;
