@@ -122,7 +122,9 @@ impl Client {
     /// Returns once another node has answered a ping and twice that ping's duration has passed. If none answers,
     /// failing over gains nothing, so this waits for the connect timeout.
     async fn wait_for_other_node(&self, address: &str) {
-        sleep(PING_HEAD_START).await;
+        // When several nodes have failed lately, the cause is more likely overload, which a failover would add to.
+        let failed_node_count = self.failed_at.lock().expect("lock is not poisoned").len();
+        sleep(PING_HEAD_START * (1 << failed_node_count.min(4))).await;
         let start = Instant::now();
         let addresses = self.rank_addresses();
         let others = addresses.iter().filter(|other| *other != address).take(4);

@@ -1,0 +1,71 @@
+"""Canary rows in a site's log must appear in nothing that the site sends."""
+
+import struct
+
+import psutil
+import safetensors.numpy
+from blake3 import blake3
+from deployment import SITE_CONFIG, create_rows, write_log
+from intermediaries import Relay, send_request
+
+# The first two rows hold the log's extremes, which exact ranges would reveal. The third is an ordinary row.
+CANARY_ROWS = {
+    0: {"level": 913.57913, "inflow": 871.35791, "reward": -468.24682},
+    300: {"level": 135.79246, "inflow": 124.68135, "reward": -379.13579},
+    450: {"level": 503.14159, "inflow": 497.27182, "reward": -161.80339},
+}
+CANARY_WORD = "CANARYBIRD"
+
+
+def create_canary_rows():
+    rows = [row | {"series": f"{CANARY_WORD}-loop", f"{CANARY_WORD}-tag": "private"} for row in create_rows("north")]
+    for index, values in CANARY_ROWS.items():
+        rows[index] |= values
+    rows[100]["level"] = f"{CANARY_WORD} timeout"
+    return rows
+
+
+def find_canaries(requests):
+    patterns = {CANARY_WORD.encode(), CANARY_WORD.lower().encode()}
+    for index, values in CANARY_ROWS.items():
+        patterns |= {create_canary_rows()[index]["timestamp"][:16].encode(), b"%d" % (1_700_000_100 + 300 * index)}
+        for value in values.values():
+            [single] = struct.unpack("<f", struct.pack("<f", value))
+            patterns |= {str(value)[:-2].encode(), struct.pack("<f", value)}
+            patterns |= {struct.pack("<d", value), struct.pack("<d", single)}
+    return {pattern for pattern in patterns for head, body in requests if pattern in head.encode() + body}
+
+
+def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
+    directory = cluster.root / "north"
+    cluster.prepare_site("north")
+    assert cluster.enrol_site("north").returncode == 0
+    with Relay(cluster, directory / "credentials") as relay:
+        (directory / "site.toml").write_text(f'{SITE_CONFIG}replica_addresses = ["{relay.address}"]\n')
+        write_log(directory / "logs/log.csv", create_canary_rows())
+        cluster.start_agent("north")
+        cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+
+        # The import error quotes the canary at the site.
+        rows = create_canary_rows()
+        rows[0]["timestamp"] = f"{CANARY_WORD} {CANARY_ROWS[0]['level']}"
+        write_log(directory / "logs/log.csv", rows)
+        cluster.start_run(1)
+        cluster.wait_for_health("north", "problem")
+        assert CANARY_WORD in cluster.read_output("north")
+        cluster.run_command("audit", "--config", "site.toml", machine="north")
+
+        # The relay sees everything: the agent has no other connection and no listening socket.
+        connections = psutil.Process(cluster.processes["north"].pid).net_connections("inet")
+        assert {connection.raddr and connection.raddr.port for connection in connections} == {relay.server_address[1]}
+        uploads = [body for head, body in relay.requests if head.startswith("PUT")]
+        assert len(uploads) >= 3 and any(b"check-log" in body for _, body in relay.requests)
+        assert find_canaries(relay.requests) == set()
+
+        # The control: an upload with one row among its weights, sent along the same path.
+        tensors = {name: tensor.copy() for name, tensor in safetensors.numpy.load(uploads[-1]).items()}
+        max(tensors.values(), key=lambda tensor: tensor.size).flat[:3] = list(CANARY_ROWS[450].values())
+        leaky = safetensors.numpy.save(tensors)
+        path = f"/v1/sites/north/uploads/4?hash={blake3(leaky).hexdigest()}&size_bytes={len(leaky)}"
+        send_request(relay.address, directory / "credentials", "PUT", path, leaky)
+        assert find_canaries(relay.requests) == {struct.pack("<f", value) for value in CANARY_ROWS[450].values()}
