@@ -1,0 +1,98 @@
+"""Runs `pessimist local` as a user does, and checks what it leaves behind."""
+
+import json
+import math
+import subprocess
+import time
+from collections import Counter
+
+import psutil
+
+TIMEOUT_SECONDS = 900
+
+
+def wait_until(condition, description):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"timed out waiting until {description}"
+        time.sleep(0.05)
+    return value
+
+
+def generate_fleet(binary, directory, site_count=5):
+    arguments = ["generate", directory, "--sites", str(site_count), "--poor", "1", "--scale", "0.05"]
+    subprocess.run([binary, *arguments], check=True, capture_output=True)
+    return directory
+
+
+class Night:
+    """A running `pessimist local`, which is killed on leaving the context."""
+
+    def __init__(self, binary, task_directory, output_directory, *arguments):
+        self.output_directory = output_directory
+        self.log_path = output_directory.with_suffix(".log")
+        with self.log_path.open("w") as log:
+            command = [binary, "local", task_directory, "--output", output_directory, *arguments]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+    def read_log(self):
+        return self.log_path.read_text()
+
+    def read_json(self, name):
+        return json.loads((self.output_directory / name).read_text())
+
+    def wait_for_text(self, text):
+        wait_until(lambda: self.process.poll() is not None or text in self.read_log(), f"the log has {text!r}")
+        assert text in self.read_log()
+
+    def wait_for_exit(self):
+        return self.process.wait(TIMEOUT_SECONDS)
+
+    def list_live_pids(self):
+        cluster = self.read_json("cluster.json")
+        return [entry["pid"] for entry in cluster["replicas"] + cluster["sites"] if is_alive(entry["pid"])]
+
+
+def is_alive(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def run_night(binary, task_directory, output_directory, *arguments):
+    with Night(binary, task_directory, output_directory, *arguments) as night:
+        night.wait_for_exit()
+    return night
+
+
+def check_ledger(ledger):
+    """Asserts P1 to P3 and P5 on ledger.json."""
+    versions = ledger["versions"]
+    assert [version["version"] for version in versions] == list(range(len(versions)))
+    assert [version["parent_hash"] for version in versions] == [None] + [version["hash"] for version in versions[:-1]]
+
+    def get_key(upload):
+        return upload["site"], upload["round"], upload["hash"]
+
+    listed = Counter((*get_key(upload), version["version"]) for version in versions for upload in version["uploads"])
+    merged = [upload for upload in ledger["uploads"] if upload["status"] == "merged"]
+    assert listed == Counter((*get_key(upload), upload["version"]) for upload in merged)
+    assert len({(upload["site"], upload["round"]) for upload in ledger["uploads"]}) == len(ledger["uploads"])
+    assert all(1 <= upload["version"] - upload["base_version"] <= 3 for upload in merged)
+    assert all(upload["status"] == "merged" or upload["reason"] for upload in ledger["uploads"])
+    assert {upload["status"] for upload in ledger["uploads"]} <= {"merged", "rejected"}
+
+    rounds = {entry["round"]: entry for entry in ledger["rounds"]}
+    assert sum(entry["outcome"] == "published" for entry in rounds.values()) == len(versions) - 1
+    for version in versions[1:]:
+        site_count = len({upload["site"] for upload in version["uploads"]})
+        assert site_count >= math.ceil(3 * rounds[version["round"]]["roster_size"] / 5)
+        assert version["score"] >= version["parent_score"] - 0.02 * abs(version["parent_score"])

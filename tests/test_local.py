@@ -1,0 +1,113 @@
+"""`pessimist local`, end to end."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from local_night import Night, check_ledger, generate_fleet, run_night, wait_until
+
+
+@pytest.fixture(scope="module")
+def original_fleet(binary, tmp_path_factory):
+    return generate_fleet(binary, tmp_path_factory.mktemp("original") / "fleet")
+
+
+@pytest.fixture
+def fleet(original_fleet, tmp_path):
+    return shutil.copytree(original_fleet, tmp_path / "fleet")
+
+
+def list_site_logs(fleet):
+    return sorted((fleet / "sites").iterdir())
+
+
+def test_second_night_continues_the_ledger_without_a_removed_site(binary, fleet, tmp_path):
+    first = run_night(binary, fleet, tmp_path / "out", "--rounds", "6")
+    assert first.process.returncode == 0, first.read_log()
+    assert first.list_live_pids() == []
+    summary, first_ledger = first.read_json("summary.json"), first.read_json("ledger.json")
+    assert summary["final_version"] + summary["rounds_refused"] == len(summary["round_seconds"]) == 6
+    assert 0 < summary["upload_bytes_max"] <= 1_000_000
+    command = [binary, "evaluate", fleet, tmp_path / "out/policy.onnx", "--json"]
+    evaluation = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+    assert evaluation["score"] > evaluation["own_operators"]
+
+    list_site_logs(fleet)[0].unlink()
+    second = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
+    assert second.process.returncode == 0, second.read_log()
+    ledger = second.read_json("ledger.json")
+    check_ledger(ledger)
+    assert ledger["versions"][: len(first_ledger["versions"])] == first_ledger["versions"]
+    assert [entry["roster_size"] for entry in ledger["rounds"]] == [5] * 6 + [4] * 2
+
+
+def test_run_survives_sigkill_of_the_leader_and_of_a_site(binary, fleet, tmp_path):
+    with Night(binary, fleet, tmp_path / "out", "--rounds", "12") as night:
+        night.wait_for_text("round 2/12")
+        command = [binary, "status", "--credentials", tmp_path / "out/state/operator", "--json"]
+        leader = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)["leader"]
+        cluster = night.read_json("cluster.json")
+        [replica] = [entry for entry in cluster["replicas"] if f"/{leader}/" in entry["data_directory"]]
+        killed_pids = {replica["pid"], cluster["sites"][0]["pid"]}
+        for pid in killed_pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: len(set(night.list_live_pids()) - killed_pids) == 8, "both are restarted")
+        assert night.wait_for_exit() == 0, night.read_log()
+    ledger = night.read_json("ledger.json")
+    check_ledger(ledger)
+    assert len(ledger["rounds"]) == 12
+    assert ledger["versions"][-1]["round"] > 3
+
+
+def test_interrupt_cancels_the_run_and_stops_every_process(binary, fleet, tmp_path):
+    with Night(binary, fleet, tmp_path / "out", "--rounds", "1000") as night:
+        night.wait_for_text("round 2/1000")
+        concurrent = subprocess.run([binary, "local", fleet, "--output", tmp_path / "out"], capture_output=True)
+        assert b"another run is using" in concurrent.stderr
+        night.process.send_signal(signal.SIGINT)
+        assert night.wait_for_exit() != 0
+    assert night.list_live_pids() == []
+    assert night.read_json("summary.json")["status"] == "cancelled"
+    check_ledger(night.read_json("ledger.json"))
+
+
+def test_night_after_sigkill_of_the_launcher_completes(binary, fleet, tmp_path):
+    with Night(binary, fleet, tmp_path / "out", "--rounds", "1000") as killed:
+        killed.wait_for_text("round 2/1000")
+    wait_until(lambda: not killed.list_live_pids(), "the children have exited")
+    night = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
+    assert night.process.returncode == 0, night.read_log()
+    check_ledger(night.read_json("ledger.json"))
+
+
+def test_bad_log_is_reported_and_does_not_stop_the_other_sites(binary, fleet, tmp_path):
+    bad_log = list_site_logs(fleet)[0]
+    bad_log.write_bytes(bad_log.read_bytes()[:1000])
+    night = run_night(binary, fleet, tmp_path / "out", "--rounds", "3")
+    assert night.process.returncode == 0, night.read_log()
+    assert f"site {bad_log.stem} cannot train" in night.read_log()
+    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {4}
+
+
+def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):
+    for log in list_site_logs(fleet)[:3]:
+        log.write_bytes(b"")
+    night = run_night(binary, fleet, tmp_path / "out")
+    assert night.process.returncode != 0
+    assert "3 of 5 sites cannot train, and a round needs 3" in night.read_log()
+    assert night.list_live_pids() == []
+
+
+def test_failing_reference_command_is_named_and_releases_nothing(binary, fleet, tmp_path):
+    task = fleet / "task.toml"
+    command = """command = ["sh", "-c", "echo '<b>no licence</b>' >&2; exit 3"]"""
+    task.write_text(re.sub("builtin = .*", command, task.read_text()))
+    night = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
+    assert night.process.returncode != 0
+    assert "no licence" in night.read_log()
+    assert not (tmp_path / "out/policy.onnx").exists()
+    assert "&lt;b&gt;no licence" in (tmp_path / "out/report.html").read_text()
