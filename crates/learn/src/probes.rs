@@ -39,6 +39,16 @@ impl Probes {
         let generator = &mut create_generator(settings.seed, "probes", round);
         let observations = if !state.states.components.is_empty() {
             let mut states = state.states.sample_states(settings.probe_count, generator);
+            let wide_count = (settings.x("wide", 0.15) * settings.probe_count as f32) as usize;
+            let others = state.states.sample_states(wide_count, generator);
+            for (observation, other) in states.rows_mut().zip(others.rows()) {
+                let factor = generator.random_range(0.5..settings.x("wide_factor", 3.0));
+                for (index, role) in parent.header.roles.iter().enumerate() {
+                    if *role == Some(pessimist_task::Role::Controlled) {
+                        observation[index] += factor * (other[index] - observation[index]);
+                    }
+                }
+            }
             apply_limits(&mut states, &parent.get_observation_limits(&coordinates.observation));
             states
         } else if let Some(log) = reference_log {

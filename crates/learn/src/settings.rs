@@ -95,9 +95,9 @@ impl Default for Settings {
             critic_step_count: 300,
             policy_step_count: 1000,
             probe_count: 4096,
-            support_limit: 2.5,
-            step_size: 0.3,
-            pessimism: 0.5,
+            support_limit: 3.5,
+            step_size: 0.4,
+            pessimism: 0.2,
             value_temperature: 2.0,
             x: Default::default(),
         }

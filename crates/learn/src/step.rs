@@ -47,6 +47,11 @@ pub struct Consensus {
     /// The effective number of sites with data here.
     pub support: f32,
     pub total_weight: f32,
+    pub median: f32,
+    /// The effective number of sites among which the weight is divided.
+    pub site_count: f32,
+    /// How well the fleet's logs cover the state, from 0 to 1.
+    pub familiarity: f32,
     /// The direction to the nearest data, in its standard deviations.
     pub pull: f32,
     /// The standard deviation of the logged actions at the supporting sites.
@@ -94,6 +99,9 @@ pub fn compute_consensus(members: &[Member], probe: usize, action: usize, settin
             })
             .sum(),
         total_weight,
+        median,
+        site_count: squared_weight.max(1e-6).recip(),
+        familiarity: 1.0,
         pull: average(&|_, estimate| (estimate.offset / estimate.deviation).clamp(-3.0, 3.0)),
         deviation: average(&|_, estimate| estimate.deviation.ln()).exp(),
     }
@@ -204,14 +212,21 @@ impl Step<'_> {
 
     /// Returns one action's direction at each probe, with a typical magnitude of at most 1.
     fn compute_directions(&self, column: &[Consensus], unit: f32) -> Vec<f32> {
-        let get_coverage = |consensus: &Consensus| (consensus.support / self.required_support).min(1.0);
+        let get_coverage =
+            |consensus: &Consensus| consensus.familiarity * (consensus.support / self.required_support).min(1.0);
         let settings = self.settings;
         let magnitudes = column.iter().map(|consensus| (consensus.slope.abs(), get_coverage(consensus)));
         let typical_slope = 1.25 * compute_weighted_mean(magnitudes) + 1e-30;
         let (damping, limit, pull) =
-            (settings.x("damping", 0.3), settings.x("direction_limit", 3.0), settings.x("pull", 0.3));
+            (settings.x("damping", 1.0), settings.x("direction_limit", 3.0), settings.x("pull", 0.3));
+        let (base, by_spread, by_slope) =
+            (settings.x("base", 0.15), settings.x("by_spread", 1.0), settings.x("by_slope", 0.0));
         let get_direction = |consensus: &Consensus| {
-            let ascent = consensus.lower_bound / (typical_slope + damping * unit * consensus.curvature);
+            let ascent = consensus.lower_bound
+                / (base * typical_slope
+                    + damping * unit * consensus.curvature
+                    + by_spread * consensus.spread
+                    + by_slope * consensus.slope.abs());
             let coverage = if self.required_support > 0.0 { get_coverage(consensus) } else { 1.0 };
             coverage * ascent.clamp(-limit, limit) + (1.0 - coverage) * pull * consensus.pull
         };

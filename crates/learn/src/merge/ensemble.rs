@@ -26,9 +26,17 @@ impl<'a> Ensemble<'a> {
         evidence: &mut [SiteEvidence],
     ) -> Self {
         let (settings, action_count) = (&input.probes.settings, input.probes.actions.column_count());
-        let members = create_members(input, records);
+        let (members, near_distances) = create_members(input, records);
+        let far = settings.x("far", 4.0);
+        if settings.x("debug", 0.0) > 1.0 {
+            eprintln!(
+                "near {:?}",
+                [0.1, 0.5, 0.8, 0.9, 0.97].map(|q| compute_quantile(near_distances.iter().copied(), q))
+            );
+        }
         let combine = |index: usize| {
-            let consensus = compute_consensus(&members, index / action_count, index % action_count, settings);
+            let mut consensus = compute_consensus(&members, index / action_count, index % action_count, settings);
+            consensus.familiarity = 1.0 / (1.0 + (near_distances[index / action_count] / far).powi(4));
             let slopes = || input.contributions.iter().flat_map(|site| site.scores.estimates[index].slopes);
             match settings.method {
                 // The least advantage of a step up is the least slope, and of a step down the greatest.
@@ -59,24 +67,33 @@ impl<'a> Ensemble<'a> {
             actions: &probes.actions,
             consensus: &self.consensus,
             action_limits: &model.get_action_limits(&model.header.coordinates.action),
-            required_support: settings.x("required", 0.15) * (contributions.len() as f32).sqrt(),
+            required_support: settings.x("required", 0.03) * (contributions.len() as f32).sqrt(),
             step_scale,
             position,
             settings,
         };
         let learning_rate = scale_learning_rate(settings.x("policy_rate", 2e-3), model.network.architecture());
-        step.improve_policy(&mut model.network, state, Fit::new(settings.policy_step_count, learning_rate), generator);
+        step.improve_policy(
+            &mut model.network,
+            state,
+            Fit {
+                weight_decay: settings.x("policy_decay", 0.0),
+                ..Fit::new(settings.policy_step_count, learning_rate)
+            },
+            generator,
+        );
     }
 }
 
-fn create_members<'a>(input: MergeInput<'a>, records: &BTreeMap<String, SiteRecord>) -> Vec<Member<'a>> {
+fn create_members<'a>(input: MergeInput<'a>, records: &BTreeMap<String, SiteRecord>) -> (Vec<Member<'a>>, Vec<f32>) {
     let (probes, contributions) = (input.probes, input.contributions);
     let (settings, action_count) = (&probes.settings, probes.actions.column_count());
     // Distances count from the sites that cover a probe well. A quantile, so that a few false claims do not set it.
-    let get_near_distance =
-        |probe| compute_quantile(contributions.iter().map(|site| site.scores.state_distances[probe]), 0.1);
+    let get_near_distance = |probe| {
+        compute_quantile(contributions.iter().map(|site| site.scores.state_distances[probe]), settings.x("near", 0.03))
+    };
     let near_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_near_distance).collect();
-    let power = settings.x("state_power", 2.0);
+    let power = settings.x("state_power", 8.0);
     let create_member = |contribution: &Contribution<'a>| {
         let distances = contribution.scores.state_distances.iter().zip(&near_distances);
         let record = records.get(contribution.site);
@@ -107,5 +124,5 @@ fn create_members<'a>(input: MergeInput<'a>, records: &BTreeMap<String, SiteReco
             member.precisions[action] = typical / (typical + variance);
         }
     }
-    members
+    (members, near_distances)
 }

@@ -108,11 +108,13 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         _ if probes.observations.row_count() == 0 => {}
         Method::SingleSite => baselines::select_local_policy(input, &mut model, &mut evidence),
         _ if !model.header.is_started => start::start_policy(input, &mut model, generator),
-        _ if input.position.is_warmup() => {}
+        Method::Fedavg | Method::Fedora if input.position.is_warmup() => {}
         Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
             let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
-            ensemble.improve_policy(&mut model, &mut state.step, generator);
+            if !input.position.is_warmup() {
+                ensemble.improve_policy(&mut model, &mut state.step, generator);
+            }
         }
     }
     fleet::update_header(contributions, &evidence, &mut model);

@@ -69,7 +69,14 @@ impl Critic {
         let values = scaling.normalize_matrix(&targets.values);
         self.value.set_output_scaling(scaling);
         let value_fit = Fit { step_count: fit.step_count.div_ceil(2), ..fit };
-        value_fit.fit_targets(&mut self.value.network, &targets.states, &values, generator);
+        let derivative_weight = 1.0 - settings.x("from_value", 0.0);
+        let value_fit =
+            Fit { step_count: (value_fit.step_count as f32 * settings.x("value_steps", 1.0)) as usize, ..value_fit };
+        value_fit.train_network(&mut self.value.network, &targets.states, generator, |row, output, gradient| {
+            for (column, (gradient, target)) in gradient.iter_mut().zip(values.row(row)).enumerate() {
+                *gradient = (output[column] - target) * if column == 0 { 1.0 } else { derivative_weight };
+            }
+        });
 
         let action_count = columns.action_count;
         let measure_columns = |matrix: &Matrix| -> Vec<f32> {
@@ -82,7 +89,12 @@ impl Critic {
         let curvature_units = slope_units.iter().zip(&noise_units).map(|(slope, noise)| slope / noise.max(1e-3));
         let deviation = slope_units.iter().copied().chain(curvature_units).collect();
         self.advantage.set_output_scaling(Scaling { mean: vec![0.0; 2 * action_count], deviation });
-        let observations = take_columns(&targets.states, columns.observation_count);
+        let mut observations = take_columns(&targets.states, columns.observation_count);
+        let jitter = settings.x("critic_jitter", 0.1);
+        if jitter > 0.0 {
+            observations.as_mut_slice().iter_mut().for_each(|x| *x += jitter * crate::random::sample_normal(generator));
+        }
+        let fit = Fit { weight_decay: settings.x("critic_decay", 0.0), ..fit };
         let fit =
             Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };
         fit.train_network(&mut self.advantage.network, &observations, generator, |row, output, gradient| {

@@ -22,10 +22,14 @@ const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 pub struct Trend {
     baseline: Mlp,
     pub linear: Mlp,
+    /// Maps an input to the networks' features.
+    whitening: Mlp,
 }
 
 /// What the trend leaves for the networks to fit.
 pub struct Residuals {
+    /// The whitened inputs.
+    pub features: Matrix,
     /// Standardized, one row per transition.
     pub values: Matrix,
     pub deviations: Vec<f32>,
@@ -47,7 +51,23 @@ impl Trend {
         }
         let linear =
             fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice(), settings.x("ridge", 1e-3));
-        Self { baseline, linear }
+        Self {
+            baseline,
+            linear,
+            whitening: fit_whitening(&transitions.inputs, settings.x("whiten", 0.02), settings.x("whiten_power", 0.5)),
+        }
+    }
+
+    /// Returns a network that takes model inputs, from one that takes features.
+    pub fn fold_whitening(&self, network: &Mlp) -> Mlp {
+        let layer = network.architecture().layers().next().expect("a network has a layer");
+        let weights =
+            Matrix::from_slice(layer.output_width, layer.input_width, &network.parameters()[layer.weight_range()]);
+        let mut folded = network.clone();
+        // The whitening matrix is symmetric.
+        folded.parameters_mut()[layer.weight_range()]
+            .copy_from_slice(predict_rows(&self.whitening, &weights).as_slice());
+        folded
     }
 
     pub fn compute_residuals(&self, transitions: &Transitions, columns: &Columns) -> Residuals {
@@ -66,8 +86,26 @@ impl Trend {
         let scaling =
             Scaling { mean: vec![0.0; reward_column + 1], deviation: (0..=reward_column).map(get_deviation).collect() };
         scaling.normalize_rows(values.as_mut_slice());
-        Residuals { values, deviations: scaling.deviation, baselines }
+        Residuals {
+            features: predict_rows(&self.whitening, &transitions.inputs),
+            values,
+            deviations: scaling.deviation,
+            baselines,
+        }
     }
+}
+
+/// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
+/// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
+fn fit_whitening(inputs: &Matrix, floor: f32, power: f32) -> Mlp {
+    let (width, stride) = (inputs.column_count(), inputs.row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
+    let samples =
+        DMatrix::from_fn(inputs.row_count() / stride, width, |row, column| f64::from(inputs[(row * stride, column)]));
+    let mut spectrum = (samples.transpose() * &samples / samples.nrows() as f64).symmetric_eigen();
+    let floor = f64::from(floor);
+    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).powf(power.into()));
+    let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
+    Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
 }
 
 /// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.
@@ -115,10 +153,10 @@ pub fn train_residual_network(
 ) {
     let reward_column = residuals.values.column_count() - 1;
     let reward_weight = settings.x("reward_weight", 0.5) * reward_column.max(2) as f32;
-    let huber = settings.x("huber", 1.0);
+    let huber = settings.x("huber", 5.0);
     let terminal_weight = settings.x("terminal_weight", 3.0);
     let has_terminals = transitions.get_terminal_rate() > 0.0;
-    fit.train_network(network, &transitions.inputs, generator, |row, output, gradient| {
+    fit.train_network(network, &residuals.features, generator, |row, output, gradient| {
         for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.row(row)) {
             *gradient = (output - target).clamp(-huber, huber);
         }

@@ -69,13 +69,13 @@ impl Night {
         let mut coordinates = site.coordinates.clone();
         if header.is_calibrated {
             // Other sites' states are far out of range in a column that barely varies here.
-            let floor = settings.x("floor", 0.5);
+            let floor = settings.x("floor", 1.0);
             widen_scaling(&mut coordinates.observation, &header.coordinates.observation, floor);
             widen_scaling(&mut coordinates.action, &header.coordinates.action, floor);
         }
         let influences = influences.unwrap_or_else(|| measure_influences(&header.roles, &site.log, generator));
         let roles = complete_roles(&header.roles, &influences);
-        let columns = Columns::new(&roles, site.log.action_count, settings.x("memory", 2.0) as usize);
+        let columns = Columns::new(&roles, site.log.action_count, settings);
         let mut transitions = Transitions::new(&site.log, &coordinates, &columns);
         let behavior = fit_behavior(&transitions, &columns, generator);
         let policy =
@@ -167,7 +167,7 @@ impl Night {
         // The models train last, so that a round that is stopped early still updates the critics.
         self.train_dynamics(&round, generator);
         if site.settings.x("debug", 0.0) == 1.0 && position.index_in_run.is_multiple_of(13) {
-            let p = crate::training::predict_rows(&self.state.twins[0].dynamics, &self.transitions.inputs);
+            let p = crate::training::predict_rows(&self.state.twins[0].dynamics, &self.residuals.features);
             let e: Vec<f32> = (0..self.residuals.deviations.len())
                 .map(|c| {
                     crate::statistics::compute_root_mean_square(
@@ -212,13 +212,15 @@ impl Night {
                 transitions,
                 residuals,
                 linear: &state.trend.linear,
-                network: &twin.dynamics,
+                network: &state.trend.fold_whitening(&twin.dynamics),
                 behavior: &state.behavior,
                 policy,
                 action_limits: &round.action_limits,
                 observation_limits: &round.observation_limits,
                 saturations,
                 discount,
+                terminal_penalty: settings.x("risk", 0.0) * state.summary.logged_value.max(0.0)
+                    / transitions.reward_deviation,
                 noise_scale: settings.x("noise", 0.4) * position.get_decay(settings.x("final_noise", 0.5)),
                 settings,
             };
@@ -244,7 +246,7 @@ impl Night {
         let fit = Fit {
             step_count: settings.dynamics_step_count,
             learning_rate: settings.x("later_rate", 5e-3) * round.position.get_decay(settings.x("final_rate", 0.1)),
-            weight_decay: settings.x("weight_decay", 0.01),
+            weight_decay: settings.x("weight_decay", 0.0),
             should_stop: round.should_stop,
         };
         for twin in &mut self.state.twins {
@@ -272,7 +274,7 @@ impl Night {
             actions: &actions,
             consensus: &consensus,
             action_limits: &round.action_limits,
-            required_support: settings.x("required", 0.15),
+            required_support: settings.x("required", 0.03),
             step_scale: 1.0,
             position: round.position,
             settings,

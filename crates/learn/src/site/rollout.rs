@@ -15,7 +15,7 @@ use crate::estimate::{MAX_INPUT, read_behavior_deviation};
 use crate::random::{Generator, sample_normal};
 
 /// The correlation of consecutive exploration noise. Correlated noise moves slow states too.
-const NOISE_CORRELATION: f32 = 0.8;
+const NOISE_CORRELATION: f32 = 0.95;
 
 /// What determined an effective action.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +59,7 @@ pub struct Simulator<'a> {
     pub saturations: &'a [Saturation],
     pub discount: f32,
     pub noise_scale: f32,
+    pub terminal_penalty: f32,
     pub settings: &'a Settings,
 }
 
@@ -80,7 +81,8 @@ impl Simulator<'_> {
         let mut tapes: [Tape; 3] = Default::default();
         let mut steps = Vec::with_capacity(self.settings.rollout_length);
         let mut logged_inputs = Matrix::zeros(count, columns.count_input_columns());
-        let innovation = (1.0 - NOISE_CORRELATION * NOISE_CORRELATION).sqrt();
+        let correlation = self.settings.x("correlation", NOISE_CORRELATION);
+        let innovation = (1.0 - correlation * correlation).sqrt();
         while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
             for (input, &row) in logged_inputs.rows_mut().zip(&rows) {
                 input.copy_from_slice(self.transitions.inputs.row(row));
@@ -88,9 +90,11 @@ impl Simulator<'_> {
             let mut inputs = logged_inputs.clone();
             inputs.rows_mut().zip(states.rows()).for_each(|(input, state)| input[..state_width].copy_from_slice(state));
             for value in noise.as_mut_slice() {
-                *value = NOISE_CORRELATION * *value + innovation * sample_normal(generator);
+                *value = correlation * *value + innovation * sample_normal(generator);
             }
             let mut step = Step { inputs, noise: noise.clone(), ..Step::default() };
+            let burst = self.settings.x("burst", 1.0);
+            step.noise.rows_mut().step_by(8).flatten().for_each(|noise| *noise *= burst);
             self.choose_commands(&mut step, &mut tapes);
             self.apply_commands(&mut step);
             self.advance_states(&mut step, &logged_inputs, &rows, &mut tapes, generator);
@@ -190,7 +194,7 @@ impl Simulator<'_> {
             for (&observation, (change, deviation)) in columns.disturbances.iter().zip(changes) {
                 state[observation] += change * deviation;
             }
-            columns.update_memory(&mut state[columns.get_memory()], &input[columns.get_actions()]);
+            columns.update_memory(&mut state[columns.get_memory()], input);
             rewards.push(get_outcome(reward_column) + self.residuals.baselines[row]);
             let is_terminal = generator.random::<f32>() < compute_terminal_probability(prediction[reward_column + 1]);
             restarts.push(is_terminal || has_left_data || successor != Successor::NextRow);

@@ -35,15 +35,34 @@ pub fn compute_targets(simulator: &Simulator, steps: &[Step], value_network: &Ml
         slopes: create_matrix(columns.action_count),
         noise: create_matrix(columns.action_count),
     };
-    let lambda = simulator.settings.x("lambda", 0.99);
+    let lambda = simulator.settings.x("lambda", 1.0);
     let mut tape = Tape::default();
+    let (from_value, value_lambda) =
+        (simulator.settings.x("from_value", 0.0), simulator.settings.x("value_lambda", 0.99));
     let mut later_values: Option<Matrix> = None;
     for (time, step) in steps.iter().enumerate().rev() {
-        let mut next_values = value_network.predict(&step.next_states, &mut tape).clone();
+        let mut next_values = value_network.forward(&step.next_states, &mut tape).clone();
+        if from_value > 0.0 {
+            let mut gradients = Matrix::default();
+            value_network.backward(
+                &mut tape,
+                &Matrix::from_fn(count, next_values.column_count(), |_, c| f32::from(c == 0)),
+                None,
+                Some(&mut gradients),
+            );
+            for (next, gradient) in next_values.rows_mut().zip(gradients.rows()) {
+                for (next, column) in
+                    next[1..].iter_mut().zip(columns.controlled.iter().copied().chain(columns.get_memory()))
+                {
+                    *next += from_value * (gradient[column] - *next);
+                }
+            }
+        }
         let later_rows = later_values.iter().flat_map(Matrix::rows);
         for ((next, later), &restarts) in next_values.rows_mut().zip(later_rows).zip(&step.restarts) {
             if !restarts {
-                next.iter_mut().zip(later).for_each(|(next, later)| *next += lambda * (later - *next));
+                next[0] += value_lambda * (later[0] - next[0]);
+                next[1..].iter_mut().zip(&later[1..]).for_each(|(next, later)| *next += lambda * (later - *next));
             }
         }
         let (mut values, mut slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
@@ -86,8 +105,9 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
         for ((network, outcome), deviation) in network.iter_mut().zip(&*outcome).zip(&simulator.residuals.deviations) {
             *network = outcome * deviation;
         }
-        network[reward_column + 1] = -terminal_probability * value[0];
-        value[0] += step.rewards[index];
+        let penalty = simulator.terminal_penalty * terminal_probability;
+        network[reward_column + 1] = -terminal_probability * value[0] - penalty * (1.0 - terminal_probability);
+        value[0] += step.rewards[index] - penalty;
     }
     let (mut input_gradient, mut linear_gradient) = (Matrix::default(), Matrix::default());
     simulator.network.backward(tape, &network_gradient, None, Some(&mut input_gradient));
@@ -96,15 +116,14 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     input_gradient.as_mut_slice().iter_mut().zip(linear_gradient.as_slice()).for_each(|(sum, term)| *sum += term);
 
     let mut slopes = Matrix::zeros(count, columns.action_count);
-    for ((value, slope), gradient) in values.rows_mut().zip(slopes.rows_mut()).zip(input_gradient.rows()) {
-        slope.copy_from_slice(&gradient[columns.get_actions()]);
+    for ((value, slope), gradient) in values.rows_mut().zip(slopes.rows_mut()).zip(input_gradient.rows_mut()) {
         let (controlled, memory) = value[1..].split_at_mut(reward_column);
-        controlled.iter_mut().zip(&columns.controlled).for_each(|(value, &column)| *value += gradient[column]);
-        let sources = columns.get_memory_sources();
-        for ((value, gradient), (action, rate)) in memory.iter_mut().zip(&gradient[columns.get_memory()]).zip(sources) {
-            slope[action] += rate * *value;
-            *value = (1.0 - rate) * *value + gradient;
+        for ((value, column), &(source, rate)) in memory.iter_mut().zip(columns.get_memory()).zip(&columns.memory) {
+            gradient[source] += rate * *value;
+            *value = (1.0 - rate) * *value + gradient[column];
         }
+        controlled.iter_mut().zip(&columns.controlled).for_each(|(value, &column)| *value += gradient[column]);
+        slope.copy_from_slice(&gradient[columns.get_actions()]);
     }
     (values, slopes)
 }
@@ -136,14 +155,20 @@ fn backpropagate_actions(
         simulator.behavior.backward(tape, &gradient, None, Some(&mut behavior_gradients));
         gradients.as_mut_slice().iter_mut().zip(behavior_gradients.as_slice()).for_each(|(sum, term)| *sum += term);
     }
+    let outward = simulator.settings.x("outward", 1.0);
     for (index, &source) in step.sources.iter().enumerate() {
         let Source::Saturation(saturation) = source else { continue };
         let saturation = &simulator.saturations[saturation];
         let at @ (row, action) = (index / columns.action_count, saturation.action);
-        gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
-        // The true slope is 0. A slope toward the effective action is kept, so that the policy can leave the plateau.
-        if slopes[at] * (step.commands[at] - step.inputs[(row, columns.get_actions().start + action)]) > 0.0 {
-            slopes[at] = 0.0;
+        // A saturation binds only while the slope points into it. Otherwise the improved policy will leave it, and the
+        // exact derivative would hide that an empty tank is worth filling until the policy has learned to keep it full.
+        let is_binding =
+            slopes[at] * (step.commands[at] - step.inputs[(row, columns.get_actions().start + action)]) > 0.0;
+        if is_binding || simulator.settings.x("kkt", 1.0) == 0.0 {
+            gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
+        }
+        if is_binding {
+            slopes[at] *= outward;
         }
     }
     for (value, gradient) in values.rows_mut().zip(gradients.rows()) {

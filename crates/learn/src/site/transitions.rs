@@ -9,10 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::scaling::{Coordinates, Scaling};
 use crate::statistics::compute_root_mean_square;
 
-/// Rates of the exponential moving averages of past actions. They stand in for state that no sensor shows, such as
-/// the temperature of water that is still in a pipe.
-pub const MEMORY_RATES: [f32; 2] = [0.5, 0.12];
-
 /// The columns of a model input: `[observations, memory, actions, next change of each disturbance]`. The first two
 /// groups are the state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,23 +17,35 @@ pub struct Columns {
     pub action_count: usize,
     pub controlled: Vec<usize>,
     pub disturbances: Vec<usize>,
-    pub memory_rates: Vec<f32>,
+    /// The source column and the rate of each exponential moving average. The averages stand in for state that no
+    /// sensor shows, such as the temperature of water that is still in a pipe.
+    pub memory: Vec<(usize, f32)>,
 }
 
 impl Columns {
-    pub fn new(roles: &[Role], action_count: usize, memory_count: usize) -> Self {
-        let (controlled, disturbances) = (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
-        Self {
-            observation_count: roles.len(),
-            action_count,
-            controlled,
-            disturbances,
-            memory_rates: MEMORY_RATES[..memory_count].to_vec(),
+    pub fn new(roles: &[Role], action_count: usize, settings: &crate::Settings) -> Self {
+        let (controlled, disturbances): (Vec<usize>, _) =
+            (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
+        let get_rates = |names: [(&str, f32); 3]| -> Vec<f32> {
+            names.iter().map(|(name, x)| settings.x(name, *x)).filter(|&rate| rate > 0.0).collect()
+        };
+        let (observation_rates, action_rates) = (
+            get_rates([("mo1", 1.0), ("mo2", 0.0), ("mo3", 0.0)]),
+            get_rates([("ma1", 0.0), ("ma2", 0.0), ("ma3", 0.0)]),
+        );
+        let first_action = roles.len() + observation_rates.len() * controlled.len() + action_rates.len() * action_count;
+        let mut memory = Vec::new();
+        for rate in observation_rates {
+            memory.extend(controlled.iter().map(|&source| (source, rate)));
         }
+        for rate in action_rates {
+            memory.extend((first_action..first_action + action_count).map(|source| (source, rate)));
+        }
+        Self { observation_count: roles.len(), action_count, controlled, disturbances, memory }
     }
 
     pub fn get_memory(&self) -> Range<usize> {
-        self.observation_count..self.observation_count + self.memory_rates.len() * self.action_count
+        self.observation_count..self.observation_count + self.memory.len()
     }
 
     pub fn count_state_columns(&self) -> usize {
@@ -56,15 +64,12 @@ impl Columns {
         self.get_disturbance_changes().end
     }
 
-    /// Returns the action index and the rate of each memory column.
-    pub fn get_memory_sources(&self) -> impl Iterator<Item = (usize, f32)> {
-        self.memory_rates.iter().flat_map(|&rate| (0..self.action_count).map(move |action| (action, rate)))
-    }
-
-    pub fn update_memory(&self, memory: &mut [f32], actions: &[f32]) {
-        for (value, (action, rate)) in memory.iter_mut().zip(self.get_memory_sources()) {
-            *value += rate * (actions[action] - *value);
-        }
+    /// Moves each moving average in `memory` toward its source in `input`.
+    pub fn update_memory(&self, memory: &mut [f32], input: &[f32]) {
+        memory
+            .iter_mut()
+            .zip(&self.memory)
+            .for_each(|(value, &(source, rate))| *value += rate * (input[source] - *value));
     }
 }
 
@@ -106,12 +111,12 @@ impl Transitions {
                 input[observation.clone()].copy_from_slice(log.get_observation(row));
                 coordinates.observation.normalize_rows(&mut input[observation]);
                 input[actions.clone()].copy_from_slice(log.get_action(row));
-                coordinates.action.normalize_rows(&mut input[actions.clone()]);
+                coordinates.action.normalize_rows(&mut input[actions]);
                 if row == segment.start_row {
-                    memory = input[actions.clone()].repeat(columns.memory_rates.len());
+                    memory = columns.memory.iter().map(|&(source, _)| input[source]).collect();
                 }
                 input[columns.get_memory()].copy_from_slice(&memory);
-                columns.update_memory(&mut memory, &input[actions]);
+                columns.update_memory(&mut memory, input);
 
                 let (current, next) =
                     (log.get_observation(row), log.get_observation((row + 1).min(segment.end_row - 1)));
