@@ -1,0 +1,62 @@
+# When to seal a round
+
+## Problem
+
+Sites differ 20 times in speed and 100 times in bandwidth. The targets: a round takes at most 1.25 times the longer of its
+quorum's time and half the slowest cycle, every live site is merged in a third of the rounds, a hung site costs at most
+the cap, and equal sites never wait idle. The starting design was a short grace after the quorum, plus a wait for any site
+about to go stale.
+
+## Options
+
+All figures are from `pessimist-simulation stragglers --seeds 4`, worst seed, at commit 086a7b3, where the environment
+variable `STRAGGLER_VARIANTS` selects a variant and the default grace is 20%. Each row changes one thing. docs/rounds.md
+reports the chosen policy on other seeds.
+
+"Spread" has log-uniform speeds. "Few slow" has three slow sites among 117 fast ones, which turned out to be the hard case.
+Each cell is: night in seconds / highest ratio / least-merged site's share of rounds.
+
+| Variant | Spread | Few slow | Verdict |
+|---|---|---|---|
+| pace at half the slowest cycle | 1,199 / 1.24 / 48% | 860 / 1.68 (1 round) / 45% | chosen |
+| `quorum-only`: seal at the quorum | 446 / 0.74 / 3% | 101 / 0.16 / 0% | slow sites never count |
+| `wait-for-all` | 2,094 / 2.09 / 98% | 1,610 / 2.11 / 98% | every round is too long |
+| `no-pacing`: the starting design | 780 / 1.21 / 32.5% | 592 / 1.83 (13 rounds) / 30% | two short rounds, then a long one |
+| `thirds`: pace at a third | 842 / 0.89 / 32.5% | 614 / 1.74 (1 round) / 30% | 30% faster, but under a third |
+| `no-last-chance`: never wait for stale work | 1,199 / 1.24 / 48% | 600 / 1.24 / 23% | the slowest site starves at first |
+| `first-cycle`: wait for stale work only with an estimate | 1,199 / 1.24 / 48% | 634 / 1.24 / 25% | the same |
+| `no-skip`: a late site trains in every round | 1,179 / 1.25 / 50% | 847 / 1.90 (13 rounds) / 45% | wastes 3.8% of training, against 0.1% |
+
+- Staleness allows three rounds, so a third looks like the natural pace. It merges a slow site in 13 of 40 rounds, just
+  under the target, and any overrun loses the work. Half leaves a round of slack.
+- Skipping has a cost: the average site is merged in 87% of the rounds instead of 94%. I kept it because a slow site that
+  starts in mid-round has under two rounds left, which gave the 13 long rounds.
+
+| Grace | Spread | Equal sites on 2 cores: mean share merged |
+|---|---|---|
+| 0% | 1,067 / 1.05 / 40% | 62% |
+| 10% | 1,084 / 1.14 / 48% | 100% |
+| 15% | 1,146 / 1.18 / 48% | 100% |
+| 20% | 1,199 / 1.24 / 48% | 100% |
+| 40% | 1,158 / 1.45 / 50% | 100% |
+
+I chose 15%. Real sites vary more than the simulated 5%, which argues against 10%, and 20% leaves no margin.
+
+## The first cycle
+
+Pacing needs an estimate, and a site has none until it has trained once.
+
+- Guessing "as long again as it has taken" gave a highest ratio of 1.76 in Spread, in an early form of the simulation.
+  Reporting no estimate gave 1.15: the elapsed time is a safe lower bound, and rounds then grow about 2.5 times each.
+- My first simulation lacked the learner's preparation, which makes the first cycle four times longer. In it, `first-cycle`
+  met both targets (1.20 and 37.5%), and I nearly chose it. With the preparation its share fell to 25%.
+- Doubling a site's estimate after its training was cut short moved the long round from the 3rd to the 13th (1.69).
+
+So one round per run can exceed the bound when a first cycle is more than about seven times the quorum's. Removing it needs
+the learner to report what fraction of its preparation and training is done.
+
+## Clocks
+
+The first plan was a stateless planner that measured timeouts from the times in the ledger. Those come from whichever
+replica took the upload, so an hour of skew would have stalled a round for an hour. The planner now times each round from
+its own observations. A new leader restarts the timeouts and knows no heartbeats, so it may seal its first round early.
