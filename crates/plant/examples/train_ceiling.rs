@@ -8,7 +8,7 @@ use pessimist_plant::{CeilingSettings, Evaluator, Fleet, FleetSettings, train_ce
 #[derive(Parser)]
 struct Arguments {
     /// Number of gradient steps, each on 256 episodes
-    #[arg(long, default_value_t = 3000)]
+    #[arg(long, default_value_t = 1500)]
     iterations: usize,
     #[arg(long, default_value_t = 3e-3)]
     learning_rate: f32,

@@ -11,7 +11,7 @@ use crate::weather::{Conditions, STEPS_PER_DAY, STEPS_PER_YEAR, Weather};
 use crate::{Form, Operator, Plant};
 
 /// Unscored steps at the start, during which the controller replaces the initial state with its own.
-pub(crate) const WARM_UP_STEPS: usize = 96;
+pub(crate) const WARM_UP_STEPS: usize = STEPS_PER_DAY;
 pub(crate) const SCORED_STEPS: usize = STEPS_PER_DAY;
 /// Episodes that advance together, so that a policy runs on a batch.
 pub(crate) const BATCH_EPISODE_COUNT: usize = 32;

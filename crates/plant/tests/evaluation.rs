@@ -27,7 +27,7 @@ fn yardsticks_of_the_default_fleet_are_frozen() {
         evaluation.best_logging_policy,
         evaluation.ceiling,
     ];
-    let expected = [-146.886, -123.112, -115.075, -103.186];
+    let expected = [-147.49, -123.71, -115.956, -104.285];
     assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 0.01), "{actual:?}");
     assert_eq!((evaluation.headroom_share, evaluation.plants_no_worse_share), (1.0, 1.0));
     let mean_plant_score = evaluation.plants.iter().map(|plant| plant.score).sum::<f64>() / 120.0;

@@ -27,6 +27,7 @@ type StepDual = Dual<{ STATE_COUNT + ACTION_COUNT }>;
 
 const HIDDEN_WIDTHS: [usize; 3] = [128; 3];
 const BATCHES_PER_ITERATION: usize = 8;
+const LOOKAHEAD_STEPS: usize = 192;
 /// Typical values and spreads of the observations under a good controller.
 const OBSERVATION_CENTERS: [f32; STANDARD_OBSERVATION_COUNT] =
     [0.4, 0.4, 0.4, 0.0, 0.0, 0.0, 67.0, 12.0, 12.0, 11.0, 42.0, 0.5, 0.35, 0.5, 0.5, 0.2];
@@ -55,7 +56,7 @@ pub fn train_ceiling(settings: &CeilingSettings) -> Result<Policy> {
     for iteration in 0..settings.iteration_count {
         let compute_batch_gradient = |(batch_index, tapes): (usize, &mut Vec<Tape>)| {
             let episodes = sample_batch(&settings.plants, 1 + iteration * BATCHES_PER_ITERATION + batch_index);
-            compute_cost_gradient(&network, &episodes, tapes)
+            compute_cost_gradient(&network, &episodes, LOOKAHEAD_STEPS, tapes)
         };
         let gradients: Vec<Vec<f32>> = tapes.par_iter_mut().enumerate().map(compute_batch_gradient).collect();
         let mut gradient = vec![0.0; network.parameters().len()];
@@ -90,8 +91,9 @@ fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
 
 /// Returns the gradient, in the network's parameters, of the total cost of `episodes`.
 ///
-/// The warm-up counts, or the controller would learn to recognise it and store heat for free (journal/ceiling.md).
-fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], tapes: &mut [Tape]) -> Vec<f32> {
+/// The warm-up's cost counts, and the last `lookahead_steps` use constant parameters. Otherwise the controller
+/// learns to tell the time, stores heat while that is free and spends it before the end (journal/ceiling.md).
+fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: usize, tapes: &mut [Tape]) -> Vec<f32> {
     let mut states: Vec<State<f32>> = episodes.iter().map(|episode| episode.initial_state).collect();
     let mut input = Matrix::zeros(episodes.len(), STANDARD_OBSERVATION_COUNT);
     let mut history = Vec::with_capacity(tapes.len());
@@ -129,7 +131,8 @@ fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], tapes: &mut [Tape]
             output_gradient.row_mut(index).copy_from_slice(&cost.partials[STATE_COUNT..]);
             inputs.push(compute_input(&snapshot));
         }
-        network.backward(&mut tapes[step], &output_gradient, Some(&mut step_gradient), Some(&mut input_gradient));
+        let parameter_gradient = (step + lookahead_steps < history.len()).then_some(&mut step_gradient[..]);
+        network.backward(&mut tapes[step], &output_gradient, parameter_gradient, Some(&mut input_gradient));
         add_values(&mut gradient, &step_gradient);
         for ((adjoint, input), row) in adjoints.iter_mut().zip(&inputs).zip(input_gradient.rows()) {
             add_values(adjoint, &compute_dot_product(input, row).partials[..STATE_COUNT]);
@@ -181,7 +184,7 @@ mod tests {
         let mut network = Mlp::new(architecture, &mut create_rng(1, Purpose::CeilingTraining, 0)).unwrap();
         network.scale_output_layer(0.2);
         let episodes = sample_batch(&[], 0);
-        let gradient = compute_cost_gradient(&network, &episodes, &mut create_tapes());
+        let gradient = compute_cost_gradient(&network, &episodes, 0, &mut create_tapes());
         let compute_cost = |parameter_index: usize, change: f32| {
             let mut network = network.clone();
             network.parameters_mut()[parameter_index] += change;
