@@ -60,5 +60,5 @@ Both are reported.
 
 ## Frozen
 
-The simulator, operators, evaluation and ceiling are frozen at commit FREEZE. The test
+The simulator, operators, evaluation and ceiling are frozen at commit 64b3c4a. The test
 `yardsticks_of_the_default_fleet_are_frozen` fails if they move. The logs have not changed since eeb7537.
