@@ -58,6 +58,22 @@ the best and third best of 12 interleaved runs, each run counting its fastest st
 The first two rows compare settings in successive runs, not interleaved ones. Fusion, the panel layout and the vectorized
 Adam arrived in one commit and were not measured separately.
 
+## Against the peers
+
+`python benchmarks/peers/compare.py train --repeat-count 5` and `score`, at `fb06e88`, on the loaded Zen 5 host. Medians and
+ranges of alternating runs. Scoring is 240 heads on 5,120 rows with 8 cores, three runs each.
+
+| | BF16 | f32 | AVX2 | Fastest f32 peer | PyTorch BF16 |
+|---|---|---|---|---|---|
+| Steps/s, 2 x 64 | 6,263 (4,117-6,621) | 4,536 (3,333-4,997) | 2,544 (1,872-2,793) | 2,796 (1,677-2,833) | |
+| Steps/s, 2 x 256 | 688 (488-742) | 374 (336-393) | 203 (175-213) | 284 (223-325) | |
+| Scoring ms, 2 x 64 | 28 (22-31) | 31 (21-35) | 49 (49-71) | 399 (393-458) | 454 (404-494) |
+| Scoring ms, 2 x 256 | 192 (188-206) | 323 (236-325) | 550 (497-616) | 1,490 (1,263-1,905) | 788 (743-998) |
+| Scoring s, 3 x 900 | 2.2 (2.0-2.3) | 3.6 (3.3-3.9) | 6.8 (5.5-8.7) | 9.2 (8.4-10.1) | 2.8 (2.3-3.5) |
+
+The peers are JAX for training and NumPy for scoring, both free to use AVX-512. Twice JAX needs BF16 at both widths. At
+3 x 900, PyTorch in BF16 is within 1.3x of our BF16, but it also rounds the inputs and outputs to 8 bits.
+
 ## Wrong guesses
 
 - Loading one value of each sampled row in a first loop was expected to hide the cache misses. A row spans two or three
