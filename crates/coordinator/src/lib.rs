@@ -9,6 +9,7 @@
 //! A replica and a worker run the same code. A worker never votes or leads, and keeps no versions.
 
 mod api;
+mod backup;
 mod blob;
 mod cache;
 mod config;
@@ -25,6 +26,7 @@ mod server;
 mod state;
 
 pub use api::generate_openapi_json;
+pub use backup::{BackupSummary, create_backup, override_quorum, restore_backup};
 pub use blob::{BlobKey, BlobStore};
 pub use config::{CoordinatorConfig, NodeConfig, StorageConfig};
 pub use server::run_coordinator;
