@@ -7,8 +7,9 @@ use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::network::{Call, ProposalReply, serve_connections};
-use crate::node::{Node, Session};
+use crate::network::{Call, serve_connections};
+use crate::node::Node;
+use crate::session::Session;
 use crate::supervisor::supervise_node;
 use crate::types::Proposal;
 use crate::{BlobHook, Config, Error, LedgerView, Peer, Status};
@@ -76,10 +77,7 @@ impl Consensus {
         let command = pessimist_ledger::encode(&command).into();
         let response = self.run_in_session(|node, session| async move {
             let origin_index = node.status.borrow().applied_index;
-            let proposal = Proposal { origin_index, nonce: rand::random(), command };
-            let reply: ProposalReply = session.call_leader(&node, Call::Propose(proposal)).await?;
-            session.wait_until_applied(&node, reply.index).await?;
-            Ok(reply.response)
+            session.commit_proposal(&node, Proposal { origin_index, nonce: rand::random(), command }).await
         });
         pessimist_ledger::decode(&response.await?).map_err(Error::from_unavailable)
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::network::Call;
-use crate::node::Session;
 use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::recovery::{check_epoch, refresh_fence};
+use crate::session::Session;
 use crate::supervisor::Restart;
 use crate::{Consensus, Error, Member, Phase, Role};
 

@@ -22,6 +22,7 @@ mod node;
 mod poll;
 mod recovery;
 pub mod rules;
+mod session;
 mod startup;
 mod status;
 mod storage;

@@ -11,8 +11,8 @@ use pessimist_ledger::NodeId;
 use tokio::sync::MutexGuard;
 
 use crate::network::BarrierReply;
-use crate::node::Session;
 use crate::rules::Barrier;
+use crate::session::Session;
 use crate::types::{LogId, Membership, NodeRecord, generate_id};
 use crate::{Error, Peer, Role};
 

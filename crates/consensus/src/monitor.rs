@@ -8,9 +8,10 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::membership::leave_joint_configuration;
-use crate::node::{CALL_TIMEOUT, HEARTBEAT_INTERVAL, Node, Session};
+use crate::node::{HEARTBEAT_INTERVAL, Node};
 use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::recovery::{check_epoch, refresh_fence, request_barrier};
+use crate::session::{CALL_TIMEOUT, Session};
 use crate::storage::Fault;
 use crate::supervisor::Restart;
 use crate::types::list_members;

@@ -9,7 +9,8 @@ use openraft::SnapshotPolicy;
 use tokio::time::sleep;
 
 use crate::network::RaftClientFactory;
-use crate::node::{HEARTBEAT_INTERVAL, Node, Session, State};
+use crate::node::{HEARTBEAT_INTERVAL, Node, State};
+use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult, run_blocking};
 use crate::types::Raft;
 use crate::{Consensus, Phase, Status, joining, monitor, recovery, startup};

@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 
 use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
-use crate::{Member, Peer};
+use crate::{Error, Member, Peer};
 
 /// Every reply is a `Result<T, Error>`, where the variant's comment names `T`.
 #[derive(Serialize, Deserialize)]
@@ -34,8 +34,8 @@ pub enum Call {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
 
     // Only a leader accepts the remaining calls.
-    /// `ProposalReply`.
-    Propose(Proposal),
+    /// `Vec<ProposalResult>`.
+    Propose(Vec<Proposal>),
     /// `u64`: the index that a linearizable read must wait for.
     GetReadIndex,
     /// `BarrierReply`.
@@ -50,7 +50,9 @@ pub enum Call {
     Remove { name: String },
 }
 
-#[derive(Serialize, Deserialize)]
+pub type ProposalResult = Result<ProposalReply, Error>;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ProposalReply {
     pub index: u64,
     pub response: ByteBuf,

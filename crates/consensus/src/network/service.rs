@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::serve::Listener;
+use futures::future::try_join_all;
 use openraft::ReadPolicy;
 use openraft::raft::{SnapshotResponse, StreamAppendError};
 use pessimist_ledger::Command;
@@ -14,11 +15,11 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::connection::{Connection, decode_message, encode_message};
-use super::message::{Call, ProposalReply, Request};
+use super::message::{Call, ProposalReply, ProposalResult, Request};
 use super::transport::IDLE_TIMEOUT;
-use crate::node::{Node, Session};
+use crate::node::Node;
 use crate::storage::{LedgerView, Snapshot, SnapshotData};
-use crate::types::{Identity, Proposal, SnapshotMeta, TypeConfig, Vote};
+use crate::types::{Identity, Proposal, Raft, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, membership};
 
 pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
@@ -118,7 +119,9 @@ async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<
         Call::TransferLeader(request) => {
             encode_success(raft.handle_transfer_leader(request).await.map_err(Error::from_unavailable)?)
         }
-        Call::Propose(proposal) => encode_success(commit_proposal(&session, proposal).await?),
+        Call::Propose(proposals) => {
+            encode_success(try_join_all(proposals.into_iter().map(|proposal| append_proposal(raft, proposal))).await?)
+        }
         Call::GetReadIndex => {
             let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
             encode_success(linearizer.read_log_id().index())
@@ -134,11 +137,13 @@ async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<
     })
 }
 
-async fn commit_proposal(session: &Session, proposal: Proposal) -> Result<ProposalReply, Error> {
+/// The outer error makes the caller repeat the whole batch, and the inner one is final.
+async fn append_proposal(raft: &Raft, proposal: Proposal) -> Result<ProposalResult, Error> {
     // During a rolling upgrade, a newer node's command would otherwise stop this node when it is applied.
-    pessimist_ledger::decode::<Command>(&proposal.command)
-        .map_err(|error| Error::InvalidRequest(format!("the leader cannot decode the command: {error}")))?;
-    let reply = session.raft.client_write(proposal).await.map_err(Error::from_unavailable)?;
-    let response = reply.data.ok_or_else(|| Error::from_unavailable("the proposing node lags too far behind"))?;
-    Ok(ProposalReply { index: reply.log_id.index, response })
+    if let Err(error) = pessimist_ledger::decode::<Command>(&proposal.command) {
+        return Ok(Err(Error::InvalidRequest(format!("the leader cannot decode the command: {error}"))));
+    }
+    let reply = raft.client_write(proposal).await.map_err(Error::from_unavailable)?;
+    let result = reply.data.map(|response| ProposalReply { index: reply.log_id.index, response });
+    Ok(result.ok_or_else(|| Error::from_unavailable("the proposing node lags too far behind")))
 }

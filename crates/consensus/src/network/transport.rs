@@ -86,8 +86,8 @@ impl Transport {
             self.faults.wait_until_reply_passes(address).await;
             Ok((connection, reply))
         };
-        timeout(duration, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|_| {
-            // After a restart or a partition, the other connections to this address are broken too.
+        timeout(duration, exchange).await?.inspect_err(|_| {
+            // After a restart of the peer, the other connections to it are broken too.
             self.idle_connections.lock().expect("no holder panics").remove(address);
         })
     }

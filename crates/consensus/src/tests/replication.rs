@@ -7,7 +7,7 @@ use pessimist_ledger::{Command, Queries, Response, SiteStatus};
 use pessimist_protocol::pki;
 
 use super::cluster::{TestCluster, read_sites, register_site};
-use crate::network::{Call, ProposalReply, Transport};
+use crate::network::{Call, Transport};
 use crate::supervisor::{CHECKPOINT_ENTRY_COUNT, RETAINED_ENTRY_COUNT};
 use crate::types::{Cluster, Identity, Proposal};
 use crate::{Consensus, Error};
@@ -83,12 +83,12 @@ async fn repeated_proposal_is_applied_once() {
     let consensus = cluster.get_node(0);
     let create_command = |status| Command::SetSiteStatus { site: "site".parse().unwrap(), status };
     let command = pessimist_ledger::encode(&create_command(SiteStatus::Suspended)).into();
-    let call = Call::Propose(Proposal { origin_index: 1, nonce: 1, command });
+    let proposal = Proposal { origin_index: 1, nonce: 1, command };
     let session = consensus.node.get_current_session().unwrap();
-    let first: ProposalReply = session.call_leader(&consensus.node, call.clone()).await.unwrap();
+    let first = session.commit_proposal(&consensus.node, proposal.clone()).await.unwrap();
     assert!(matches!(consensus.propose(create_command(SiteStatus::Active)).await, Ok(Response::Site(_))));
-    let second: ProposalReply = session.call_leader(&consensus.node, call).await.unwrap();
-    assert_eq!(first.response, second.response);
+    let second = session.commit_proposal(&consensus.node, proposal).await.unwrap();
+    assert_eq!(first, second);
     let site = consensus.read(|ledger| ledger.get_site(&"site".parse().unwrap())).unwrap().unwrap().unwrap();
     assert_eq!(site.status, SiteStatus::Active);
 }

@@ -1,0 +1,178 @@
+//! A running openraft instance, and the calls that any node makes to the leader.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics};
+use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::network::{Call, ProposalResult, handle_call};
+use crate::node::{HEARTBEAT_INTERVAL, Node};
+use crate::storage::Storage;
+use crate::types::{Identity, Proposal, Raft, TypeConfig};
+use crate::{Error, Member};
+
+/// Covers a few elections.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each batch in flight needs a connection. With one per proposal, the TLS handshakes of a burst starved the leader
+/// of an overloaded machine; see `journal/leader-failover.md`.
+const MAX_BATCHES_IN_FLIGHT: usize = 3;
+const MAX_BATCH_PROPOSALS: usize = 256;
+
+pub struct Session {
+    pub storage: Storage,
+    pub raft: Raft,
+    pub has_caught_up: AtomicBool,
+    /// Serializes the membership changes of a leader.
+    pub membership_lock: tokio::sync::Mutex<()>,
+    queued_proposals: Mutex<Vec<(Proposal, oneshot::Sender<ProposalResult>)>>,
+    batch_permits: Semaphore,
+    started_read_count: AtomicU64,
+    /// The sequence number and result of the latest read index request.
+    latest_read: tokio::sync::Mutex<(u64, u64)>,
+}
+
+impl Session {
+    pub fn new(storage: Storage, raft: Raft) -> Self {
+        Self {
+            storage,
+            raft,
+            has_caught_up: false.into(),
+            membership_lock: Default::default(),
+            queued_proposals: Mutex::default(),
+            batch_permits: Semaphore::new(MAX_BATCHES_IN_FLIGHT),
+            started_read_count: 0.into(),
+            latest_read: Default::default(),
+        }
+    }
+
+    pub fn get_metrics(&self) -> RaftMetrics<TypeConfig> {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Whether a follower has not heard from a leader, or a leader from a quorum, within `duration`.
+    pub fn is_leaderless(&self, duration: Duration) -> bool {
+        let metrics = self.get_metrics();
+        let last_contact =
+            if metrics.state.is_leader() { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+        last_contact.is_none_or(|instant| instant.elapsed() > duration)
+    }
+
+    /// Sends `call` to the leader, and repeats it through leader changes until `CALL_TIMEOUT`.
+    pub async fn call_leader<T: DeserializeOwned>(&self, node: &Node, call: Call) -> Result<T, Error> {
+        let mut last_error = Error::from_unavailable("no quorum of replicas answers");
+        let attempts = async {
+            let mut delay = Duration::from_millis(2);
+            let mut status = node.status.subscribe();
+            loop {
+                let (leader, term) = {
+                    let status = status.borrow();
+                    (status.members.iter().find(|member| Some(member.id) == status.leader).cloned(), status.term)
+                };
+                let leader_id = leader.as_ref().map(|member| member.id);
+                let attempt = async {
+                    if let Some(leader) = &leader {
+                        match self.call_member(node, leader, call.clone()).await {
+                            result @ (Ok(_) | Err(Error::InvalidRequest(_))) => return Some(result),
+                            Err(error @ Error::Unavailable(_)) => last_error = error,
+                            Err(error) => last_error = Error::Unavailable(format!("{}: {error}", leader.peer.name)),
+                        }
+                    }
+                    sleep(delay).await;
+                    delay = HEARTBEAT_INTERVAL.min(2 * delay);
+                    None
+                };
+                let leader_change = status
+                    .wait_for(|status| status.leader.is_some() && status.term > term && status.leader != leader_id);
+                let result = tokio::select! {
+                    biased;
+                    result = attempt => result,
+                    // A paused or partitioned leader never replies.
+                    _ = leader_change => None,
+                };
+                if let Some(result) = result {
+                    return result;
+                }
+                node.get_addressed_session(self.storage.identity)?;
+            }
+        };
+        timeout(CALL_TIMEOUT, attempts).await.unwrap_or(Err(last_error))
+    }
+
+    async fn call_member<T: DeserializeOwned>(&self, node: &Node, member: &Member, call: Call) -> Result<T, Error> {
+        let target = Identity { node_id: member.id, ..self.storage.identity };
+        if target == self.storage.identity {
+            return handle_call(node, target, call).await;
+        }
+        let address = node.transport.get_address(member.id, &member.peer);
+        node.transport.send_call(&address, target, call, CALL_TIMEOUT / 3).await
+    }
+
+    /// Returns the encoded response when this node has applied the proposal. The future must not be cancelled,
+    /// because it also sends the proposals of other callers.
+    pub async fn commit_proposal(&self, node: &Node, proposal: Proposal) -> Result<ByteBuf, Error> {
+        let (sender, mut receiver) = oneshot::channel();
+        self.queued_proposals.lock().expect("no holder panics").push((proposal, sender));
+        let result = tokio::select! {
+            biased;
+            result = &mut receiver => result,
+            permit = self.batch_permits.acquire() => {
+                self.send_proposal_batch(node).await;
+                drop(permit);
+                receiver.await
+            }
+        };
+        let reply = result.map_err(Error::from_unavailable)??;
+        self.wait_until_applied(node, reply.index).await?;
+        Ok(reply.response)
+    }
+
+    async fn send_proposal_batch(&self, node: &Node) {
+        let (proposals, senders): (Vec<_>, Vec<_>) = {
+            let mut queue = self.queued_proposals.lock().expect("no holder panics");
+            let count = queue.len().min(MAX_BATCH_PROPOSALS);
+            queue.drain(..count).unzip()
+        };
+        if senders.is_empty() {
+            return;
+        }
+        let reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)).await;
+        let results = reply.unwrap_or_else(|error| vec![Err(error); senders.len()]);
+        for (sender, result) in senders.into_iter().zip(results) {
+            sender.send(result).ok();
+        }
+    }
+
+    /// Waits until the local ledger holds every entry that was committed before this call.
+    pub async fn wait_for_read_barrier(&self, node: &Node) -> Result<(), Error> {
+        let read_count_at_arrival = self.started_read_count.load(Ordering::SeqCst);
+        let get_read_index = async {
+            // A request that started while this caller waited for the lock also serves this caller.
+            let mut latest_read = self.latest_read.lock().await;
+            if latest_read.0 <= read_count_at_arrival {
+                let sequence_number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
+                *latest_read = (sequence_number, self.call_leader(node, Call::GetReadIndex).await?);
+            }
+            Ok(latest_read.1)
+        };
+        let result: Result<_, Error> = timeout(CALL_TIMEOUT, get_read_index)
+            .await
+            .map_err(|_| Error::from_unavailable("no quorum of replicas confirms the leader"))?;
+        self.wait_until_applied(node, result?).await
+    }
+
+    async fn wait_until_applied(&self, node: &Node, index: u64) -> Result<(), Error> {
+        let node_id = Some(self.storage.identity.node_id);
+        let mut status = node.status.subscribe();
+        let condition = status.wait_for(|status| status.node_id != node_id || status.applied_index >= index);
+        match timeout(CALL_TIMEOUT, condition).await {
+            Ok(Ok(status)) if status.node_id == node_id => Ok(()),
+            _ => Err(Error::Unavailable(format!("this node has not applied the committed entry {index} yet"))),
+        }
+    }
+}
