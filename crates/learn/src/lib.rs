@@ -9,6 +9,7 @@ mod estimate;
 mod merge;
 mod mixture;
 mod model;
+mod preconditioner;
 mod probes;
 mod random;
 mod scaling;

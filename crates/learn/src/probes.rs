@@ -1,11 +1,12 @@
 //! The states on which the coordinator compares the sites' critics.
 
 use pessimist_nn::Matrix;
-use pessimist_task::Log;
+use pessimist_task::{Log, Role};
 use rand::RngExt;
 
+use crate::mixture::Mixture;
 use crate::model::check_log;
-use crate::random::create_generator;
+use crate::random::{Generator, create_generator};
 use crate::step::{apply_limits, compute_actions};
 use crate::{Error, GlobalModel, MergeState, Settings};
 
@@ -38,19 +39,10 @@ impl Probes {
         }
         let generator = &mut create_generator(settings.seed, "probes", round);
         let observations = if !state.states.components.is_empty() {
-            let mut states = state.states.sample_states(settings.probe_count, generator);
-            let wide_count = (settings.x("wide", 0.15) * settings.probe_count as f32) as usize;
-            let others = state.states.sample_states(wide_count, generator);
-            for (observation, other) in states.rows_mut().zip(others.rows()) {
-                let factor = generator.random_range(0.5..settings.x("wide_factor", 3.0));
-                for (index, role) in parent.header.roles.iter().enumerate() {
-                    if *role == Some(pessimist_task::Role::Controlled) {
-                        observation[index] += factor * (other[index] - observation[index]);
-                    }
-                }
-            }
-            apply_limits(&mut states, &parent.get_observation_limits(&coordinates.observation));
-            states
+            let is_controlled = |&index: &usize| parent.header.roles[index] != Some(Role::Disturbance);
+            let controlled: Vec<usize> = (0..width).filter(is_controlled).collect();
+            let limits = parent.get_observation_limits(&coordinates.observation);
+            sample_probes(&state.states, settings.probe_count, &controlled, &limits, settings, generator)
         } else if let Some(log) = reference_log {
             check_log(log, width, parent.count_actions())?;
             let rows = (0..settings.probe_count).map(|_| generator.random_range(0..log.count_rows()));
@@ -69,4 +61,24 @@ impl Probes {
             actions,
         })
     }
+}
+
+/// Draws states from `mixture`, within `limits`. In some of them the `controlled` observations are far off, so that
+/// the policy learns to return from there. Without these, its feedback can run away in a rare episode.
+pub(crate) fn sample_probes(
+    mixture: &Mixture,
+    count: usize,
+    controlled: &[usize],
+    limits: &[[f32; 2]],
+    settings: &Settings,
+    generator: &mut Generator,
+) -> Matrix {
+    let mut states = mixture.sample_states(count, generator);
+    let others = mixture.sample_states((settings.x("wide", 0.45) * count as f32) as usize, generator);
+    for (state, other) in states.rows_mut().zip(others.rows()) {
+        let factor = generator.random_range(0.5..settings.x("wide_factor", 5.0));
+        controlled.iter().for_each(|&index| state[index] += factor * (other[index] - state[index]));
+    }
+    apply_limits(&mut states, limits);
+    states
 }

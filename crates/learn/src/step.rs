@@ -31,7 +31,7 @@ impl Member<'_> {
         let distances = estimates.iter().map(|estimate| estimate.get_squared_distance().min(25.0));
         let distance =
             sharpness * estimates[action].get_squared_distance() + cross * distances.sum::<f32>() / action_count as f32;
-        self.state_weights[probe] * (-0.5 * distance.min(60.0)).exp()
+        self.state_weights[probe].max(1e-10) * (-0.5 * distance.min(60.0)).exp()
     }
 }
 
@@ -59,7 +59,13 @@ pub struct Consensus {
 }
 
 /// Combines the critics of `members`, each weighted by its site's support, precision and trust.
-pub fn compute_consensus(members: &[Member], probe: usize, action: usize, settings: &Settings) -> Consensus {
+pub fn compute_consensus(
+    members: &[Member],
+    probe: usize,
+    action: usize,
+    state_distance: f32,
+    settings: &Settings,
+) -> Consensus {
     let index = probe * members[0].precisions.len() + action;
     let (cross, sharpness) = (settings.x("cross", 0.3), settings.x("sharpness", 1.0));
     let supports: Vec<f32> =
@@ -101,7 +107,7 @@ pub fn compute_consensus(members: &[Member], probe: usize, action: usize, settin
         total_weight,
         median,
         site_count: squared_weight.max(1e-6).recip(),
-        familiarity: 1.0,
+        familiarity: 1.0 / (1.0 + (state_distance / settings.x("far", 4.0)).powi(4)),
         pull: average(&|_, estimate| (estimate.offset / estimate.deviation).clamp(-3.0, 3.0)),
         deviation: average(&|_, estimate| estimate.deviation.ln()).exp(),
     }
@@ -154,7 +160,10 @@ impl Step<'_> {
             Some(previous_policy) => compute_actions(previous_policy, self.observations, self.action_limits),
             None => self.actions.clone(),
         };
-        state.gains.resize(action_count, 1.0);
+        state.gains.resize(
+            action_count,
+            (40.0 / self.position.round_count as f32).powf(settings.x("short", 0.5)).clamp(1.0, 3.0),
+        );
         let mut targets = self.actions.clone();
         let mut units = Vec::new();
         for (action, gain) in state.gains.iter_mut().enumerate() {
@@ -200,6 +209,8 @@ impl Step<'_> {
             units.push(unit);
         }
         state.previous_policy = Some(policy.clone());
+        let factor = self.step_scale * self.position.get_decay(settings.x("final_step", 0.1));
+        let fit = Fit { learning_rate: fit.learning_rate * factor.powf(settings.x("rate_power", 0.5)), ..fit };
         fit.train_network(policy, self.observations, generator, |row, output, gradient| {
             for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.row(row)).enumerate() {
                 // An output beyond a limit already gives the limit. The small weight keeps it near enough to return.
@@ -218,7 +229,7 @@ impl Step<'_> {
         let magnitudes = column.iter().map(|consensus| (consensus.slope.abs(), get_coverage(consensus)));
         let typical_slope = 1.25 * compute_weighted_mean(magnitudes) + 1e-30;
         let (damping, limit, pull) =
-            (settings.x("damping", 1.0), settings.x("direction_limit", 3.0), settings.x("pull", 0.3));
+            (settings.x("damping", 1.0), settings.x("direction_limit", 3.0), settings.x("pull", 0.5));
         let (base, by_spread, by_slope) =
             (settings.x("base", 0.15), settings.x("by_spread", 1.0), settings.x("by_slope", 0.0));
         let get_direction = |consensus: &Consensus| {

@@ -27,7 +27,7 @@ impl<'a> Ensemble<'a> {
     ) -> Self {
         let (settings, action_count) = (&input.probes.settings, input.probes.actions.column_count());
         let (members, near_distances) = create_members(input, records);
-        let far = settings.x("far", 4.0);
+
         if settings.x("debug", 0.0) > 1.0 {
             eprintln!(
                 "near {:?}",
@@ -35,8 +35,13 @@ impl<'a> Ensemble<'a> {
             );
         }
         let combine = |index: usize| {
-            let mut consensus = compute_consensus(&members, index / action_count, index % action_count, settings);
-            consensus.familiarity = 1.0 / (1.0 + (near_distances[index / action_count] / far).powi(4));
+            let consensus = compute_consensus(
+                &members,
+                index / action_count,
+                index % action_count,
+                near_distances[index / action_count],
+                settings,
+            );
             let slopes = || input.contributions.iter().flat_map(|site| site.scores.estimates[index].slopes);
             match settings.method {
                 // The least advantage of a step up is the least slope, and of a step down the greatest.
@@ -77,7 +82,7 @@ impl<'a> Ensemble<'a> {
             &mut model.network,
             state,
             Fit {
-                weight_decay: settings.x("policy_decay", 0.0),
+                is_preconditioned: settings.x("soap_policy", 0.0) > 0.0,
                 ..Fit::new(settings.policy_step_count, learning_rate)
             },
             generator,
@@ -89,8 +94,10 @@ fn create_members<'a>(input: MergeInput<'a>, records: &BTreeMap<String, SiteReco
     let (probes, contributions) = (input.probes, input.contributions);
     let (settings, action_count) = (&probes.settings, probes.actions.column_count());
     // Distances count from the sites that cover a probe well. A quantile, so that a few false claims do not set it.
+    let trusted: Vec<_> =
+        contributions.iter().filter(|site| !records.get(site.site).is_some_and(SiteRecord::is_flagged)).collect();
     let get_near_distance = |probe| {
-        compute_quantile(contributions.iter().map(|site| site.scores.state_distances[probe]), settings.x("near", 0.03))
+        compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), settings.x("near", 0.03))
     };
     let near_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_near_distance).collect();
     let power = settings.x("state_power", 8.0);

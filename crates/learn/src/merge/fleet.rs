@@ -47,8 +47,8 @@ fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scal
     let scalings = || summaries.iter().map(|summary| get_scaling(summary));
     let pool_column = |column: usize| {
         let mean = compute_median(scalings().map(|scaling| scaling.mean[column]));
-        let within = compute_median(scalings().map(|scaling| scaling.deviation[column]));
-        let between = 1.48 * compute_median(scalings().map(|scaling| (scaling.mean[column] - mean).abs()));
+        let within = compute_quantile(scalings().map(|scaling| scaling.deviation[column]), 0.75);
+        let between = compute_quantile(scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.8);
         (mean, within.hypot(between))
     };
     let (mean, deviation) = (0..get_scaling(summaries[0]).mean.len()).map(pool_column).unzip();
@@ -76,7 +76,7 @@ pub fn pool_states(
             let total: f32 = mixture.components.iter().map(|component| component.weight.sqrt()).sum();
             for component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT)) {
                 weights.push(
-                    share * evidence.weight.powf(settings.x("pool_power", 1.0)) * component.weight.sqrt() / total,
+                    share * evidence.weight.powf(settings.x("pool_power", 0.5)) * component.weight.sqrt() / total,
                 );
                 components.push(component);
             }

@@ -111,7 +111,11 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         Method::Fedavg | Method::Fedora if input.position.is_warmup() => {}
         Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
-            let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
+            let flags: Vec<bool> = evidence.iter().map(|evidence| evidence.flagged).collect();
+            let mut ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
+            if evidence.iter().zip(flags).any(|(evidence, was_flagged)| evidence.flagged && !was_flagged) {
+                ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
+            }
             if !input.position.is_warmup() {
                 ensemble.improve_policy(&mut model, &mut state.step, generator);
             }

@@ -51,7 +51,7 @@ pub struct SiteRecord {
 
 impl SiteRecord {
     pub fn get_trust(&self) -> f32 {
-        1.0 / (1.0 + (1.3 * self.suspicion).powi(8))
+        (2.0 - 2.0 * self.suspicion).clamp(0.0, 1.0)
     }
 
     pub fn is_flagged(&self) -> bool {
@@ -82,13 +82,14 @@ pub fn update_trust(
         record.actions.resize(comparison.actions.len(), Differences::default());
         record.actions.iter_mut().zip(comparison.actions).for_each(|(sums, round)| sums.add_round(round));
         let get_suspicion = |sums: &Differences| {
-            (sums.get_bias() / settings.x("bias", 3.0)).max(sums.get_scatter() / settings.x("scatter", 5.0))
+            (sums.get_bias() / settings.x("bias", 2.8)).max(sums.get_scatter() / settings.x("scatter", 5.0))
         };
         record.suspicion = record.actions.iter().map(get_suspicion).fold(0.0, f32::max);
         evidence.weight = comparison.merge_weight / total_weight;
         evidence.disagreement = comparison.disagreement;
         evidence.flagged = record.is_flagged();
-        if settings.x("debug", 0.0) == 3.0 && [2, input.position.round_count - 1].contains(&input.position.index_in_run)
+        if settings.x("debug", 0.0) == -3.0
+            && [2, input.position.round_count - 1].contains(&input.position.index_in_run)
         {
             eprintln!(
                 "T{} {} {:.3} {}",

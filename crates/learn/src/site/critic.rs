@@ -90,11 +90,11 @@ impl Critic {
         let deviation = slope_units.iter().copied().chain(curvature_units).collect();
         self.advantage.set_output_scaling(Scaling { mean: vec![0.0; 2 * action_count], deviation });
         let mut observations = take_columns(&targets.states, columns.observation_count);
-        let jitter = settings.x("critic_jitter", 0.1);
+        let jitter = settings.x("critic_jitter", 0.2);
         if jitter > 0.0 {
             observations.as_mut_slice().iter_mut().for_each(|x| *x += jitter * crate::random::sample_normal(generator));
         }
-        let fit = Fit { weight_decay: settings.x("critic_decay", 0.0), ..fit };
+        let fit = Fit { is_preconditioned: settings.x("soap_critic", 0.0) > 0.0, ..fit };
         let fit =
             Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };
         fit.train_network(&mut self.advantage.network, &observations, generator, |row, output, gradient| {

@@ -54,7 +54,7 @@ impl Trend {
         Self {
             baseline,
             linear,
-            whitening: fit_whitening(&transitions.inputs, settings.x("whiten", 0.02), settings.x("whiten_power", 0.5)),
+            whitening: fit_whitening(&transitions.inputs, settings.x("whiten", 0.005), settings.x("whiten_power", 0.5)),
         }
     }
 

@@ -48,7 +48,7 @@ impl SiteLearner {
         settings.validate()?;
         check_log(log, task.observations.len(), task.actions.len())?;
         let generator = &mut create_generator(settings.seed, &format!("sample/{site_id}"), 0);
-        let log = sample::sample_log(log, settings.max_row_count, generator);
+        let log = sample::sample_log(log, task.step_seconds, settings.max_row_count, generator);
         let site = Site {
             id: site_id.into(),
             task: task.clone(),

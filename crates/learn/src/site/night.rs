@@ -16,6 +16,7 @@ use super::targets::compute_targets;
 use super::transitions::{Columns, Transitions};
 use crate::estimate::SiteNetworks;
 use crate::mixture::Mixture;
+use crate::probes::sample_probes;
 use crate::random::Generator;
 use crate::scaling::Scaling;
 use crate::statistics::compute_mean;
@@ -85,8 +86,16 @@ impl Night {
         let residuals = trend.compute_residuals(&transitions, &columns);
         let twins = [(); 2].map(|()| {
             let mut dynamics = create_residual_network(&transitions, &settings.dynamics_widths, generator);
-            let fit = Fit::new(3 * settings.dynamics_step_count, settings.x("dynamics_rate", 8e-3));
+            let fit = Fit::new(settings.dynamics_step_count, settings.x("dynamics_rate", 8e-3));
             train_residual_network(&mut dynamics, &transitions, &residuals, fit, settings, generator);
+            for _ in 0..2 {
+                let fit = Fit {
+                    batch_size: settings.x("batch", 128.0) as usize,
+                    is_preconditioned: settings.x("soap", 0.0) > 0.0,
+                    ..fit
+                };
+                train_residual_network(&mut dynamics, &transitions, &residuals, fit, settings, generator);
+            }
             Twin { dynamics, critic: Critic::new(&columns, settings, generator) }
         });
         let horizon = 1.0 / (1.0 - site.task.discount as f32 * (1.0 - transitions.get_terminal_rate()));
@@ -158,8 +167,8 @@ impl Night {
         };
         let observations = self.train_critics(&round, &policy, generator);
         self.state.summary.visited_states = Mixture::fit(&observations, observations.column_count(), generator);
-        if !position.is_warmup() {
-            self.improve_policy(&round, &mut policy, &observations, generator);
+        if !position.is_warmup() && !self.state.summary.visited_states.components.is_empty() {
+            self.improve_policy(&round, &mut policy, generator);
         }
         if policy.architecture() == self.state.policy.architecture() {
             self.state.policy = policy;
@@ -232,7 +241,7 @@ impl Night {
             let fit = Fit { should_stop, ..Fit::new(settings.critic_step_count, learning_rate) };
             twin.critic.fit_targets(&targets, &state.columns, fit, settings, generator);
             values.push(compute_mean(targets.values.rows().map(|row| row[0])));
-            for _ in 0..settings.probe_count.div_ceil(2) {
+            for _ in 0..1536.min(targets.states.row_count()) {
                 observations
                     .extend(&targets.states.row(generator.random_range(0..targets.states.row_count()))[..width]);
             }
@@ -246,7 +255,13 @@ impl Night {
         let fit = Fit {
             step_count: settings.dynamics_step_count,
             learning_rate: settings.x("later_rate", 5e-3) * round.position.get_decay(settings.x("final_rate", 0.1)),
-            weight_decay: settings.x("weight_decay", 0.0),
+            batch_size: settings.x("batch", 128.0) as usize,
+            is_preconditioned: settings.x("soap", 0.0) > 0.0,
+            precision: if settings.x("f32", 0.0) > 0.0 {
+                pessimist_nn::Precision::F32
+            } else {
+                pessimist_nn::Precision::Bf16
+            },
             should_stop: round.should_stop,
         };
         for twin in &mut self.state.twins {
@@ -255,8 +270,13 @@ impl Night {
     }
 
     /// Takes the coordinator's step with this site's twins alone, so the result stays near `policy` and the log.
-    fn improve_policy(&mut self, round: &Round, policy: &mut Mlp, observations: &Matrix, generator: &mut Generator) {
+    fn improve_policy(&mut self, round: &Round, policy: &mut Mlp, generator: &mut Generator) {
         let (settings, action_count) = (&round.site.settings, round.action_limits.len());
+        let Summary { visited_states, logged_states, .. } = &self.state.summary;
+        let (count, controlled) = (settings.probe_count.div_ceil(2), &self.state.columns.controlled);
+        let observations =
+            &sample_probes(visited_states, count, controlled, &round.observation_limits, settings, generator);
+        let distances = logged_states.measure_distances(observations, settings.x("bandwidth", 0.15));
         let actions = compute_actions(policy, observations, &round.action_limits);
         let networks = SiteNetworks { critics: &self.get_critics(), behavior: &self.state.behavior, critic_scale: 1.0 };
         let estimates = networks.compute_estimates(observations, &actions, &Scaling::create_identity(action_count));
@@ -267,7 +287,15 @@ impl Night {
             trust: 1.0,
             slope_factor: 1.0,
         }];
-        let combine = |index| compute_consensus(&members, index / action_count, index % action_count, settings);
+        let combine = |index| {
+            compute_consensus(
+                &members,
+                index / action_count,
+                index % action_count,
+                distances[index / action_count],
+                settings,
+            )
+        };
         let consensus: Vec<_> = (0..estimates.len()).map(combine).collect();
         let step = Step {
             observations,

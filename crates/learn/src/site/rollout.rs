@@ -92,6 +92,8 @@ impl Simulator<'_> {
             for value in noise.as_mut_slice() {
                 *value = correlation * *value + innovation * sample_normal(generator);
             }
+            let now = self.transitions.inputs[(self.transitions.count_rows() - 1, columns.get_recency())];
+            inputs.rows_mut().for_each(|input| input[columns.get_recency()] = now);
             let mut step = Step { inputs, noise: noise.clone(), ..Step::default() };
             let burst = self.settings.x("burst", 1.0);
             step.noise.rows_mut().step_by(8).flatten().for_each(|noise| *noise *= burst);

@@ -7,10 +7,17 @@ use crate::random::Generator;
 
 const WINDOW_LENGTH: usize = 1024;
 
-/// Copies random windows of `log` until they hold `max_row_count` rows. Each window becomes a segment.
-pub fn sample_log(log: &Log, max_row_count: usize, generator: &mut Generator) -> Log {
-    let mut windows: Vec<Segment> = log.segments.iter().flat_map(split_segment).collect();
+/// Copies random windows of `log` that hold about `max_row_count` rows. Each becomes a segment, oldest first.
+pub fn sample_log(log: &Log, step_seconds: f64, max_row_count: usize, generator: &mut Generator) -> Log {
+    let mut windows: Vec<Segment> =
+        log.segments.iter().flat_map(|segment| split_segment(segment, step_seconds)).collect();
     windows.shuffle(generator);
+    let mut row_count = 0;
+    windows.retain(|window| {
+        row_count += window.get_rows().len();
+        row_count - window.get_rows().len() < max_row_count
+    });
+    windows.sort_by_key(|window| window.start_microseconds);
     let mut sample = Log {
         observation_count: log.observation_count,
         action_count: log.action_count,
@@ -22,9 +29,6 @@ pub fn sample_log(log: &Log, max_row_count: usize, generator: &mut Generator) ->
     };
     for window in windows {
         let start_row = sample.count_rows();
-        if start_row >= max_row_count {
-            break;
-        }
         for row in window.get_rows() {
             sample.observations.extend_from_slice(log.get_observation(row));
             sample.actions.extend_from_slice(log.get_action(row));
@@ -36,13 +40,16 @@ pub fn sample_log(log: &Log, max_row_count: usize, generator: &mut Generator) ->
 }
 
 /// Consecutive windows share one row, so that no transition is lost.
-fn split_segment(segment: &Segment) -> impl Iterator<Item = Segment> {
+fn split_segment(segment: &Segment, step_seconds: f64) -> impl Iterator<Item = Segment> {
     let transitions = segment.get_transition_rows();
     transitions.clone().step_by(WINDOW_LENGTH).map(move |start_row| {
+        let offset_microseconds = ((start_row - segment.start_row) as f64 * step_seconds * 1e6) as i64;
+        let window =
+            Segment { start_row, start_microseconds: segment.start_microseconds + offset_microseconds, ..*segment };
         if start_row + WINDOW_LENGTH >= transitions.end {
-            Segment { start_row, ..*segment }
+            window
         } else {
-            Segment { start_row, end_row: start_row + WINDOW_LENGTH + 1, is_terminal: false, ..*segment }
+            Segment { end_row: start_row + WINDOW_LENGTH + 1, is_terminal: false, ..window }
         }
     })
 }

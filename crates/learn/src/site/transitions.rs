@@ -20,6 +20,7 @@ pub struct Columns {
     /// The source column and the rate of each exponential moving average. The averages stand in for state that no
     /// sensor shows, such as the temperature of water that is still in a pipe.
     pub memory: Vec<(usize, f32)>,
+    pub recency: f32,
 }
 
 impl Columns {
@@ -30,7 +31,7 @@ impl Columns {
             names.iter().map(|(name, x)| settings.x(name, *x)).filter(|&rate| rate > 0.0).collect()
         };
         let (observation_rates, action_rates) = (
-            get_rates([("mo1", 1.0), ("mo2", 0.0), ("mo3", 0.0)]),
+            get_rates([("mo1", 1.0), ("mo2", 0.15), ("mo3", 0.0)]),
             get_rates([("ma1", 0.0), ("ma2", 0.0), ("ma3", 0.0)]),
         );
         let first_action = roles.len() + observation_rates.len() * controlled.len() + action_rates.len() * action_count;
@@ -41,7 +42,14 @@ impl Columns {
         for rate in action_rates {
             memory.extend((first_action..first_action + action_count).map(|source| (source, rate)));
         }
-        Self { observation_count: roles.len(), action_count, controlled, disturbances, memory }
+        Self {
+            observation_count: roles.len(),
+            action_count,
+            controlled,
+            disturbances,
+            memory,
+            recency: settings.x("recency", 1.0),
+        }
     }
 
     pub fn get_memory(&self) -> Range<usize> {
@@ -61,6 +69,10 @@ impl Columns {
     }
 
     pub fn count_input_columns(&self) -> usize {
+        self.get_recency() + 1
+    }
+
+    pub fn get_recency(&self) -> usize {
         self.get_disturbance_changes().end
     }
 
@@ -131,6 +143,9 @@ impl Transitions {
             if let Some(last) = successors.last_mut() {
                 *last = if segment.is_terminal { Successor::Terminal } else { Successor::Unknown };
             }
+        }
+        for (row, input) in inputs.rows_mut().enumerate() {
+            input[columns.get_recency()] = columns.recency * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
         }
         let mut change_deviations = Vec::new();
         for column in columns.get_disturbance_changes() {
