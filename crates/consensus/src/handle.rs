@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::session::Session;
 use crate::supervisor::supervise_node;
 use crate::types::Proposal;
-use crate::{BlobHook, Config, Error, LedgerView, Peer, Status};
+use crate::{BlobHook, Config, Error, LedgerView, Peer, Phase, Status};
 
 /// A running node. Clones share it, and it runs until [`Consensus::shutdown`].
 #[derive(Clone)]
@@ -123,6 +123,6 @@ impl Consensus {
         create_future: impl FnOnce(Arc<Node>, Arc<Session>) -> F,
     ) -> Result<T, Error> {
         let future = create_future(self.node.clone(), self.node.get_current_session()?);
-        self.runtime.spawn(future).await.map_err(|_| Error::from_unavailable("the node has stopped"))?
+        self.runtime.spawn(future).await.map_err(|_| Phase::Stopped.to_error())?
     }
 }

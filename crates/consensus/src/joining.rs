@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::network::Call;
 use crate::poll::{POLL_INTERVAL, poll_nodes};
-use crate::recovery::{check_epoch, refresh_fence};
+use crate::recovery::{check_epoch, refresh_fence, request_barrier};
 use crate::session::Session;
 use crate::supervisor::Restart;
 use crate::{Consensus, Error, Member, Phase, Role};
@@ -21,12 +21,15 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
     loop {
         let poll = poll_nodes(node).await;
         check_epoch(&poll, identity.cluster)?;
+        // Registration adds an unknown ID as a learner. An ID that has a log may have been removed, and must not return.
+        let is_new_or_member = session.storage.log.get_last_log_id().is_none()
+            || poll.get_voters(identity.cluster).iter().any(|voter| voter.id == identity.node_id)
+            || request_barrier(node, &poll, identity).await?.is_some();
         let call = Call::Register { id: identity.node_id, record: node.get_record() };
-        match poll.call_leader(node, identity.cluster, call).await {
-            Ok(true) => return Ok(()),
-            Ok(false) => return Err(Restart::Removed),
-            Err(_) => node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(identity.cluster) }),
+        if is_new_or_member && let Ok(is_member) = poll.call_leader(node, identity.cluster, call).await {
+            return if is_member { Ok(()) } else { Err(Restart::Removed) };
         }
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(identity.cluster) });
         refresh_fence(node, &poll, identity.cluster).await;
         sleep(POLL_INTERVAL).await;
     }

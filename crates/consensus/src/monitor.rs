@@ -27,6 +27,7 @@ pub async fn publish_status(node: &Node, session: &Session) -> Restart {
         if let Err(error) = metrics.running_state {
             return Fault::Other(format!("Raft stopped: {error}")).into();
         }
+        session.update_last_contact();
         node.status.send_if_modified(|status| {
             let position =
                 (metrics.current_leader, metrics.current_term, metrics.last_applied.map_or(0, |id| id.index));

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant, RaftMetrics};
+use openraft::{Instant, RaftMetrics, TokioInstant};
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use tokio::sync::{Semaphore, oneshot};
@@ -19,6 +19,9 @@ use crate::{Error, Member};
 
 /// Covers a few elections.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node without a leader for this long is cut off, and fails calls quickly so that its clients try another node.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(4);
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each batch in flight needs a connection. With one per proposal, the TLS handshakes of a burst starved the leader
 /// of an overloaded machine; see `journal/leader-failover.md`.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
@@ -30,11 +33,13 @@ pub struct Session {
     pub has_caught_up: AtomicBool,
     /// Serializes the membership changes of a leader.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// The maximum of `get_last_contact`, which an election resets.
+    last_contact: Mutex<TokioInstant>,
     queued_proposals: Mutex<Vec<(Proposal, oneshot::Sender<ProposalResult>)>>,
     batch_permits: Semaphore,
     started_read_count: AtomicU64,
     /// The sequence number and result of the latest read index request.
-    latest_read: tokio::sync::Mutex<(u64, u64)>,
+    latest_read: tokio::sync::Mutex<(u64, Result<u64, Error>)>,
 }
 
 impl Session {
@@ -44,10 +49,11 @@ impl Session {
             raft,
             has_caught_up: false.into(),
             membership_lock: Default::default(),
+            last_contact: TokioInstant::now().into(),
             queued_proposals: Mutex::default(),
             batch_permits: Semaphore::new(MAX_BATCHES_IN_FLIGHT),
             started_read_count: 0.into(),
-            latest_read: Default::default(),
+            latest_read: (0, Ok(0)).into(),
         }
     }
 
@@ -55,12 +61,35 @@ impl Session {
         self.raft.metrics().borrow_watched().clone()
     }
 
-    /// Whether a follower has not heard from a leader, or a leader from a quorum, within `duration`.
+    /// Returns when a follower last heard from a leader, or a leader from a quorum.
+    fn get_last_contact(&self) -> Option<TokioInstant> {
+        let receiver = self.raft.metrics();
+        let metrics = receiver.borrow_watched();
+        if !metrics.state.is_leader() {
+            return metrics.last_leader_contact.as_deref().copied();
+        }
+        let is_only_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
+        if is_only_voter { Some(TokioInstant::now()) } else { metrics.last_quorum_acked.as_deref().copied() }
+    }
+
     pub fn is_leaderless(&self, duration: Duration) -> bool {
-        let metrics = self.get_metrics();
-        let last_contact =
-            if metrics.state.is_leader() { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        last_contact.is_none_or(|instant| instant.elapsed() > duration)
+        self.get_last_contact().is_none_or(|instant| instant.elapsed() > duration)
+    }
+
+    /// Returns the time since the last contact under any leader.
+    pub fn update_last_contact(&self) -> Duration {
+        let mut last_contact = self.last_contact.lock().expect("no holder panics");
+        *last_contact = self.get_last_contact().map_or(*last_contact, |instant| instant.max(*last_contact));
+        last_contact.elapsed()
+    }
+
+    async fn wait_for_isolation(&self) {
+        loop {
+            sleep(ISOLATION_CHECK_INTERVAL).await;
+            if self.update_last_contact() > ISOLATION_TIMEOUT {
+                return;
+            }
+        }
     }
 
     /// Sends `call` to the leader, and repeats it through leader changes until `CALL_TIMEOUT`.
@@ -101,7 +130,10 @@ impl Session {
                 node.get_addressed_session(self.storage.identity)?;
             }
         };
-        timeout(CALL_TIMEOUT, attempts).await.unwrap_or(Err(last_error))
+        tokio::select! {
+            result = timeout(CALL_TIMEOUT, attempts) => result.unwrap_or(Err(last_error)),
+            () = self.wait_for_isolation() => Err(Error::from_unavailable("this node has no contact with a quorum of replicas")),
+        }
     }
 
     async fn call_member<T: DeserializeOwned>(&self, node: &Node, member: &Member, call: Call) -> Result<T, Error> {
@@ -151,19 +183,15 @@ impl Session {
     /// Waits until the local ledger holds every entry that was committed before this call.
     pub async fn wait_for_read_barrier(&self, node: &Node) -> Result<(), Error> {
         let read_count_at_arrival = self.started_read_count.load(Ordering::SeqCst);
-        let get_read_index = async {
-            // A request that started while this caller waited for the lock also serves this caller.
-            let mut latest_read = self.latest_read.lock().await;
-            if latest_read.0 <= read_count_at_arrival {
-                let sequence_number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
-                *latest_read = (sequence_number, self.call_leader(node, Call::GetReadIndex).await?);
-            }
-            Ok(latest_read.1)
-        };
-        let result: Result<_, Error> = timeout(CALL_TIMEOUT, get_read_index)
-            .await
-            .map_err(|_| Error::from_unavailable("no quorum of replicas confirms the leader"))?;
-        self.wait_until_applied(node, result?).await
+        // A request that started while this caller waited for the lock also serves this caller.
+        let mut latest_read = self.latest_read.lock().await;
+        if latest_read.0 <= read_count_at_arrival {
+            let sequence_number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
+            *latest_read = (sequence_number, self.call_leader(node, Call::GetReadIndex).await);
+        }
+        let read_index = latest_read.1.clone()?;
+        drop(latest_read);
+        self.wait_until_applied(node, read_index).await
     }
 
     async fn wait_until_applied(&self, node: &Node, index: u64) -> Result<(), Error> {

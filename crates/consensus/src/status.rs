@@ -22,6 +22,7 @@ pub enum Phase {
     },
     /// An operator removed the node from the cluster.
     Removed,
+    Stopped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +81,7 @@ impl Phase {
         match self {
             Self::Recovering { waiting_for } => Error::Recovering { waiting_for: waiting_for.clone() },
             Self::Joining | Self::Ready => Error::Recovering { waiting_for: Vec::new() },
+            Self::Stopped => Error::Unavailable("the node has stopped".into()),
             Self::DiskFull => Error::DiskFull,
             Self::Failed { cause } => Error::Storage(cause.clone()),
             Self::Removed => Error::Unavailable("this node was removed from the cluster".into()),

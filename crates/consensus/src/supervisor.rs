@@ -71,7 +71,7 @@ pub async fn supervise_node(consensus: &Consensus) {
         }
     };
     consensus.stop_requested.run_until_cancelled(run_forever).await;
-    close_node(node, Phase::Failed { cause: "the node has stopped".into() }).await;
+    close_node(node, Phase::Stopped).await;
 }
 
 async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infallible, Restart> {

@@ -148,6 +148,7 @@ impl Coordinator {
             Phase::DiskFull => Some("the disk is full".to_owned()),
             Phase::Failed { cause } => Some(format!("the storage has failed: {cause}")),
             Phase::Removed => Some("removed from the cluster".to_owned()),
+            Phase::Stopped => Some("stopping".to_owned()),
             Phase::Ready => leader.is_none().then(|| "no leader is known".to_owned()),
         };
         NodeHealth {

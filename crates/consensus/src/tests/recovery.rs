@@ -189,6 +189,26 @@ async fn fenced_node_refuses_a_candidate_that_its_own_log_would_allow() {
 }
 
 #[tokio::test]
+async fn replaced_id_never_returns() {
+    let mut cluster = TestCluster::start(3).await;
+    let mut used_ids = vec![cluster.get_node_id(0)];
+    cluster.stop_node(0).await;
+    cluster.save_disk(0);
+    cluster.wipe_disk(0);
+    cluster.start_node(0);
+    cluster.wait_for_complete_membership().await;
+    used_ids.push(cluster.get_node_id(0));
+    cluster.commit_site(0, "site").await;
+    // With no leader, the old disk obtains its fence from reports, and learns only later that its ID is gone.
+    cluster.stop_all_nodes().await;
+    cluster.roll_back_disk(0);
+    cluster.start_stopped_nodes();
+    cluster.wait_for_complete_membership().await;
+    assert!(!used_ids.contains(&cluster.get_node_id(0)));
+    cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+#[tokio::test]
 async fn bootstrap_flag_creates_no_second_cluster() {
     let mut cluster = TestCluster::start(3).await;
     cluster.stop_all_nodes().await;
