@@ -21,7 +21,7 @@ pub struct ImportReport {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct SkippedRows {
-    /// Units, totals, repeated headers, truncated rows and rows without a timestamp.
+    /// Units, totals, repeated headers, truncated rows and rows without a timestamp or series.
     pub not_data: usize,
     /// Rows of a long layout whose tag the task does not use.
     pub other_tag: usize,

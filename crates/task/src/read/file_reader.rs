@@ -140,6 +140,10 @@ impl<'a> FileReader<'a> {
             match instant {
                 Ok(Instant::Nonexistent) => self.skip_local_time(line, "does not exist in format.time_zone", rows),
                 Err(error) => self.handle_timestamp_error(batch, index, error, rows)?,
+                // It could belong to any series, and chaining it to the wrong one would invent a transition.
+                Ok(_) if series.as_ref().is_some_and(|names| get_cell(names, index).is_empty()) => {
+                    self.skip_row(line, "its series is empty", rows);
+                }
                 Ok(instant) => {
                     let name = series.as_ref().map_or(self.default_series.as_str(), |names| get_cell(names, index));
                     let series_index = match previous_series {

@@ -1,5 +1,7 @@
 //! Finds the task's columns among a file's column names.
 
+use unicode_normalization::UnicodeNormalization;
+
 use crate::error::quote_cell;
 use crate::settings::Settings;
 
@@ -54,7 +56,7 @@ impl Layout {
             _ if !wide_columns.is_empty() => ValueColumns::Wide(wide_columns),
             (Some(tag), Some(value)) => ValueColumns::Long { tag, value },
             (Some(_), None) => return Err(refuse(value_name)),
-            _ if format.tag_column.is_some() => return Err(refuse(tag_name)),
+            (None, value) if value.is_some() || format.tag_column.is_some() => return Err(refuse(tag_name)),
             _ => return Err(refuse(settings.schema.get_logged_fields().next().map_or("", |(index, _)| tags[index]))),
         };
         Ok(Self {
@@ -111,7 +113,7 @@ fn find_column(names: &[String], tag: &str, all_tags: &[&str]) -> Result<Option<
 
 pub(crate) fn normalize_name(name: &str) -> String {
     let is_separator = |character: char| character.is_whitespace() || "_-".contains(character);
-    name.chars().filter(|&character| !is_separator(character)).flat_map(char::to_lowercase).collect()
+    name.nfkc().filter(|&character| !is_separator(character)).flat_map(char::to_lowercase).collect()
 }
 
 /// Splits `name [unit]` or `name (unit)`.

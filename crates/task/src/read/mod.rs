@@ -20,6 +20,7 @@ use file_reader::FileReader;
 use layout::{ValueColumns, describe_names};
 pub(crate) use live::{LiveReader, LiveRow};
 use source::{FileLabel, Source};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::settings::Settings;
 use crate::table::{Slot, Table};
@@ -85,13 +86,18 @@ impl RawRows {
         }
     }
 
-    fn intern_series(&mut self, name: &str) -> u32 {
-        self.series_by_name.get(name).copied().unwrap_or_else(|| {
-            let index = self.series_names.len() as u32;
-            self.series_names.push(name.into());
-            self.series_by_name.insert(name.into(), index);
-            index
-        })
+    /// Spellings that look the same, such as one with a no-break space, are one series.
+    fn intern_series(&mut self, spelling: &str) -> u32 {
+        if let Some(&index) = self.series_by_name.get(spelling) {
+            return index;
+        }
+        let name: String = spelling.trim_end_matches('\0').nfkc().collect();
+        let index = *self.series_by_name.entry(name.clone()).or_insert_with(|| {
+            self.series_names.push(name);
+            self.series_names.len() as u32 - 1
+        });
+        self.series_by_name.insert(spelling.into(), index);
+        index
     }
 }
 
@@ -114,7 +120,9 @@ pub(crate) fn read_files(paths: &[PathBuf], settings: &Settings, is_required: &[
         };
         reader.resolve_daylight_saving(&mut rows);
     }
-    check_columns(&mut rows, settings, is_required, &last_file_columns)?;
+    if rows.report.row_count > 0 {
+        check_columns(&mut rows, settings, is_required, &last_file_columns)?;
+    }
     Ok(rows)
 }
 

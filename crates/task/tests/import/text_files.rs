@@ -169,6 +169,15 @@ fn several_files() {
 }
 
 #[test]
+fn series_spellings() {
+    let names = ["series", "Süd 1", "Su\u{308}d\u{a0}1", "Süd 1\0", ""];
+    let lines: Vec<_> = names.iter().zip(CLEAN_CSV.lines()).map(|(name, line)| format!("{name},{line}")).collect();
+    let (log, report) = import_file(lines.join("\n"), "").unwrap();
+    assert_eq!((list_loads(&log), log.series_names), (vec![1200.5, 1300.25, 900.0], vec!["Süd 1".into()]));
+    assert!(find_warning(&report, WarningKind::SkippedRow).unwrap().ends_with("its series is empty"));
+}
+
+#[test]
 fn missing_columns_and_empty_files() {
     assert_refused(CLEAN_CSV.replace("load", "heat"), "", &["log0.csv", "\"load\" is missing", "\"heat\""]);
     assert_refused(CLEAN_CSV.replace("timestamp", "time"), "", &["line 1", "\"timestamp\" is missing", "\"time\""]);
