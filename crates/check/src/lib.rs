@@ -1,17 +1,21 @@
 //! Reference checks: the shared score by which candidate policies are gated and ranked.
 
 mod command;
+mod log_model;
 
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
 use pessimist_plant::{BUILTIN_NAME, Form, ReferenceSimulator, SIMULATOR_VERSION};
-use pessimist_task::Task;
+use pessimist_task::{LogFormat, Task, import_log};
 
 use crate::command::ExternalCommand;
+use crate::log_model::LogModel;
 
+/// The value of `reference.builtin` that selects the check learned from `reference.log`.
+const LOG_BUILTIN_NAME: &str = "log";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The check that a task's `[reference]` section selects.
@@ -23,6 +27,7 @@ pub struct ReferenceCheck {
 enum Scorer {
     Heating(ReferenceSimulator),
     Command(ExternalCommand),
+    Log(Box<LogModel>),
 }
 
 impl ReferenceCheck {
@@ -32,6 +37,12 @@ impl ReferenceCheck {
                 let scorer = Scorer::Heating(ReferenceSimulator::new(Form::from_task(task)?));
                 Ok(Self { id: format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"), scorer })
             }
+            (Some(LOG_BUILTIN_NAME), None) => {
+                let path = task.reference.log.as_ref().context("reference.builtin = \"log\" needs reference.log")?;
+                let (log, _) = import_log(task, &[task_directory.join(path)], &LogFormat::default())?;
+                let model = Box::new(LogModel::train(task, log)?);
+                Ok(Self { id: model.compute_id(), scorer: Scorer::Log(model) })
+            }
             (None, Some(arguments)) => {
                 let timeout =
                     task.reference.timeout_seconds.map_or(Ok(DEFAULT_TIMEOUT), Duration::try_from_secs_f64)?;
@@ -39,7 +50,7 @@ impl ReferenceCheck {
                 Ok(Self { id: command.compute_id()?, scorer: Scorer::Command(command) })
             }
             (Some(name), None) => {
-                bail!("reference.builtin is {name:?}, but the only built-in check is {BUILTIN_NAME:?}")
+                bail!("reference.builtin is {name:?}, but the built-in checks are {BUILTIN_NAME:?} and {LOG_BUILTIN_NAME:?}")
             }
             _ => bail!("the task needs exactly one of reference.command and reference.builtin"),
         }
@@ -54,6 +65,7 @@ impl ReferenceCheck {
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let score = match &self.scorer {
             Scorer::Heating(simulator) => simulator.score_policy(policy)?,
+            Scorer::Log(model) => model.score_policy(policy)?,
             Scorer::Command(command) => command.score_policy(policy)?,
         };
         ensure!(score.is_finite(), "the reference check returned {score}, which is not a finite score");
