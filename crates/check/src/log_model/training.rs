@@ -1,4 +1,4 @@
-//! Fits one network of the ensemble to the log's transitions.
+//! Fits a network to a log's transitions.
 
 use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Tape};
 use pessimist_task::Log;
@@ -6,44 +6,54 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 
-use super::dynamics::Encoding;
-use super::knob;
-
 const BATCH_ROW_COUNT: usize = 128;
+const LEARNING_RATE: f32 = 5e-3;
+const WEIGHT_DECAY: f32 = 0.03;
 
-pub(super) fn train_network(log: &Log, encoding: &Encoding, seed: u64) -> Mlp {
+pub(super) struct Transition<'a> {
+    pub state: &'a [f32],
+    pub action: &'a [f32],
+    pub reward: f32,
+    /// `None` after a terminal step.
+    pub next_state: Option<&'a [f32]>,
+}
+
+/// `widths` runs from the input to the output. `write_gradient` gets a transition and the network's output for it.
+pub(super) fn train_network(
+    log: &Log,
+    widths: &[usize],
+    step_count: usize,
+    seed: u64,
+    write_input: impl Fn(&Transition, &mut [f32]),
+    write_gradient: impl Fn(&Transition, &[f32], &mut [f32]),
+) -> Mlp {
+    let [input_width, ref hidden_widths @ .., output_width] = *widths else { panic!("widths {widths:?} lacks a layer") };
+    let architecture =
+        Architecture { hidden_activation: Activation::Silu, ..Architecture::new(input_width, hidden_widths, output_width) };
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let width = knob("WIDTH", 96.0) as usize;
-    let architecture = Architecture {
-        hidden_activation: if knob("RELU", 0.0) > 0.0 { Activation::Relu } else { Activation::Silu },
-        ..Architecture::new(encoding.count_inputs(), &vec![width; knob("DEPTH", 2.0) as usize], encoding.count_outputs())
-    };
     let mut network = Mlp::new(architecture, &mut rng).expect("the architecture is valid");
-    let rate = knob("RATE", 5e-3) as f32;
-    let mut optimizer = Adam::new(network.parameters().len(), rate);
-    optimizer.weight_decay = knob("DECAY", 0.03) as f32;
-    let transitions = log.segments.iter().flat_map(|segment| segment.get_transition_rows().map(move |row| (row, segment)));
-    let transitions: Vec<_> = transitions.collect();
+    let mut optimizer = Adam::new(network.parameters().len(), LEARNING_RATE);
+    optimizer.weight_decay = WEIGHT_DECAY;
+    let rows: Vec<_> = log.segments.iter().flat_map(|segment| segment.get_transition_rows()).collect();
+    let read_transition = |&row: &usize| Transition {
+        state: log.get_observation(row),
+        action: log.get_action(row),
+        reward: log.rewards[row],
+        next_state: (row + 1 < log.find_segment(row).end_row).then(|| log.get_observation(row + 1)),
+    };
 
-    let mut inputs = Matrix::zeros(BATCH_ROW_COUNT, encoding.count_inputs());
-    let mut output_gradient = Matrix::zeros(BATCH_ROW_COUNT, encoding.count_outputs());
+    let (mut inputs, mut output_gradient) = (Matrix::zeros(BATCH_ROW_COUNT, input_width), Matrix::zeros(BATCH_ROW_COUNT, output_width));
     let (mut gradient, mut tape) = (vec![0.0; network.parameters().len()], Tape::default());
-    let step_count = knob("STEPS", 20000.0) as usize;
     for step in 0..step_count {
-        let batch: Vec<_> = transitions.choose_iter(&mut rng).expect("the log has transitions").take(BATCH_ROW_COUNT).collect();
-        let get_next_state = |row: usize, end_row| (row + 1 < end_row).then(|| log.get_observation(row + 1));
-        for (&&(row, segment), input) in batch.iter().zip(inputs.rows_mut()) {
-            let state = log.get_observation(row);
-            let next_state = get_next_state(row, segment.end_row).unwrap_or(state);
-            encoding.write_input(state, log.get_action(row), next_state, segment.series_index, input);
-        }
+        let batch_rows = rows.choose_iter(&mut rng).expect("the log has transitions").take(BATCH_ROW_COUNT);
+        let batch: Vec<_> = batch_rows.map(read_transition).collect();
+        batch.iter().zip(inputs.rows_mut()).for_each(|(transition, input)| write_input(transition, input));
         let outputs = network.forward(&inputs, &mut tape);
-        for ((&&(row, segment), output), gradient) in batch.iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
-            let next_state = get_next_state(row, segment.end_row);
-            encoding.write_gradient(output, log.get_observation(row), next_state, log.rewards[row], gradient);
+        for ((transition, output), gradient) in batch.iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
+            write_gradient(transition, output, gradient);
         }
         network.backward(&mut tape, &output_gradient, Some(&mut gradient), None);
-        optimizer.learning_rate = rate * (1.0 - step as f32 / step_count as f32);
+        optimizer.learning_rate = LEARNING_RATE * (1.0 - step as f32 / step_count as f32);
         optimizer.apply_gradient(network.parameters_mut(), &gradient);
     }
     network

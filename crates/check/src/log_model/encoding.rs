@@ -1,14 +1,13 @@
 //! What a dynamics network reads and predicts.
 //!
-//! It reads the state, the action, the disturbances' next change and the series. It predicts the change of each
+//! It reads the state, the action and the disturbances' next change. It predicts the change of each
 //! controlled observation, the reward, and the log-odds that the step is terminal.
 
 use pessimist_task::{Log, Role};
 
 use super::knob;
 
-/// A log with more series than this holds episodes of one system, not different plants.
-const MAX_CONTEXT_COUNT: usize = 32;
+
 
 /// The logged distribution of one quantity.
 #[derive(Clone, Copy)]
@@ -48,10 +47,9 @@ pub(super) struct Encoding {
     changes: Vec<Distribution>,
     actions: Vec<Distribution>,
     reward: Distribution,
-    disturbance_indexes: Vec<usize>,
-    controlled_indexes: Vec<usize>,
-    /// The width of the one-hot series input, which stands for the plant parameters that no sensor shows.
-    context_count: usize,
+    pub disturbance_indexes: Vec<usize>,
+ pub controlled_indexes: Vec<usize>,
+    
     has_terminals: bool,
 }
 
@@ -73,7 +71,6 @@ impl Encoding {
             reward: Distribution::measure(rows.clone().map(|row| log.rewards[row])),
             disturbance_indexes: list_indexes(Role::Disturbance),
             controlled_indexes: list_indexes(Role::Controlled),
-            context_count: if log.series_names.len() <= MAX_CONTEXT_COUNT && knob("CONTEXT", 1.0) > 0.0 { log.series_names.len() } else { 0 },
             has_terminals: log.segments.iter().any(|segment| segment.is_terminal),
         }
     }
@@ -82,8 +79,10 @@ impl Encoding {
         !self.disturbance_indexes.is_empty()
     }
 
-    pub fn count_inputs(&self) -> usize {
-        self.observations.len() + self.actions.len() + self.disturbance_indexes.len() + self.context_count
+    pub fn get_reward_deviation(&self) -> f32 { self.reward.deviation }
+
+pub fn count_inputs(&self) -> usize {
+        self.observations.len() + self.actions.len() + self.disturbance_indexes.len() 
     }
 
     pub fn count_outputs(&self) -> usize {
@@ -91,12 +90,12 @@ impl Encoding {
     }
 
     /// Reads only the disturbances of `next_state`.
-    pub fn write_input(&self, state: &[f32], action: &[f32], next_state: &[f32], series_index: usize, input: &mut [f32]) {
+    pub fn write_input(&self, state: &[f32], action: &[f32], next_state: &[f32], input: &mut [f32]) {
         let levels = self.observations.iter().zip(state).chain(self.actions.iter().zip(action));
         let changes = self.disturbance_indexes.iter().map(|&index| self.normalize_change(state, next_state, index));
         let values = levels.map(|(distribution, &value)| distribution.normalize(value)).chain(changes);
-        let context = (0..self.context_count).map(|index| f32::from(index == series_index));
-        input.iter_mut().zip(values.chain(context)).for_each(|(slot, value)| *slot = value);
+        
+        input.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
     }
 
     /// Writes the gradient of the loss of one transition. A terminal transition has no `next_state`.
@@ -110,7 +109,7 @@ impl Encoding {
     }
 
     fn get_reward_weight(&self) -> f32 {
-        static W: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("RW", 4.0) as f32);
+        static W: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("RW", 30.0) as f32);
         *W
     }
 
