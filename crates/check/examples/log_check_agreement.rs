@@ -25,11 +25,18 @@ const TRUE_SCORE_KEY: &str = "true_score";
 
 #[derive(Clone, Copy, Debug)]
 enum Damage {
-    Offset { action_index: usize, sign: i8 },
+    Offset {
+        action_index: usize,
+        sign: i8,
+    },
     /// Moves every observation towards its mean, so that the policy reacts less.
     Insensitivity,
-    SensorBias { seed: u64 },
-    WeightNoise { seed: u64 },
+    SensorBias {
+        seed: u64,
+    },
+    WeightNoise {
+        seed: u64,
+    },
 }
 
 /// `strength` is between 0 and 1.
@@ -38,7 +45,9 @@ fn damage_policy(policy: &Policy, damage: Damage, strength: f32) -> Result<Polic
     let mut parameters = policy.network().parameters().to_vec();
     let (length, action_count) = (parameters.len(), policy.action_count());
     match damage {
-        Damage::Offset { action_index, sign } => parameters[length - action_count + action_index] += 2.0 * strength * f32::from(sign),
+        Damage::Offset { action_index, sign } => {
+            parameters[length - action_count + action_index] += 2.0 * strength * f32::from(sign)
+        }
         Damage::Insensitivity => scale.iter_mut().for_each(|scale| *scale *= 1.0 - strength),
         Damage::SensorBias { seed } => {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -60,7 +69,13 @@ fn compute_loss(score: f64, base_score: f64) -> f64 {
 }
 
 /// Bisects the strength. Returns `None` if no strength loses within a twentieth of `loss`.
-fn plant_policy(truth: &ReferenceCheck, base: &Policy, base_score: f64, damage: Damage, loss: f64) -> Result<Option<Policy>> {
+fn plant_policy(
+    truth: &ReferenceCheck,
+    base: &Policy,
+    base_score: f64,
+    damage: Damage,
+    loss: f64,
+) -> Result<Option<Policy>> {
     let (mut low, mut high) = (0.0, 1.0);
     for _ in 0..12 {
         let strength = (low + high) / 2.0;
@@ -78,7 +93,9 @@ fn plant_policy(truth: &ReferenceCheck, base: &Policy, base_score: f64, damage: 
 
 fn write_planted_policies(truth: &ReferenceCheck, base: &Policy, base_score: f64, directory: &Path) -> Result<()> {
     let mut damages = vec![Damage::Insensitivity];
-    damages.extend((0..base.action_count()).flat_map(|action_index| [-1, 1].map(|sign| Damage::Offset { action_index, sign })));
+    damages.extend(
+        (0..base.action_count()).flat_map(|action_index| [-1, 1].map(|sign| Damage::Offset { action_index, sign })),
+    );
     damages.extend((0..NOISE_SEED_COUNT).flat_map(|seed| [Damage::SensorBias { seed }, Damage::WeightNoise { seed }]));
     std::fs::create_dir(directory)?;
     let cases: Vec<_> = damages.into_iter().flat_map(|damage| LOSSES.map(|loss| (damage, loss))).collect();
@@ -130,12 +147,14 @@ fn main() -> Result<()> {
     }
     for loss in LOSSES {
         let pairs = results.iter().filter(|(true_loss, ..)| (true_loss - loss).abs() < loss / 10.0);
-        let mut estimates: Vec<_> = pairs.clone().map(|&(_, base_score, score)| compute_loss(score, base_score)).collect();
+        let mut estimates: Vec<_> =
+            pairs.clone().map(|&(_, base_score, score)| compute_loss(score, base_score)).collect();
         estimates.sort_by(f64::total_cmp);
         let count = estimates.len();
         let refused_count = estimates.iter().filter(|&&estimate| estimate > MAX_DROP).count();
         let lower_count = estimates.iter().filter(|&&estimate| estimate > 0.0).count();
-        let accepted_count = pairs.filter(|&&(_, base_score, score)| compute_loss(base_score, score) <= MAX_DROP).count();
+        let accepted_count =
+            pairs.filter(|&&(_, base_score, score)| compute_loss(base_score, score) <= MAX_DROP).count();
         let [min, median, max] = [0, count / 2, count - 1].map(|index| 100.0 * estimates[index]);
         println!(
             "{:.0}% worse, {count} policies: {refused_count} refused, {lower_count} ranked lower, {accepted_count} \

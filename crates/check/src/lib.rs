@@ -50,7 +50,9 @@ impl ReferenceCheck {
                 Ok(Self { id: command.compute_id()?, scorer: Scorer::Command(command) })
             }
             (Some(name), None) => {
-                bail!("reference.builtin is {name:?}, but the built-in checks are {BUILTIN_NAME:?} and {LOG_BUILTIN_NAME:?}")
+                bail!(
+                    "reference.builtin is {name:?}, but the built-in checks are {BUILTIN_NAME:?} and {LOG_BUILTIN_NAME:?}"
+                )
             }
             _ => bail!("the task needs exactly one of reference.command and reference.builtin"),
         }

@@ -5,9 +5,8 @@
 
 use pessimist_task::{Log, Role};
 
-use super::knob;
-
-
+/// The reward is what is scored, so its error counts more than an observation's.
+const REWARD_WEIGHT: f32 = 30.0;
 
 /// The logged distribution of one quantity.
 #[derive(Clone, Copy)]
@@ -47,9 +46,9 @@ pub(super) struct Encoding {
     changes: Vec<Distribution>,
     actions: Vec<Distribution>,
     reward: Distribution,
-    pub disturbance_indexes: Vec<usize>,
- pub controlled_indexes: Vec<usize>,
-    
+    disturbance_indexes: Vec<usize>,
+    controlled_indexes: Vec<usize>,
+
     has_terminals: bool,
 }
 
@@ -57,7 +56,8 @@ impl Encoding {
     pub fn new(log: &Log, roles: &[Role]) -> Self {
         let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
         let rows_with_successor = log.segments.iter().flat_map(|segment| segment.start_row..segment.end_row - 1);
-        let measure_observation = |index| Distribution::measure((0..log.count_rows()).map(|row| log.get_observation(row)[index]));
+        let measure_observation =
+            |index| Distribution::measure((0..log.count_rows()).map(|row| log.get_observation(row)[index]));
         let measure_change = |index: usize| {
             let get_change = |row| log.get_observation(row + 1)[index] - log.get_observation(row)[index];
             Distribution::measure(rows_with_successor.clone().map(get_change))
@@ -79,38 +79,58 @@ impl Encoding {
         !self.disturbance_indexes.is_empty()
     }
 
-    pub fn get_reward_deviation(&self) -> f32 { self.reward.deviation }
+    pub fn get_reward_deviation(&self) -> f32 {
+        self.reward.deviation
+    }
 
-pub fn count_inputs(&self) -> usize {
-        self.observations.len() + self.actions.len() + self.disturbance_indexes.len() 
+    pub fn count_inputs(&self) -> usize {
+        self.observations.len() + self.actions.len() + self.disturbance_indexes.len()
     }
 
     pub fn count_outputs(&self) -> usize {
         self.controlled_indexes.len() + 2
     }
 
+    pub fn find_constant_action(&self) -> Option<usize> {
+        self.actions.iter().position(|action| action.min == action.max)
+    }
+
+    pub fn normalize_action(&self, action: &[f32]) -> impl Iterator<Item = f32> {
+        self.actions.iter().zip(action).map(|(distribution, &value)| distribution.normalize(value))
+    }
+
+    /// Writes the normalized state to the start of `input`.
+    pub fn write_state(&self, state: &[f32], input: &mut [f32]) {
+        for ((slot, distribution), &value) in input.iter_mut().zip(&self.observations).zip(state) {
+            *slot = distribution.normalize(value);
+        }
+    }
+
     /// Reads only the disturbances of `next_state`.
     pub fn write_input(&self, state: &[f32], action: &[f32], next_state: &[f32], input: &mut [f32]) {
-        let levels = self.observations.iter().zip(state).chain(self.actions.iter().zip(action));
+        self.write_state(state, input);
         let changes = self.disturbance_indexes.iter().map(|&index| self.normalize_change(state, next_state, index));
-        let values = levels.map(|(distribution, &value)| distribution.normalize(value)).chain(changes);
-        
-        input.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
+        let values = self.normalize_action(action).chain(changes);
+
+        input[state.len()..].iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
     }
 
     /// Writes the gradient of the loss of one transition. A terminal transition has no `next_state`.
-    pub fn write_gradient(&self, output: &[f32], state: &[f32], next_state: Option<&[f32]>, reward: f32, gradient: &mut [f32]) {
+    pub fn write_gradient(
+        &self,
+        output: &[f32],
+        state: &[f32],
+        next_state: Option<&[f32]>,
+        reward: f32,
+        gradient: &mut [f32],
+    ) {
         let count = self.controlled_indexes.len();
         for (column, &index) in self.controlled_indexes.iter().enumerate() {
-            gradient[column] = next_state.map_or(0.0, |next| output[column] - self.normalize_change(state, next, index));
+            gradient[column] =
+                next_state.map_or(0.0, |next| output[column] - self.normalize_change(state, next, index));
         }
-        gradient[count] = self.get_reward_weight() * (output[count] - self.reward.normalize(reward));
+        gradient[count] = REWARD_WEIGHT * (output[count] - self.reward.normalize(reward));
         gradient[count + 1] = self.read_terminal_probability(output) - f32::from(next_state.is_none());
-    }
-
-    fn get_reward_weight(&self) -> f32 {
-        static W: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("RW", 30.0) as f32);
-        *W
     }
 
     /// Advances `state` by one step, taking the disturbances from `logged_next_state`.

@@ -27,9 +27,13 @@ pub(super) fn train_network(
     write_input: impl Fn(&Transition, &mut [f32]),
     write_gradient: impl Fn(&Transition, &[f32], &mut [f32]),
 ) -> Mlp {
-    let [input_width, ref hidden_widths @ .., output_width] = *widths else { panic!("widths {widths:?} lacks a layer") };
-    let architecture =
-        Architecture { hidden_activation: Activation::Silu, ..Architecture::new(input_width, hidden_widths, output_width) };
+    let [input_width, ref hidden_widths @ .., output_width] = *widths else {
+        panic!("widths {widths:?} lacks a layer")
+    };
+    let architecture = Architecture {
+        hidden_activation: Activation::Silu,
+        ..Architecture::new(input_width, hidden_widths, output_width)
+    };
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut network = Mlp::new(architecture, &mut rng).expect("the architecture is valid");
     let mut optimizer = Adam::new(network.parameters().len(), LEARNING_RATE);
@@ -42,7 +46,8 @@ pub(super) fn train_network(
         next_state: (row + 1 < log.find_segment(row).end_row).then(|| log.get_observation(row + 1)),
     };
 
-    let (mut inputs, mut output_gradient) = (Matrix::zeros(BATCH_ROW_COUNT, input_width), Matrix::zeros(BATCH_ROW_COUNT, output_width));
+    let (mut inputs, mut output_gradient) =
+        (Matrix::zeros(BATCH_ROW_COUNT, input_width), Matrix::zeros(BATCH_ROW_COUNT, output_width));
     let (mut gradient, mut tape) = (vec![0.0; network.parameters().len()], Tape::default());
     for step in 0..step_count {
         let batch_rows = rows.choose_iter(&mut rng).expect("the log has transitions").take(BATCH_ROW_COUNT);
