@@ -76,7 +76,8 @@ pub enum Command {
         version: u64,
         baselines: Baselines,
     },
-    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best. Returns `Run`.
+    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best if it scores at
+    /// least as high as the released policy. Returns `Run`.
     FinishRun {
         run: u64,
         status: RunStatus,

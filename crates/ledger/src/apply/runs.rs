@@ -151,6 +151,7 @@ impl Ledger<'_> {
         if matches!(status, RunStatus::Completed | RunStatus::DeadlineReached)
             && !self.state.release_held
             && let Some(best) = run.best
+            && self.find_released_score(&run)?.is_none_or(|released_score| best.score >= released_score)
         {
             self.append_release(self.state.last_release + 1, best.version, Some(number), now_ms)?;
             run.released_version = Some(best.version);
@@ -161,6 +162,14 @@ impl Ledger<'_> {
         RUNS.put(self.store, &number, &run)?;
         self.state.active_run = None;
         Ok(run)
+    }
+
+    /// Returns the released policy's score, if it is for the task of `run` and the run's check has scored it.
+    fn find_released_score(&self, run: &Run) -> Outcome<Option<f64>> {
+        let (Some(release), Some(baselines)) = (self.store.get_release()?, &run.baselines) else { return Ok(None) };
+        let manifest = get_existing_version(self.store, release.version)?.manifest;
+        let score = self.store.get_cached_score(&baselines.check_id, manifest.model_hash)?;
+        Ok(score.filter(|_| manifest.task_hash == run.task_hash))
     }
 
     pub(super) fn release_version(&mut self, number: u64, version: u64, now_ms: u64) -> Outcome<Release> {

@@ -136,6 +136,21 @@ fn run_releases_its_best_version_unless_it_is_cancelled_or_held() {
 }
 
 #[test]
+fn run_keeps_a_released_policy_that_scores_higher_on_the_same_task() {
+    let mut ledger = Harness::with_sites(1);
+    run_night(&mut ledger, &[110.0]);
+    run_night(&mut ledger, &[109.0, 109.9]);
+    assert_eq!((get_released_version(&ledger), ledger.get_last_run().released_version), (Some(1), None));
+    run_night(&mut ledger, &[110.0]);
+    assert_eq!(get_released_version(&ledger), Some(4));
+
+    ledger.start_run("task with a new sensor", 1);
+    ledger.open_round();
+    ledger.complete_round([0], 101.0);
+    assert_eq!(get_released_version(&ledger), Some(6));
+}
+
+#[test]
 fn rollback_is_a_new_release_and_its_delayed_retry_changes_nothing() {
     let mut ledger = Harness::with_sites(1);
     run_night(&mut ledger, &[101.0, 102.0]);
