@@ -42,6 +42,6 @@ already waits for such a site, and a full round of training is worth more than a
 
 ## A new site trusts the latest version
 
-A year's manifests are about 13 MB, or two minutes at 1 Mbit/s, and a chain that the site has never seen proves nothing
+A year's manifests are about 10 MB, or 80 s at 1 Mbit/s, and a chain that the site has never seen proves nothing
 that TLS did not. So a new or wiped agent starts at the latest manifest, and verifies every link from there on.
 `pessimist audit` verifies the rest on request.

@@ -84,7 +84,7 @@ fn find_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
         ))
     } else {
         let is_flagged = statistics.last_evidence?.flagged;
-        is_flagged.then(|| "disagrees with the fleet and has little weight; check its log".into())
+        is_flagged.then(|| "was flagged by the merge for disagreeing with the fleet".into())
     }
 }
 

@@ -1,7 +1,7 @@
 //! One request to one node, with stall detection.
 //!
 //! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a second starts
-//! pings, and is abandoned only when another node answers a ping that this node does not. A slow link delays all pings
+//! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all pings
 //! alike, and a busy node still answers its own. See journal/client-failover.md.
 
 use std::sync::{Arc, Mutex};
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::diagnosis::diagnose_error;
 use super::{Client, Failure};
@@ -20,6 +20,9 @@ use crate::wire::{ApiError, ErrorCode};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
 const PING_HEAD_START: Duration = Duration::from_millis(500);
+/// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
+const PING_SERIES_LENGTH: usize = 5;
+const MAX_COMPARED_NODE_COUNT: usize = 2;
 /// Bounds a request to a node that answers pings but never finishes it.
 const MAX_SILENCE: Duration = Duration::from_secs(600);
 
@@ -119,21 +122,19 @@ impl Client {
         }
     }
 
-    /// Returns once another node has answered a ping and twice that ping's duration has passed. If none answers,
-    /// failing over gains nothing, so this waits for the connect timeout.
+    /// Returns once another node has answered a series of pings. If none does, failing over gains nothing, so this
+    /// waits for the connect timeout.
     async fn wait_for_other_node(&self, address: &str) {
         // When several nodes have failed lately, the cause is more likely overload, which a failover would add to.
         let failed_node_count = self.failed_at.lock().expect("lock is not poisoned").len();
         sleep(PING_HEAD_START * (1 << failed_node_count.min(4))).await;
-        let start = Instant::now();
+        let deadline = Instant::now() + super::CONNECT_TIMEOUT;
         let addresses = self.rank_addresses();
-        let others = addresses.iter().filter(|other| *other != address).take(4);
-        let pings: FuturesUnordered<_> = others.map(|other| self.send_ping(other)).collect();
-        let first_answer = tokio::time::timeout(super::CONNECT_TIMEOUT, pings.any(std::future::ready)).await;
-        if first_answer == Ok(true) {
-            sleep(start.elapsed() * 2).await;
-        } else {
-            sleep_until(start + super::CONNECT_TIMEOUT).await;
+        let others = addresses.iter().filter(|other| *other != address).take(MAX_COMPARED_NODE_COUNT);
+        let send_pings = |other| stream::iter(0..PING_SERIES_LENGTH).all(move |_| self.send_ping(other));
+        let series: FuturesUnordered<_> = others.map(|other| send_pings(other.as_str())).collect();
+        if timeout_at(deadline, series.any(std::future::ready)).await != Ok(true) {
+            sleep_until(deadline).await;
         }
     }
 
