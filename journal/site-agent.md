@@ -40,6 +40,12 @@ the run ends or its base version is stale. A site that is always too slow would 
 stale attempt it stops early in the last round that can merge it. Stopping early every time was rejected: the planner
 already waits for such a site, and a full round of training is worth more than a part.
 
+A late site skips the round that will merge its upload. The first version did so for any receipt. On separate machines,
+a site on a 1 Mbit/s link delivered its upload after the run had ended, and the receipt of that rejected upload named
+the next night's first round. The site sat that round out, and with two sites the round had no quorum. The simulation
+had missed it, because such a round is refused at its timeout and no promise is broken. Now only a pending upload makes
+a site skip a round.
+
 ## A new site trusts the latest version
 
 A year's manifests are about 10 MB, or 80 s at 1 Mbit/s, and a chain that the site has never seen proves nothing

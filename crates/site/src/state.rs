@@ -147,11 +147,14 @@ impl AgentState {
 
     /// The round that the site will train in once it has the round's base version.
     pub fn find_round_to_train<'a>(&self, view: &'a SiteView) -> Option<&'a Round> {
+        // Only a pending upload counts in its target round. After a rejected one the quorum may need this site again.
+        let pending_receipt = self.last_receipt.as_ref().filter(|receipt| self.pending_rounds.contains(&receipt.round));
         view.round.as_ref().filter(|round| {
             view.site_status == SiteStatus::Active
                 && self.outbox_round.is_none()
                 && round.round > self.skipped_round
-                && should_train(round, self.last_receipt.as_ref())
+                && self.last_receipt.as_ref().is_none_or(|receipt| round.round > receipt.round)
+                && should_train(round, pending_receipt)
         })
     }
 

@@ -181,3 +181,17 @@ fn rollback_is_installed_but_an_older_release_is_not() {
     view.release = Some(create_release(3, 1));
     assert_eq!(decide_step(&mut state, &view), Step::InstallRelease(create_release(3, 1)));
 }
+
+#[test]
+fn late_upload_keeps_the_site_out_of_its_target_round_only_while_pending() {
+    let chain = create_chain(2);
+    let (mut state, mut view) = (create_state(&chain[1]), create_view(&chain[1]));
+    let mut late_upload = create_upload(1, UploadStatus::Pending);
+    late_upload.receipt.target_round = 2;
+    view.last_upload = Some(late_upload.clone());
+    assert_eq!(decide_step(&mut state, &view), Step::Wait);
+    view.last_upload = Some(Upload { status: UploadStatus::Rejected, ..late_upload });
+    assert!(matches!(decide_step(&mut state, &view), Step::Train(_)));
+    view.last_upload = Some(create_upload(2, UploadStatus::Rejected));
+    assert_eq!(decide_step(&mut state, &view), Step::Wait);
+}

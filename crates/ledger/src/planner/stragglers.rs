@@ -33,7 +33,7 @@ pub struct SiteActivity {
     pub progress: Option<SiteProgress>,
 }
 
-/// Tells whether a site with an empty outbox should train in `round`, given the receipt of its last upload.
+/// Tells whether a site with an empty outbox should train in `round`, given the receipt of its pending upload.
 ///
 /// A late site skips the round that will merge its upload. Training again would only supersede that work.
 pub fn should_train(round: &Round, last_receipt: Option<&Receipt>) -> bool {
