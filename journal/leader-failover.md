@@ -1,0 +1,35 @@
+# Leader failover and overload
+
+## Problem
+
+Killing the leader may cost a round at most 5 s, but an overloaded machine must not cause an election. openraft campaigns
+after the lease (the maximum election timeout) plus a random election timeout, so one setting decides both.
+
+All figures are from `cargo bench -p pessimist-consensus --bench failover` on a shared 32-core machine at a load average of 20
+to 100, one run each. "Overloaded" pins the benchmark and 120 busy processes to the same 2 cores.
+
+## Failover
+
+| Option | Stop of the leader to the next commit, median (max) of 10 | Bootstrap |
+|---|---|---|
+| Timeouts only: heartbeat 100 ms, election 800 to 1,200 ms | 2.29 s (2.48 s) | 1.02 s |
+| Also campaign at once when the leader's port is closed | 0.33 s (0.40 s) | 0.18 s |
+
+Shorter timeouts were not tried: on the overloaded machine a single read barrier took up to 1.1 s. A closed port, however, is
+no symptom of overload. After two missed heartbeats a follower probes the leader. If the connection is refused and a majority
+is also without a leader, the one with the most recent log sends itself a leadership transfer, which bypasses the lease. Reads
+use ReadIndex, so safety does not rest on the lease. A paused or partitioned leader still costs the timeouts.
+
+## Forwarding proposals
+
+The first transport used one pooled connection per call in flight. It was the faster one on an idle machine, and failed
+under overload: 80 forwarded proposals opened 80 TLS connections to a thread with a sixtieth of a core, the calls timed out, and
+each timeout emptied the pool and caused more handshakes. It is in commit 0c6c197.
+
+| Option | 120 clients | 120 clients, overloaded |
+|---|---|---|
+| One connection per proposal | 24,900 commits/s | commits time out after 10 s, in 2 of 2 runs |
+| At most 3 batches in flight, and a timeout closes only its own connection (measured together) | 20,900 commits/s | 234 commits/s, no election |
+
+A round needs about 125 commits, so the idle rate is irrelevant. With 16 processes writing and fsyncing 20 MB files on the same
+disk, the second option made 1,390 commits/s with no election.

@@ -1,0 +1,26 @@
+# Raft storage
+
+## Problem
+
+A year has 1.8 million ledger entries. Memory must stay flat, restarts and snapshots must stay quick, and a damaged disk must
+never produce a wrong answer.
+
+## Decisions
+
+Only the chosen design was built. `docs/recovery.md` has its figures.
+
+- **Two redb files.** redb has one writer per file, so a shared file would make each apply wait for the log's fsync. A received
+  snapshot also replaces the ledger's file by one rename.
+- **No fsync on apply.** The log can replay it. Every 2,000 entries the ledger is made durable, and that is all that building a
+  snapshot does. Writing a copy instead would cost the time of a backup, 5 s for a year, several times a night.
+- **Snapshots stream a read transaction** in 256 KiB chunks, so neither side holds more than redb's cache of 32 MiB.
+- **The log is also in memory.** Compaction keeps 20,000 entries, so replication never waits for a disk that a burst saturates.
+- **Checksums twice.** redb verifies pages only when it opens a file, and by default only after a crash. The replica always asks
+  for that check, which is nearly all of a restart's time (0.9 s for a year, against 0.05 s for a short history). Each row also has a
+  CRC-32 for corruption in a running process. A flipped bit in a key or an inner page of a running process can still hide a row
+  until the next start.
+- **Reserved space is allocated inside the files** with `fallocate`. A separate file that is deleted on demand would hand its
+  space to whoever filled the disk. On a 400 MB tmpfs filled to the last block, three replicas kept committing, restarted after
+  SIGKILL, and published again 0.4 s after the space was freed.
+- **Responses are kept for 20,000 entries**, so a proposal that is repeated through a failover is applied once. Idempotent
+  commands alone are not enough: a late duplicate of "suspend" would undo a later "resume".
