@@ -153,37 +153,21 @@ impl Table {
 
     /// Moves row `order[index]` to `index`, in place. `order` must be a permutation of all rows.
     pub fn permute_rows(&mut self, order: &[u32]) {
-        const MOVE_BATCH_COUNT: usize = 256;
         let spare_row = self.push_row(0);
-        let (mut is_done, mut moves) = (vec![false; order.len()], Vec::new());
-        for start in (0..order.len()).filter(|&start| order[start] as usize != start) {
-            if is_done[start] {
+        let mut is_done = vec![false; order.len()];
+        for start in 0..order.len() {
+            if is_done[start] || order[start] as usize == start {
                 continue;
             }
-            moves.push((start, spare_row));
+            self.copy_row(start, spare_row);
             let mut destination = start;
             while !std::mem::replace(&mut is_done[destination], true) {
                 let source = order[destination] as usize;
-                moves.push((if source == start { spare_row } else { source }, destination));
+                self.copy_row(if source == start { spare_row } else { source }, destination);
                 destination = source;
-                if moves.len() >= MOVE_BATCH_COUNT {
-                    self.apply_moves(&mut moves);
-                }
             }
         }
-        self.apply_moves(&mut moves);
         self.resize(spare_row);
-    }
-
-    /// Copies each `(source, destination)` row in order, and empties `moves`.
-    fn apply_moves(&mut self, moves: &mut Vec<(usize, usize)>) {
-        // Reading the scattered rows first, in a short loop, lets their cache misses overlap.
-        for &(source, _) in moves.iter() {
-            let observation = self.get_observation(source);
-            let values = (observation[0], observation[observation.len() - 1], self.get_action(source)[0]);
-            std::hint::black_box((values, self.rewards[source], self.timestamps[source], self.terminals[source]));
-        }
-        moves.drain(..).for_each(|(source, destination)| self.copy_row(source, destination));
     }
 }
 
