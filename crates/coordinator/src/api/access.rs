@@ -44,7 +44,7 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
 /// An operator. The read barrier has passed, so the handler's reads are linearizable.
 pub struct OperatorCaller;
 
-/// An operator, without a read barrier, for calls that must work without a quorum.
+/// A monitoring system or an operator, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
 
 /// An enrolled site that is not revoked. The read barrier has passed.
@@ -106,7 +106,7 @@ impl FromRequestParts<Arc<Coordinator>> for MonitoringCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
-        require_role(parts, &[Role::Operator]).map(|_| Self)
+        require_role(parts, &[Role::Monitor, Role::Operator]).map(|_| Self)
     }
 }
 

@@ -65,7 +65,7 @@ async fn check_readiness(State(coordinator): CoordinatorState) -> Result<StatusC
 ///
 /// It answers even without a quorum, and is not linearizable.
 #[utoipa::path(
-    get, path = "/metrics", tag = "operator",
+    get, path = "/metrics", tags = ["monitor", "operator"],
     responses((status = OK, description = "OpenMetrics text", body = String, content_type = "application/openmetrics-text")),
 )]
 async fn get_metrics(State(coordinator): CoordinatorState, _: MonitoringCaller) -> Result<impl IntoResponse> {

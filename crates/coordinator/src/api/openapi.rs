@@ -19,6 +19,7 @@ pub struct Binary(Vec<u8>);
         (name = "any", description = "Any certificate of the cluster."),
         (name = "site", description = "A site's certificate. A `{site}` in the path must be the site that it names."),
         (name = "operator", description = "An operator's certificate."),
+        (name = "monitor", description = "A monitoring system's certificate."),
         (name = "node", description = "A replica's or worker's certificate."),
         (name = "enrolment", description = "The certificate inside an enrolment token."),
     ),

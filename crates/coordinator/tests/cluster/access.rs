@@ -39,9 +39,18 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
     let cluster = Cluster::start_with(1, 0, 2, |_| {}).await;
     let node = create_client(Credentials::load(&cluster.configs[0].credentials_directory).unwrap());
     let token = create_token_client(&cluster, 7).await;
+    let (directory, identity) = (cluster.directory.path().join("monitor"), Identity::new(Role::Monitor, "monitor"));
+    let addresses = token.get_credentials().get_replica_addresses();
+    let monitor = cluster.authority.issue_credentials(&directory, &identity, &addresses, Duration::from_secs(3600));
+    let monitor = create_client(monitor.unwrap());
     cluster.operator.set_site_status(&get_site_id(1), SiteStatus::Revoked).await.unwrap();
-    let callers =
-        [("site", &cluster.sites[0]), ("operator", &cluster.operator), ("node", &node), ("enrolment", &token)];
+    let callers = [
+        ("site", &cluster.sites[0]),
+        ("operator", &cluster.operator),
+        ("node", &node),
+        ("enrolment", &token),
+        ("monitor", &monitor),
+    ];
     for (method, path, tags) in list_routes() {
         let has_tag = |role: &str| tags.as_array().unwrap().contains(&role.into());
         let get_code = async |caller| {

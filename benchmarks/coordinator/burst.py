@@ -1,0 +1,111 @@
+"""Times three replicas on this machine under the load generator, and prints one JSON line for each round.
+
+    cargo build --release --bin pessimist --example load
+    taskset -c 0-7 python3 benchmarks/coordinator/burst.py
+
+The replicas and the generator share the given cores and one disk. Round 1 picks a starting policy, and is not printed.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+REPLICA_NAMES = ["a", "b", "c"]
+FIRST_PORT = 9700
+DISTINCT_UPLOAD_COUNT = 4
+# Two critics and a policy of 3 x 900 make 20 MB. Only the sites' own step counts are reduced.
+WIDE_SETTINGS = {
+    "critic_widths": [900] * 3,
+    "policy_widths": [900] * 3,
+    "critic_step_count": 20,
+    "rollout_count": 16,
+    "rollout_length": 64,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--build-directory", type=Path, default=Path("target/release"))
+    parser.add_argument("--site-count", type=int, default=120)
+    parser.add_argument("--round-count", type=int, default=4)
+    parser.add_argument("--settings", default=json.dumps(WIDE_SETTINGS), help="learner settings; {} for the defaults")
+    parser.add_argument("--spread-seconds", type=float, default=0, help="uploads start evenly over this time")
+    parser.add_argument("--kill-after-seconds", type=float, help="SIGKILL the leader this far into each odd round")
+    return parser.parse_args()
+
+
+def read_peak_memory_mb(process: subprocess.Popen[bytes]) -> int:
+    match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())
+    assert match is not None
+    return int(match[1]) * 1024 // 10**6
+
+
+def run_benchmark(
+    arguments: argparse.Namespace, directory: Path, processes: dict[str, subprocess.Popen[bytes]]
+) -> None:
+    binary = arguments.build_directory / "pessimist"
+    task_directory, cluster_directory = directory / "task", directory / "cluster"
+    addresses = [f"{name}=127.0.0.1:{FIRST_PORT + 2 * index}" for index, name in enumerate(REPLICA_NAMES)]
+    for setup_arguments in (
+        ["generate", str(task_directory), "--sites", str(DISTINCT_UPLOAD_COUNT), "--poor", "1", "--scale", "0.2"],
+        ["cluster", "create", *addresses, "--task", str(task_directory), "--directory", str(cluster_directory)],
+    ):
+        subprocess.run([binary, *setup_arguments], check=True, stdout=subprocess.DEVNULL)
+
+    def start_replica(name: str) -> None:
+        config_path = cluster_directory / "nodes" / name / "coordinator.toml"
+        with (directory / f"{name}.log").open("a") as log:
+            processes[name] = subprocess.Popen(
+                [binary, "coordinator", "--config", config_path, "--bootstrap"], stderr=log
+            )
+
+    for name in REPLICA_NAMES:
+        start_replica(name)
+    command = [arguments.build_directory / "examples" / "load", cluster_directory, task_directory]
+    for option in ("site_count", "round_count", "settings", "spread_seconds"):
+        command += ["--" + option.replace("_", "-"), str(getattr(arguments, option))]
+    generator = processes["generator"] = subprocess.Popen(command, stdout=subprocess.PIPE)
+    assert generator.stdout is not None
+    killed_name = None
+    for event in map(json.loads, generator.stdout):
+        if event["round"] == 1:
+            continue
+        if event.pop("event") == "closed":
+            event["peak_memory_mb"] = [
+                read_peak_memory_mb(processes[name]) for name in REPLICA_NAMES if name != killed_name
+            ]
+            event["leader_killed"] = killed_name is not None
+            rounded = {key: round(value, 2) if isinstance(value, float) else value for key, value in event.items()}
+            print(json.dumps(rounded), flush=True)
+            if killed_name is not None:
+                start_replica(killed_name)
+                killed_name = None
+        elif arguments.kill_after_seconds is not None and event["round"] % 2 == 1:
+            time.sleep(arguments.kill_after_seconds)
+            killed_name = event["leader"]
+            processes[killed_name].kill()
+            processes[killed_name].wait()
+    if generator.wait() != 0:
+        logs = "".join((directory / f"{name}.log").read_text()[-2000:] for name in REPLICA_NAMES)
+        raise SystemExit(f"the load generator failed; the replicas' logs end with:\n{logs}")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    processes: dict[str, subprocess.Popen[bytes]] = {}
+    # The system's temporary directory may be in memory, where fsync costs nothing.
+    with tempfile.TemporaryDirectory(dir=arguments.build_directory) as directory:
+        try:
+            run_benchmark(arguments, Path(directory), processes)
+        finally:
+            for process in processes.values():
+                process.kill()
+                process.wait()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,58 @@
+//! Trains the uploads that the generator sends.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
+use pessimist_ledger::{Round, RunSpec, UploadHeader};
+use pessimist_nn::TensorMap;
+use pessimist_protocol::wire::encode_upload_header;
+use pessimist_task::{LogFormat, Task, import_log};
+use rayon::prelude::*;
+
+use crate::Site;
+
+pub struct UploadTrainer {
+    spec: RunSpec,
+    learners: Vec<SiteLearner>,
+}
+
+impl UploadTrainer {
+    pub fn new(task_directory: &Path, spec: RunSpec) -> Result<Self> {
+        let task = Task::parse(&spec.task_text)?;
+        let settings: Settings = serde_json::from_str(&spec.learner_settings)?;
+        let mut learners = Vec::new();
+        for entry in std::fs::read_dir(task_directory.join("sites"))? {
+            let entry = entry?;
+            let (log, _) = import_log(&task, &[entry.path()], &LogFormat::default())?;
+            learners.push(SiteLearner::new(&task, &log, &settings, &entry.file_name().to_string_lossy())?);
+        }
+        ensure!(!learners.is_empty(), "{}/sites holds no log", task_directory.display());
+        Ok(Self { spec, learners })
+    }
+
+    /// Returns one upload for each of `sites`. Their metadata differs, so each has its own hash and is stored and scored.
+    pub fn create_uploads(&mut self, model: &[u8], round: &Round, sites: &[Site]) -> Result<Vec<Bytes>> {
+        let model = GlobalModel::from_bytes(model)?;
+        let position =
+            RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
+        let train_learner = |learner: &mut SiteLearner| learner.train_round(&model, position, &|| false);
+        let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
+        let encode_upload = |(index, site): (usize, &Site)| {
+            let mut tensors = TensorMap::default();
+            for (name, tensor) in templates[index % templates.len()].tensors() {
+                tensors.insert(name, tensor.shape(), tensor.values());
+            }
+            tensors.metadata = encode_upload_header(&UploadHeader {
+                site: site.id.clone(),
+                round: round.round,
+                base_version: round.base_version,
+                base_hash: round.base_hash,
+                task_hash: self.spec.task_hash,
+            });
+            Bytes::from(tensors.to_bytes())
+        };
+        Ok(sites.par_iter().enumerate().map(encode_upload).collect())
+    }
+}
