@@ -1,0 +1,95 @@
+"""The command line of the fault test. See docs/fault-testing.md."""
+
+import argparse
+import asyncio
+import json
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from .campaign import HISTORY_NAME, Campaign, draw_faults, run_campaign
+from .checker import Verdict, check_history
+from .history import read_history
+from .remote import record_remote_runs
+from .scenarios import SCENARIOS
+from .task import write_task
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tools.fault_test", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="run campaigns on loopback, and check their histories")
+    run.add_argument("--campaigns", type=int, default=20, help="even seeds have 3 replicas, and odd seeds 5")
+    run.add_argument("--faults", type=int, default=50, help="faults in each campaign")
+    run.add_argument("--jobs", type=int, default=4, help="concurrent campaigns; each needs about 2 cores")
+    run.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="FAULT")
+    task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
+    load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
+    load.add_argument("--seconds", type=float, default=0, help="start further runs until this time has passed")
+    check = commands.add_parser("check", help="check the history in DIRECTORY again")
+    for command in (run, task, load, check):
+        command.add_argument("directory", type=lambda text: Path(text).resolve())
+    for command in (run, load):
+        command.add_argument("--binary", type=lambda text: Path(text).resolve(), default="target/release/pessimist")
+        command.add_argument("--seed", type=int, default=0, help="of the first campaign")
+        command.add_argument("--sites", type=int, default=120)
+    return parser.parse_args()
+
+
+def run_and_report(campaign: Campaign) -> Verdict:
+    verdict = run_campaign(campaign)
+    (campaign.directory / "verdict.json").write_text(json.dumps(vars(verdict), indent=1))
+    outcome = f"VIOLATED {json.dumps(verdict.violations, indent=1)}" if verdict.violations else "passed"
+    fault_count = verdict.faults_by_name.total()
+    print(f"seed {campaign.seed}, {campaign.replica_count} replicas, {fault_count} faults: {outcome}", flush=True)
+    return verdict
+
+
+def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
+    campaigns = [
+        Campaign(
+            binary=arguments.binary,
+            directory=arguments.directory / f"seed-{seed}",
+            seed=seed,
+            replica_count=5 if seed % 2 else 3,
+            score_sign=-1 if seed // 2 % 2 else 1,
+            site_count=arguments.sites,
+            fault_names=draw_faults(seed, arguments.only, arguments.faults),
+        )
+        for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
+    ]
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        return list(executor.map(run_and_report, campaigns))
+
+
+def print_totals(verdicts: list[Verdict]) -> None:
+    for name in ("faults_by_name", "faults_by_phase", "counts"):
+        totals: Counter[str] = sum((getattr(verdict, name) for verdict in verdicts), Counter())
+        print(f"{name}: {json.dumps(dict(sorted(totals.items())))}")
+    if recoveries := sorted(item for verdict in verdicts for item in verdict.recovery_seconds):
+        print(f"seconds from heal to publication: median {recoveries[len(recoveries) // 2][0]}, max {recoveries[-1]}")
+    print(f"{sum(bool(verdict.violations) for verdict in verdicts)} of {len(verdicts)} histories have violations")
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = arguments.directory
+    if arguments.command == "write-task":
+        write_task(directory / "task", Path("../control"), score_sign=1)
+        return 0
+    if arguments.command == "run":
+        verdicts = run_campaigns(arguments)
+    else:
+        if arguments.command == "load":
+            asyncio.run(
+                record_remote_runs(arguments.binary, directory, arguments.sites, arguments.seed, arguments.seconds)
+            )
+        verdicts = [check_history(read_history(directory / HISTORY_NAME))]
+        print(f"violations: {json.dumps(verdicts[0].violations, indent=1)}")
+    print_totals(verdicts)
+    return int(any(verdict.violations for verdict in verdicts))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,111 @@
+"""One campaign: a cluster, its load, a seeded sequence of faults, and the final audit."""
+
+import asyncio
+import contextlib
+import random
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from .checker import Verdict, check_history
+from .deployment import Deployment, enrol_sites
+from .history import Recorder, read_history
+from .injector import Injector, UnmetExpectation
+from .processes import run_command
+from .scenarios import SCENARIOS, find_missing_requirement
+from .task import read_scores
+from .workload import Workload, list_site_names
+
+AGENT_NAMES = ["agent-0", "agent-1"]
+HISTORY_NAME = "history.jsonl.gz"
+
+
+@dataclass
+class Campaign:
+    binary: Path
+    directory: Path
+    seed: int
+    replica_count: int
+    score_sign: int
+    site_count: int
+    fault_names: list[str]
+
+
+def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
+    """Returns shuffled passes over `names`, so that each fault occurs equally often."""
+    generator, faults = random.Random(seed), list[str]()
+    while len(faults) < fault_count:
+        faults += generator.sample(names, len(names))
+    return faults[:fault_count]
+
+
+def run_campaign(campaign: Campaign) -> Verdict:
+    campaign.directory.mkdir(parents=True)
+    counts = asyncio.run(record_campaign(campaign))
+    verdict = check_history(read_history(campaign.directory / HISTORY_NAME))
+    verdict.counts += counts
+    return verdict
+
+
+async def record_campaign(campaign: Campaign) -> Counter[str]:
+    """Returns the counts of client-side faults and of skipped faults."""
+    counts: Counter[str] = Counter()
+    async with contextlib.AsyncExitStack() as stack:
+        recorder = stack.enter_context(contextlib.closing(Recorder(campaign.directory / HISTORY_NAME)))
+        deployment = Deployment(campaign.binary, campaign.directory)
+        stack.callback(deployment.stop_processes)
+        await deployment.start_cluster(campaign.replica_count, campaign.score_sign)
+        workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
+        stack.push_async_callback(workload.close)
+        await asyncio.wait_for(workload.wait_until_ready(), 60)
+        site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
+        await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
+        workload.start_sites(campaign.seed, campaign.score_sign)
+        for name in AGENT_NAMES:
+            deployment.start_agent(name)
+        injector = Injector(deployment, workload, campaign.seed)
+        stack.callback(asyncio.create_task(injector.supervise_processes()).cancel)
+        runs = asyncio.create_task(workload.repeat_runs())
+        with contextlib.suppress(UnmetExpectation):
+            await inject_faults(injector, campaign, counts)
+        runs.cancel()
+        counts.update({f"client fault {name}": count for name, count in (await workload.stop_sites()).items()})
+        with contextlib.suppress(UnmetExpectation):
+            await audit_cluster(injector)
+    return counts
+
+
+async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[str]) -> None:
+    injector.fault_name = "start"
+    await injector.wait_for_repair()
+    for index, name in enumerate(campaign.fault_names):
+        if requirement := find_missing_requirement(name, injector):
+            counts[f"skipped {name}, which needs {requirement}"] += 1
+            continue
+        # Each fault has its own generator, since the number of draws in a scenario depends on timing.
+        injector.fault_name, injector.random = name, random.Random(f"{campaign.seed}/{index}")
+        await SCENARIOS[name](injector)
+        await injector.confirm_recovery()
+    await injector.wait_for_repair()
+
+
+async def audit_cluster(injector: Injector) -> None:
+    deployment, workload = injector.deployment, injector.workload
+    injector.fault_name = "audit"
+    async with injector.expect_completion("liveness", "the end of the last run"):
+        # The cancelled request of `repeat_runs` can still start a run.
+        await asyncio.sleep(1)
+        await workload.cancel_run()
+    async with injector.expect_completion("P1", "every version from every replica", 300):
+        await workload.record_audit(read_scores(deployment.control_directory))
+    async with injector.expect_completion("P1", "a successful `pessimist audit` by the operator and the agents", 120):
+        await deployment.run_operator_command("audit")
+        for agent in deployment.agents.values():
+            await run_command(deployment.binary, agent.directory, "audit", "--config", "site.toml")
+    if release := (await workload.get_status()).get("release"):
+        policy = await workload.operator.call_cluster("GET", f"/v1/versions/{release['version']}/policy.onnx")
+        for agent in deployment.agents.values():
+            path = agent.directory / "data/released/policy.onnx"
+            async with injector.expect_completion("P4", f"release {release['release']} on {agent.name}"):
+                while not path.exists() or path.read_bytes() != policy.data:
+                    await asyncio.sleep(0.2)

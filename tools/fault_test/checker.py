@@ -1,0 +1,337 @@
+"""Checks a recorded history against the promises. It uses only what the clients sent and received."""
+
+import bisect
+import json
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from .api import compute_hash
+from .history import FORMAT_VERSION, Json
+from .task import compute_default_score
+from .uploads import DEFECTS
+
+RECOVERY_TIMEOUT_SECONDS = 30
+MAX_MESSAGE_COUNT = 10
+# The reasons that the test's faults can justify for a valid upload. `bytes_lost` needs more than f faults.
+VALID_UPLOAD_REASONS = {"stale", "superseded", "round_refused", "run_finished"}
+
+UploadKey = tuple[str, int]
+
+
+@dataclass
+class Verdict:
+    # The first messages for each of P1 to P5, `liveness` and `api`.
+    violations: dict[str, list[str]] = field(default_factory=dict)
+    counts: Counter[str] = field(default_factory=Counter)
+    faults_by_name: Counter[str] = field(default_factory=Counter)
+    faults_by_phase: Counter[str] = field(default_factory=Counter)
+    recovery_seconds: list[tuple[float, str]] = field(default_factory=list)
+
+
+def check_history(events: Iterable[Json]) -> Verdict:
+    checker = Checker()
+    for event in events:
+        checker.process_event(event)
+    checker.check_final_state()
+    return checker.verdict
+
+
+def passes_gate(score: float, baseline: float) -> bool:
+    return score >= baseline - 0.02 * abs(baseline)
+
+
+class Checker:
+    def __init__(self) -> None:
+        self.verdict = Verdict()
+        self._setup: Json = {}
+        self._audit: Json | None = None
+        self._event: Json = {}
+        # Facts that must never change, by kind and key.
+        self._facts: dict[str, dict[Any, Any]] = defaultdict(dict)
+        # Element v is the time at which a reply first announced version v or a later one.
+        self._announcement_times: list[float] = []
+        self._files: dict[str, Json] = {}
+        self._acknowledgement_times: dict[UploadKey, float] = {}
+        self._resolution_times: dict[UploadKey, float] = {}
+        self._ledgers: dict[str, Json] = {}
+        self._audited_paths: set[tuple[str, str]] = set()
+        # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
+        self._open_heals: list[Json] = []
+
+    def _require(self, condition: object, promise: str, message: str) -> None:
+        if not condition and len(messages := self.verdict.violations.setdefault(promise, [])) < MAX_MESSAGE_COUNT:
+            context = [str(self._event[key]) for key in ("time", "client", "node", "path") if key in self._event]
+            messages.append(f"{message} [{' '.join(context)}]" if context else message)
+
+    def _require_constant(self, promise: str, kind: str, key: Any, value: Any) -> None:
+        first_value = self._facts[kind].setdefault(key, value)
+        if first_value != value:
+            self._require(False, promise, f"{kind} of {key} changed from {first_value!s:.300} to {value!s:.300}")
+
+    def process_event(self, event: Json) -> None:
+        self._event = event
+        match event["type"]:
+            case "setup":
+                if event["format_version"] != FORMAT_VERSION:
+                    raise ValueError(f"format_version is {event['format_version']}, expected {FORMAT_VERSION}")
+                self._setup = event
+            case "file":
+                self._files[event["hash"]] = event
+            case "call":
+                self._process_call(event)
+            case "fault":
+                self.verdict.faults_by_name[event["name"]] += 1
+                self.verdict.faults_by_phase[event["phase"]] += 1
+            case "heal":
+                self._open_heals.append(dict(event))
+            case "unmet":
+                self._require(False, event["promise"], event["message"])
+            case "audit":
+                self._audit = event
+            case "policy":
+                self._require_constant("P1", "policy digest", event["version"], event["digest"])
+
+    def _process_call(self, call: Json) -> None:
+        self.verdict.counts["requests"] += 1
+        path, status, body = call["path"], call["status"], call["body"]
+        if status == 0 or status >= 500:
+            self.verdict.counts[f"requests with status {status}"] += 1
+        elif match := re.fullmatch(r"/v1/sites/([^/]+)/uploads/(\d+)", path):
+            self._process_upload_call(call, (match[1], int(match[2])))
+        elif match := re.fullmatch(r"/v1/versions/(\d+)/(.+)", path):
+            self._process_download(call, int(match[1]), match[2])
+        elif status >= 400:
+            self._require(False, "api", f"a valid request got {status}: {body}")
+        elif status == 200 and body is None:
+            self._require(False, "api", "the reply is not valid JSON")
+        elif path == "/v1/poll":
+            self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
+            if body.get("last_upload"):
+                self._observe_upload(body["last_upload"])
+        elif path == "/v1/status":
+            self._observe_view(
+                body["state"].get("latest_version"), (body.get("latest_version") or {}).get("hash"), body
+            )
+        elif path == "/v1/manifests":
+            self._process_manifests(call)
+        elif path == "/v1/rounds":
+            for record in body:
+                self._observe_round(record)
+        elif path == "/v1/ledger":
+            self._process_ledger(call)
+
+    def _get_announced_version(self) -> int:
+        """Returns the highest version that any client had received before the current call began, or -1."""
+        return bisect.bisect_left(self._announcement_times, self._event["started"]) - 1
+
+    def _observe_version(self, version: int, version_hash: str) -> None:
+        self._require_constant("P1", "version hash", version, version_hash)
+        self._announcement_times += [self._event["time"]] * (version + 1 - len(self._announcement_times))
+
+    def _observe_view(self, version: int | None, version_hash: str | None, view: Json) -> None:
+        # This is stricter than P4, since it includes the versions that other clients have seen.
+        announced, version = self._get_announced_version(), -1 if version is None else version
+        self._require(version >= announced, "P4", f"got version {version} after version {announced}")
+        if version_hash:
+            self._observe_version(version, version_hash)
+        if view.get("round"):
+            self._observe_round(view["round"])
+        if release := view.get("release"):
+            self._observe_version(release["version"], release["hash"])
+            self._require_constant("P1", "released version", release["release"], release["version"])
+        for heal in list(self._open_heals):
+            if self._event["started"] >= heal["time"] and version > heal.setdefault("baseline", version):
+                self._open_heals.remove(heal)
+                seconds = self._event["time"] - heal["time"]
+                self.verdict.recovery_seconds.append((round(seconds, 2), heal["name"]))
+                message = f"the first publication after {heal['name']} took {seconds:.1f} s"
+                self._require(seconds <= RECOVERY_TIMEOUT_SECONDS, "liveness", message)
+
+    def _observe_round(self, record: Json) -> None:
+        self._observe_version(record["base_version"], record["base_hash"])
+        self._require_constant("P2", "base version of round", record["round"], record["base_version"])
+        if record["status"] in ("published", "refused"):
+            self._require_constant("P5", "closed round", record["round"], record)
+
+    def _process_manifests(self, call: Json) -> None:
+        texts, first_version = call["body"]["manifests"], call["query"]["from"]
+        is_announced = first_version <= self._get_announced_version()
+        self._require(texts or not is_announced, "P1", f"the manifest of announced version {first_version} is missing")
+        for version, text in enumerate(texts, first_version):
+            self._observe_version(version, compute_hash(text.encode()))
+            self._facts["manifest"].setdefault(version, text)
+
+    def _process_download(self, call: Json, version: int, name: str) -> None:
+        if call["status"] != 200:
+            self._require(version > self._get_announced_version(), "P1", f"an announced version got {call['status']}")
+            return
+        self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", version, call["body_hash"])
+        if name == "uploads":
+            self._facts["upload list"][version] = call["body"]
+        if self._audit:
+            self._audited_paths.add((call["node"], call["path"]))
+
+    def _process_upload_call(self, call: Json, key: UploadKey) -> None:
+        status, body = call["status"], call["body"] or {}
+        if call["method"] == "GET":
+            if status == 200:
+                self._observe_upload(body)
+            else:
+                was_acknowledged = self._acknowledgement_times.get(key, math.inf) < call["started"]
+                self._require(not was_acknowledged, "P3", f"acknowledged upload {key} got {status}")
+            return
+        sent_hash = call["query"]["hash"]
+        if self._files[sent_hash]["defect"] == "future_round":
+            self._require(status != 200, "P3", "an upload for a future round was acknowledged")
+        elif status == 200:
+            receipt = body["receipt"]
+            is_same = (receipt["site"], receipt["round"], receipt["hash"]) == (*key, sent_hash)
+            self._require(is_same, "P3", f"the receipt of {sent_hash} is {receipt}")
+            self._observe_upload(body)
+        elif body.get("code") == "upload_conflict":
+            self._require(body["upload"]["receipt"]["hash"] != sent_hash, "P3", "a retry got upload_conflict")
+            self._observe_upload(body["upload"])
+        else:
+            self._require(body.get("code") == "transfer_failed", "api", f"an upload got {status}: {body}")
+
+    def _observe_upload(self, upload: Json) -> None:
+        key = upload["receipt"]["site"], upload["receipt"]["round"]
+        self._require_constant("P3", "receipt", key, upload["receipt"])
+        self._acknowledgement_times.setdefault(key, self._event["time"])
+        self._observe_outcome(key, upload)
+
+    def _observe_outcome(self, key: UploadKey, upload: Json) -> None:
+        if upload["status"] == "pending":
+            was_resolved = self._resolution_times.get(key, math.inf) < self._event["started"]
+            self._require(not was_resolved, "P3", f"resolved upload {key} is pending again")
+        else:
+            self._resolution_times.setdefault(key, self._event["time"])
+            self._require_constant(
+                "P3", "outcome", key, (upload["status"], upload.get("version"), upload.get("reason"))
+            )
+
+    def _process_ledger(self, call: Json) -> None:
+        ledger = call["body"]
+        self._require(len(ledger["versions"]) > self._get_announced_version(), "P1", "an announced version is missing")
+        for version in ledger["versions"]:
+            self._observe_version(version["version"], version["hash"])
+        hashes = {}
+        for upload in ledger["uploads"]:
+            key = upload["site"], upload["round"]
+            self._require(key not in hashes, "P2", f"the ledger lists upload {key} twice")
+            hashes[key] = upload["hash"]
+            self._observe_outcome(key, upload)
+        for key, acknowledged_at in self._acknowledgement_times.items():
+            if acknowledged_at < call["started"] and hashes.get(key) != self._facts["receipt"][key]["hash"]:
+                self._require(False, "P3", f"acknowledged upload {key} has the hash {hashes.get(key)} in the ledger")
+        if self._audit:
+            self._ledgers[call["node"]] = ledger
+
+    def check_final_state(self) -> None:
+        self._event = {}
+        for heal in self._open_heals:
+            self._require(False, "liveness", f"nothing was published after {heal['name']}")
+        if not self._audit or set(self._ledgers) != set(self._audit["nodes"]):
+            self._require(False, "liveness", f"only {sorted(self._ledgers)} completed the final audit")
+            return
+        ledger = next(iter(self._ledgers.values()))
+        for node, other in self._ledgers.items():
+            for name, promise in [("versions", "P1"), ("releases", "P1"), ("rounds", "P5")]:
+                self._require(other[name] == ledger[name], promise, f"{node} has different {name}")
+        manifests = {version: json.loads(text) for version, text in self._facts["manifest"].items()}
+        numbers = [version["version"] for version in ledger["versions"]]
+        if numbers != list(range(len(self._announcement_times))) or sorted(manifests) != numbers:
+            self._require(False, "P1", f"{len(self._announcement_times)} versions were announced, but {numbers} exist")
+            return
+        self._check_chain(manifests)
+        self._check_upload_lists(manifests, ledger)
+        self._check_outcomes(ledger)
+        self._check_gate(manifests, self._audit["scores"])
+        self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
+
+    def _check_chain(self, manifests: dict[int, Json]) -> None:
+        for version, manifest in manifests.items():
+            is_linked = manifest.get("parent_hash") == self._facts["version hash"].get(version - 1)
+            self._require(is_linked and manifest["version"] == version, "P1", f"version {version} breaks the chain")
+            is_intact = self._facts["model hash"].get(version) == manifest["model_hash"]
+            self._require(is_intact, "P1", f"the model of version {version} does not match its hash")
+            for node in self._ledgers:
+                is_served = (node, f"/v1/versions/{version}/model") in self._audited_paths
+                self._require(is_served, "P1", f"{node} did not serve the model of version {version}")
+
+    def _check_upload_lists(self, manifests: dict[int, Json], ledger: Json) -> None:
+        def identify_upload(upload: Json) -> tuple[str, int, str]:
+            return upload["site"], upload["round"], upload["hash"]
+
+        merged_versions: dict[tuple[str, int, str], int] = {}
+        for version, manifest in manifests.items():
+            entries = self._facts["upload list"].get(version, [])
+            is_intact = self._facts["uploads hash"].get(version) == manifest["upload_list_hash"]
+            self._require(is_intact, "P2", f"the upload list of version {version} does not match its hash")
+            exported = sorted(map(identify_upload, ledger["versions"][version]["uploads"]))
+            self._require(exported == sorted(map(identify_upload, entries)), "P2", f"version {version} has two lists")
+            site_count = len({entry["site"] for entry in entries})
+            is_counted = site_count == len(entries) == manifest["upload_count"]
+            self._require(is_counted, "P2", f"version {version} has {len(entries)} uploads of {site_count} sites")
+            has_quorum = version == 0 or 5 * site_count >= 3 * self._setup["site_count"]
+            self._require(has_quorum, "P5", f"version {version} used only {site_count} sites")
+            for entry in entries:
+                identity, age = identify_upload(entry), version - 1 - entry["base_version"]
+                self._require(identity not in merged_versions, "P2", f"upload {identity} was merged twice")
+                merged_versions[identity] = version
+                self._require(0 <= age <= 2, "P2", f"version {version} merged {identity}, {age} versions late")
+                self.verdict.counts[f"uploads merged {age} versions late"] += 1
+                if entry["site"] not in self._setup["agents"]:
+                    file = self._files.get(entry["hash"])
+                    is_sent = file and (identify_upload(file), file["base_version"]) == (
+                        identity,
+                        entry["base_version"],
+                    )
+                    self._require(is_sent, "P2", f"version {version} lists {identity}, which no site sent")
+        recorded = {identify_upload(item): item["version"] for item in ledger["uploads"] if item["status"] == "merged"}
+        differences = recorded.items() ^ merged_versions.items()
+        self._require(not differences, "P2", f"the outcomes and the upload lists differ in {differences!s:.300}")
+
+    def _check_outcomes(self, ledger: Json) -> None:
+        for upload in ledger["uploads"]:
+            key, reason = (upload["site"], upload["round"]), upload.get("reason")
+            self.verdict.counts[f"uploads {reason or upload['status']}"] += 1
+            is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
+            self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
+            defect = self._files.get(upload["hash"], {}).get("defect")
+            if defect in DEFECTS:
+                self._require(reason in (defect, "run_finished", "stale"), "P3", f"{defect} upload {key} got {reason}")
+            elif reason:
+                self._require(reason in VALID_UPLOAD_REASONS, "P3", f"valid upload {key} was rejected as {reason}")
+
+    def _check_gate(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> None:
+        """Uses the score of the policy that each version serves, not the score that its manifest claims."""
+        best_scores: list[float] = []
+        for version, manifest in sorted(manifests.items()):
+            digest = self._facts["policy digest"][version]
+            text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
+            score = math.nan if text == "hang" else float(text)
+            self._require(
+                score == manifest["score"], "P5", f"version {version} scores {score}, not {manifest['score']}"
+            )
+            # The best score is at least the previous one, so its threshold implies the previous version's.
+            best = best_scores[-1] if best_scores else score
+            self._require(passes_gate(score, best), "P5", f"version {version} scores {score} after the best {best}")
+            best_scores.append(max(best, score))
+        publishing_rounds = {manifest.get("round"): version for version, manifest in manifests.items()}
+        for number, record in self._facts["closed round"].items():
+            reason = record.get("reason")
+            self.verdict.counts[f"rounds {reason or 'published'}"] += 1
+            expected_version = record["base_version"] + 1 if record["status"] == "published" else None
+            is_consistent = publishing_rounds.get(number) == record.get("version") == expected_version
+            self._require(is_consistent, "P5", f"{record['status']} round {number} has the wrong version")
+            if reason in ("below_previous", "below_best"):
+                is_justified = not passes_gate(record["candidate_score"], best_scores[record["base_version"]])
+                self._require(is_justified, "P5", f"round {number} refused the score {record['candidate_score']}")
+            elif reason == "no_quorum":
+                is_justified = 5 * record["reported_count"] < 3 * self._setup["site_count"]
+                self._require(is_justified, "P5", f"round {number} got no_quorum with {record['reported_count']} sites")

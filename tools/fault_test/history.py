@@ -1,0 +1,42 @@
+"""The record of a campaign: one JSON object per line, gzip-compressed, in the order of completion.
+
+Every event has a `type` and a `time` in seconds on one monotonic clock.
+
+| Type | Fields |
+|---|---|
+| `setup` | `format_version`, `site_count`, `agents`, `score_sign` |
+| `file` | `site`, `round`, `hash`, `base_version`, `defect`: a file that a site is about to send |
+| `call` | `client`, `node`, `method`, `path`, `query`, `request`, `started`, `status`, `body`, `body_hash`, `error` |
+| `fault` | `name`, `phase`, `targets` |
+| `heal` | `name` |
+| `unmet` | `promise`, `message`: a scenario did not get the result that it requires |
+| `audit` | `nodes`, `scores`: the load has stopped, and each of `nodes` is now asked for everything |
+| `policy` | `version`, `digest`: identifies the version's ONNX file to the reference command |
+"""
+
+import gzip
+import json
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+FORMAT_VERSION = 1
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = gzip.open(path, "wt", compresslevel=1)
+
+    def record_event(self, event_type: str, **fields: Any) -> None:
+        self._file.write(json.dumps({"type": event_type, "time": time.monotonic(), **fields}) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_history(path: Path) -> Iterator[Json]:
+    with gzip.open(path, "rt") as file:
+        yield from map(json.loads, file)

@@ -1,0 +1,130 @@
+"""What all fault scenarios need: a choice of targets and moment, and the conditions for recovery."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncIterator
+
+from .api import compute_hash
+from .checker import RECOVERY_TIMEOUT_SECONDS
+from .deployment import Deployment
+from .processes import Replica
+from .workload import Workload
+
+# `preparing` and `idle` occur only around the start of a run or a term.
+TARGET_PHASES = ("collecting", "collecting", "scoring", "merging", "checking", "publishing", "publishing")
+PHASE_TIMEOUT_SECONDS = 3.0
+
+
+class UnmetExpectation(Exception):
+    """Ends the campaign, because later faults could exceed the fault model."""
+
+
+class Injector:
+    def __init__(self, deployment: Deployment, workload: Workload, seed: int) -> None:
+        self.deployment = deployment
+        self.workload = workload
+        self.random = random.Random(seed)
+        self.fault_name = ""
+        # The replicas that may exit, since their disk is full or corrupt.
+        self.exempt_replicas: list[Replica] = []
+
+    @property
+    def replicas(self) -> list[Replica]:
+        return list(self.deployment.replicas.values())
+
+    @property
+    def minority_size(self) -> int:
+        return (len(self.replicas) - 1) // 2
+
+    def list_others(self, replicas: list[Replica]) -> list[Replica]:
+        return [replica for replica in self.replicas if replica not in replicas]
+
+    @contextlib.asynccontextmanager
+    async def expect_completion(
+        self, promise: str, description: str, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS
+    ) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                yield
+        except (TimeoutError, RuntimeError) as error:
+            message = f"{self.fault_name}: expected {description} within {timeout_seconds} s, but got {error!r}"
+            self.workload.recorder.record_event("unmet", promise=promise, message=message)
+            raise UnmetExpectation(message) from error
+
+    async def find_leader(self) -> Replica:
+        async with self.expect_completion("liveness", "a leader"):
+            status = await self.workload.wait_for_status(
+                lambda status: status.get("leader") in self.deployment.replicas
+            )
+        return self.deployment.replicas[status["leader"]]
+
+    async def choose_minority(self, includes_leader: bool | None = None) -> list[Replica]:
+        """Returns 1 to f replicas. By default, the leader is the first of them in two of three cases."""
+        draw, size = self.random.random(), self.random.randint(1, self.minority_size)
+        leader = await self.find_leader()
+        followers = self.random.sample(self.list_others([leader]), size)
+        if includes_leader is None:
+            includes_leader = draw < 2 / 3
+        return [leader, *followers[1:]] if includes_leader else followers
+
+    async def begin_fault(self, targets: list[str]) -> None:
+        """Waits for a randomly chosen phase of the round, and records the fault with the last phase observed."""
+        target_phase, delay_seconds = self.random.choice(TARGET_PHASES), self.random.uniform(0, 0.5)
+        leader = await self.find_leader()
+        if target_phase == "collecting":
+            await asyncio.sleep(delay_seconds)
+        deadline, phase = time.monotonic() + PHASE_TIMEOUT_SECONDS, None
+        while phase != target_phase and time.monotonic() < deadline:
+            reply = await self.workload.operator.call_node(leader.name, "GET", "/v1/health")
+            phase = reply.body.get("driver_phase") if reply.status == 200 else None
+        self.workload.recorder.record_event("fault", name=self.fault_name, phase=phase or "election", targets=targets)
+
+    async def hold_fault(self, min_seconds: float = 0.0, max_seconds: float = 3.0) -> None:
+        await asyncio.sleep(self.random.uniform(min_seconds, max_seconds))
+
+    async def confirm_recovery(self) -> None:
+        self.workload.recorder.record_event("heal", name=self.fault_name)
+        async with self.expect_completion("liveness", "a publication, and every replica ready"):
+            await self.workload.wait_for_publication()
+            await self.workload.wait_until_ready()
+        self.exempt_replicas = []
+
+    async def wait_for_repair(self) -> None:
+        """Waits until no earlier disk fault is outstanding, so that the next one stays within the fault model."""
+        async with self.expect_completion("liveness", "a publication"):
+            await self.workload.wait_for_publication()
+        model_hashes = set((await self.list_model_hashes()).values())
+        for replica in self.replicas:
+            async with self.expect_completion("P1", f"an intact copy of every version on {replica.name}"):
+                while model_hashes - await asyncio.to_thread(find_intact_files, replica, model_hashes):
+                    await asyncio.sleep(0.2)
+
+    async def list_model_hashes(self) -> dict[int, str]:
+        model_hashes: dict[int, str] = {}
+        async with self.expect_completion("liveness", "the list of versions"):
+            operator = self.workload.operator
+            while page := (await operator.call_cluster("GET", "/v1/versions", {"from": len(model_hashes)})).body:
+                model_hashes |= {item["manifest"]["version"]: item["manifest"]["model_hash"] for item in page}
+        return model_hashes
+
+    async def supervise_processes(self) -> None:
+        """Restarts a process that exits by itself, as systemd does. That is a violation unless its disk failed."""
+        while True:
+            await asyncio.sleep(0.5)
+            for process in [*self.replicas, *self.deployment.agents.values()]:
+                if process.child and process.has_exited():
+                    if process not in self.exempt_replicas:
+                        message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
+                        self.workload.recorder.record_event("unmet", promise="liveness", message=message)
+                    process.start()
+
+
+def find_intact_files(replica: Replica, hashes: set[str]) -> set[str]:
+    intact_hashes = set()
+    for path in replica.list_files():
+        with contextlib.suppress(FileNotFoundError):
+            if path.name in hashes and compute_hash(path.read_bytes()) == path.name:
+                intact_hashes.add(path.name)
+    return intact_hashes

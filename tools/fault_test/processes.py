@@ -1,0 +1,115 @@
+"""The processes under test, with their disks and clocks."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+DISK_SIZE_BYTES = 2 << 30
+
+
+async def run_command(binary: Path, directory: Path, *arguments: str, input_text: str = "") -> str:
+    process = await asyncio.create_subprocess_exec(
+        binary, *arguments, cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    output, errors = await process.communicate(input_text.encode())
+    if process.returncode:
+        raise RuntimeError(f"{' '.join(arguments)} exited with {process.returncode}: {(output + errors)[-1000:]!r}")
+    return output.decode()
+
+
+class Process:
+    def __init__(self, name: str, directory: Path, command: list[str], log_path: Path) -> None:
+        self.name = name
+        self.directory = directory
+        self.environment = dict(os.environ)
+        self.child: subprocess.Popen[bytes] | None = None
+        self._command = command
+        self._log_path = log_path
+
+    def start(self, *extra_arguments: str) -> None:
+        with self._log_path.open("ab") as log:
+            command = [*self._command, *extra_arguments]
+            self.child = subprocess.Popen(command, cwd=self.directory, env=self.environment, stdout=log, stderr=log)
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        if self.child:
+            self.child.send_signal(signal_number)
+
+    def kill(self) -> None:
+        if self.child:
+            self.child.kill()
+            self.child.wait()
+            self.child = None
+
+    def has_exited(self) -> bool:
+        """Returns true if the process ended without a call of `kill`."""
+        return self.child is not None and self.child.poll() is not None
+
+
+class Replica(Process):
+    def __init__(self, name: str, directory: Path, binary: Path, log_path: Path) -> None:
+        super().__init__(name, directory, [str(binary), "coordinator", "--config", "coordinator.toml"], log_path)
+        self.disk = directory / "disk"
+        self.data_directory = self.disk / "data"
+        self.snapshot_directory = directory / "snapshot"
+        self.disk.mkdir()
+        self.has_own_disk = os.geteuid() == 0 and self._run_mount(
+            "-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "tmpfs"
+        )
+        self.set_clock_offset(0)
+        if FAKETIME_LIBRARY:
+            self.environment |= {
+                "LD_PRELOAD": str(FAKETIME_LIBRARY),
+                "FAKETIME_TIMESTAMP_FILE": str(directory / "clock-offset"),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            }
+
+    def _run_mount(self, *arguments: str) -> bool:
+        return subprocess.run(["mount", *arguments, self.disk], capture_output=True).returncode == 0
+
+    def remove(self) -> None:
+        self.kill()
+        if self.has_own_disk:
+            subprocess.run(["umount", "--lazy", self.disk], check=True)
+
+    def set_clock_offset(self, offset_seconds: int) -> None:
+        (self.directory / "clock-offset.new").write_text(f"{offset_seconds:+}\n")
+        (self.directory / "clock-offset.new").replace(self.directory / "clock-offset")
+
+    async def take_snapshot(self) -> None:
+        """Copies the data directory of the paused process, like a virtual machine's snapshot."""
+        assert self.child
+        shutil.rmtree(self.snapshot_directory, ignore_errors=True)
+        self.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        await run_command(Path("cp"), self.directory, "-a", str(self.data_directory), str(self.snapshot_directory))
+        self.send_signal(signal.SIGCONT)
+
+    def wipe_disk(self) -> None:
+        shutil.rmtree(self.data_directory)
+
+    async def roll_back_disk(self) -> None:
+        self.wipe_disk()
+        await run_command(Path("cp"), self.directory, "-a", str(self.snapshot_directory), str(self.data_directory))
+
+    def list_files(self) -> list[Path]:
+        return sorted(Path(parent, name) for parent, _, names in os.walk(self.data_directory) for name in names)
+
+    def fill_disk(self, free_bytes: int) -> None:
+        """Shrinks the file system, which needs less memory than filling it, and fills the rest if `free_bytes` is 0."""
+        if not self._run_mount("-o", f"remount,size={shutil.disk_usage(self.disk).used + free_bytes + (8 << 20)}"):
+            raise RuntimeError(f"cannot shrink {self.disk}")
+        if free_bytes == 0:
+            with contextlib.suppress(OSError), (self.disk / "filler").open("wb", buffering=0) as file:
+                while True:
+                    file.write(bytes(1 << 16))
+
+    def free_disk(self) -> None:
+        (self.disk / "filler").unlink(missing_ok=True)
+        self._run_mount("-o", f"remount,size={DISK_SIZE_BYTES}")

@@ -1,0 +1,78 @@
+"""A tiny task whose rounds take about a second, and the control of its reference command."""
+
+import hashlib
+import json
+import random
+import shutil
+from pathlib import Path
+
+LEARNER_SETTINGS = {
+    "policy_widths": [8],
+    "critic_widths": [8],
+    "dynamics_widths": [8],
+    "dynamics_step_count": 5,
+    "rollout_count": 4,
+    "rollout_length": 8,
+    "critic_step_count": 5,
+    "policy_step_count": 40,
+    "probe_count": 64,
+}
+ROUND_TIMING = {"quorum_timeout_ms": 8000, "straggler_cap_ms": 1000, "min_grace_ms": 100, "liveness_timeout_ms": 3000}
+
+TASK_TEXT = """\
+name = "fault-test"
+step_seconds = 1
+discount = 0.9
+
+[[observations]]
+name = "position"
+min = -10.0
+max = 10.0
+
+[[actions]]
+name = "force"
+min = -1.0
+max = 1.0
+
+[reference]
+command = {command}
+timeout_seconds = 4
+"""
+
+
+def write_task(task_directory: Path, control_directory: Path, score_sign: int) -> None:
+    task_directory.mkdir(parents=True)
+    command = ["sh", "check.sh", str(control_directory), str(score_sign)]
+    (task_directory / "task.toml").write_text(TASK_TEXT.format(command=json.dumps(command)))
+    shutil.copy(Path(__file__).with_name("check.sh"), task_directory)
+
+
+def write_site_log(path: Path) -> None:
+    generator = random.Random(str(path.parent.name))
+    rows, position = ["timestamp,position,force,reward"], 0.0
+    for second in range(1000):
+        force = generator.uniform(-1, 1)
+        rows.append(f"2026-01-01T00:{second // 60:02}:{second % 60:02}Z,{position},{force},{-(position**2)}")
+        position = 0.8 * position + force
+    path.write_text("\n".join(rows) + "\n")
+
+
+def compute_policy_digest(policy: bytes) -> str:
+    return hashlib.blake2b(policy).hexdigest()[:16]
+
+
+def compute_default_score(digest: str, score_sign: int) -> int:
+    """The scores span 2.3%, so the gate must refuse about a tenth of the candidates."""
+    return score_sign * (10000 + int(digest[:4], 16) % 230)
+
+
+def set_score_override(control_directory: Path, score: str | None) -> None:
+    if score is None:
+        (control_directory / "override").unlink()
+    else:
+        (control_directory / "override.new").write_text(score)
+        (control_directory / "override.new").replace(control_directory / "override")
+
+
+def read_scores(control_directory: Path) -> dict[str, str]:
+    return {path.name: path.read_text().strip() for path in control_directory.glob("scores/*")}

@@ -1,0 +1,37 @@
+"""Upload files with random weights, as `PUT /v1/sites/{site}/uploads/{round}` specifies them."""
+
+import numpy as np
+import safetensors.numpy
+
+from .history import Json
+
+# Each defect is named after the rejection reason that it must get.
+DEFECTS = ("malformed", "non_finite", "wrong_task")
+
+
+def create_upload(description: Json, site: str, round_record: Json, seed: int, defect: str | None = None) -> bytes:
+    generator = np.random.default_rng(seed)
+    tensors = {}
+    for name, shape in description["upload_layout"].items():
+        is_scale = name.endswith(("_deviation", "_scale"))
+        tensors[name] = generator.normal(1.0 if is_scale else 0.0, 0.1 if is_scale else 0.3, shape).astype(np.float32)
+    metadata = {
+        "format_version": "1",
+        "site": site,
+        "round": str(round_record["round"]),
+        "base_version": str(round_record["base_version"]),
+        "base_hash": round_record["base_hash"],
+        "task_hash": description["spec"]["task_hash"],
+    }
+    name = str(generator.choice(sorted(tensors)))
+    if defect == "malformed":
+        del tensors[name]
+    elif defect == "non_finite":
+        tensors[name].flat[-1] = generator.choice([np.nan, np.inf, -np.inf])
+    elif defect == "wrong_task":
+        metadata["task_hash"] = "0" * 64
+    return bytes(safetensors.numpy.save(tensors, metadata))
+
+
+def get_upload_path(site: str, round_number: int) -> str:
+    return f"/v1/sites/{site}/uploads/{round_number}"
