@@ -27,7 +27,7 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
             || request_barrier(node, &poll, identity).await?.is_some();
         let call = Call::Register { id: identity.node_id, record: node.get_record() };
         if is_new_or_member && let Ok(is_member) = poll.call_leader(node, identity.cluster, call).await {
-            return if is_member { Ok(()) } else { Err(Restart::Removed) };
+            return if is_member { Ok(()) } else { Err(Restart::Removed(identity)) };
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(identity.cluster) });
         refresh_fence(node, &poll, identity.cluster).await;

@@ -27,18 +27,24 @@ fn is_admitted(membership: &Membership, record: &NodeRecord) -> bool {
 }
 
 pub async fn commit_barrier(session: &Session, id: NodeId, record: &NodeRecord) -> Result<BarrierReply, Error> {
+    session.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
+    let memberships = session.raft.with_raft_state(|state| state.membership_state.clone()).await;
+    let memberships = memberships.map_err(Error::from_unavailable)?;
+    // An uncommitted removal can still be undone, so the node must not discard its log because of it.
+    if memberships.effective() != memberships.committed() {
+        return Err(Error::from_unavailable("a membership change is in progress"));
+    }
+    let membership = memberships.effective().membership();
+    if membership.get_node(&id).is_none() {
+        return Ok(BarrierReply::NotMember { is_admitted: is_admitted(membership, record) });
+    }
     let log_id = session.raft.write_blank().await.map_err(Error::from_unavailable)?.log_id;
     let metrics = session.get_metrics();
     let progress = metrics.replication.filter(|_| *metrics.vote.leader_id() == log_id.leader_id);
-    let progress = progress.ok_or_else(|| Error::from_unavailable("the leader changed"))?;
-    let membership = metrics.membership_config.membership();
-    // An uncommitted removal can still be undone, so the node must not discard its log because of it.
-    if metrics.membership_config != metrics.committed_membership_config {
-        return Err(Error::from_unavailable("a membership change is in progress"));
-    }
-    let matched_log_id = membership.get_node(&id).map(|_| progress.get(&id).copied().flatten());
-    let barrier = Barrier { vote: Some(log_id.leader_id), log_id: Some(log_id), matched_log_id };
-    Ok(BarrierReply { barrier, is_admitted: is_admitted(membership, record) })
+    let matched_log_id = progress.and_then(|progress| progress.get(&id).copied());
+    let matched_log_id =
+        matched_log_id.ok_or_else(|| Error::from_unavailable("the leader or the membership changed"))?;
+    Ok(BarrierReply::Committed(Barrier { vote: Some(log_id.leader_id), log_id: Some(log_id), matched_log_id }))
 }
 
 /// The current membership of a confirmed leader, locked against other changes.

@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 
 use crate::Phase;
-use crate::network::{BarrierReply, Call, NodeReport};
+use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
 use crate::rules::{self, BarrierDecision, Fence, Report};
@@ -20,8 +20,8 @@ pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart>
     let fence = loop {
         let poll = poll_nodes(node).await;
         check_epoch(&poll, cluster)?;
-        if let Some(reply) = request_barrier(node, &poll, storage.identity).await? {
-            match rules::decide_after_barrier(last_log_id, reply.barrier) {
+        if let Some(barrier) = request_barrier(node, &poll, storage.identity).await? {
+            match rules::decide_after_barrier(last_log_id, barrier) {
                 BarrierDecision::Resume(fence) => break fence,
                 BarrierDecision::Rejoin => return Err(Restart::Discard("its log was rolled back".into())),
             }
@@ -49,12 +49,14 @@ pub fn check_epoch(poll: &Poll, cluster: Cluster) -> Result<(), Restart> {
 }
 
 /// Returns `None` if no leader can commit, and an error if the leader's membership lacks this node's ID.
-pub async fn request_barrier(node: &Node, poll: &Poll, identity: Identity) -> Result<Option<BarrierReply>, Restart> {
+pub async fn request_barrier(node: &Node, poll: &Poll, identity: Identity) -> Result<Option<NodeBarrier>, Restart> {
     let call = Call::CommitBarrier { id: identity.node_id, record: node.get_record() };
-    match poll.call_leader::<BarrierReply>(node, identity.cluster, call).await {
-        Ok(reply) if reply.barrier.matched_log_id.is_some() => Ok(Some(reply)),
-        Ok(reply) if reply.is_admitted => Err(Restart::Discard("its ID is no longer a member".into())),
-        Ok(_) => Err(Restart::Removed),
+    match poll.call_leader(node, identity.cluster, call).await {
+        Ok(BarrierReply::Committed(barrier)) => Ok(Some(barrier)),
+        Ok(BarrierReply::NotMember { is_admitted: true }) => {
+            Err(Restart::Discard("its ID is no longer a member".into()))
+        }
+        Ok(BarrierReply::NotMember { is_admitted: false }) => Err(Restart::Removed(identity)),
         Err(_) => Ok(None),
     }
 }

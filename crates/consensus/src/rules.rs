@@ -58,8 +58,8 @@ pub struct Barrier<V, L> {
     /// The vote of the leader that proposed the entry.
     pub vote: V,
     pub log_id: L,
-    /// The last entry that the node acknowledged to this leader. `None` if the node's ID is not a member.
-    pub matched_log_id: Option<L>,
+    /// The last entry that the node acknowledged to this leader.
+    pub matched_log_id: L,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,12 +71,10 @@ pub enum BarrierDecision<V, L> {
 
 /// Decides how a node whose log ends at `last_log_id` continues after `barrier`.
 pub fn decide_after_barrier<V, L: Ord>(last_log_id: L, barrier: Barrier<V, L>) -> BarrierDecision<V, L> {
-    match barrier.matched_log_id {
-        Some(matched_log_id) if matched_log_id <= last_log_id => {
-            BarrierDecision::Resume(Fence { vote: barrier.vote, last_log_id: barrier.log_id })
-        }
-        _ => BarrierDecision::Rejoin,
+    if last_log_id < barrier.matched_log_id {
+        return BarrierDecision::Rejoin;
     }
+    BarrierDecision::Resume(Fence { vote: barrier.vote, last_log_id: barrier.log_id })
 }
 
 /// Whether a fenced node may vote for a candidate, which can be the node itself. Raft's own conditions also apply.
@@ -109,10 +107,9 @@ mod tests {
     }
 
     #[test]
-    fn short_log_or_removed_id_rejoins() {
+    fn short_log_rejoins() {
         let decide = |matched_log_id| decide_after_barrier(5, Barrier { vote: 2, log_id: 8, matched_log_id });
-        assert_eq!(decide(Some(5)), BarrierDecision::Resume(Fence { vote: 2, last_log_id: 8 }));
-        assert_eq!(decide(Some(6)), BarrierDecision::Rejoin);
-        assert_eq!(decide(None), BarrierDecision::Rejoin);
+        assert_eq!(decide(5), BarrierDecision::Resume(Fence { vote: 2, last_log_id: 8 }));
+        assert_eq!(decide(6), BarrierDecision::Rejoin);
     }
 }

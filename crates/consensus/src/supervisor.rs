@@ -10,9 +10,10 @@ use tokio::time::sleep;
 
 use crate::network::RaftClientFactory;
 use crate::node::{HEARTBEAT_INTERVAL, Node, State};
+use crate::poll::poll_nodes;
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult, run_blocking};
-use crate::types::Raft;
+use crate::types::{Identity, Raft};
 use crate::{Consensus, Phase, Status, joining, monitor, recovery, startup};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -29,7 +30,7 @@ pub enum Restart {
     /// The Raft state is unusable for the given reason. The node joins under a new ID.
     Discard(String),
     /// The node is neither a member nor admitted. It keeps its state, and asks again.
-    Removed,
+    Removed(Identity),
 }
 
 impl From<Fault> for Restart {
@@ -134,9 +135,9 @@ async fn close_node(node: &Node, phase: Phase) {
 
 async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
     match restart {
-        Restart::Removed => {
+        Restart::Removed(identity) => {
             close_node(node, Phase::Removed).await;
-            sleep(RETRY_DELAY).await;
+            wait_for_admission(node, identity).await;
         }
         Restart::Discard(cause) | Restart::Fault(Fault::Corrupt(cause)) => {
             tracing::warn!(cause, "discarding the Raft state; the node joins again under a new ID");
@@ -156,6 +157,17 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
         Restart::Fault(Fault::Other(cause)) => {
             close_node(node, Phase::Failed { cause }).await;
             sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+async fn wait_for_admission(node: &Node, identity: Identity) {
+    loop {
+        sleep(RETRY_DELAY).await;
+        let poll = poll_nodes(node).await;
+        let reply = recovery::request_barrier(node, &poll, identity).await;
+        if poll.has_newer_epoch(identity.cluster) || !matches!(reply, Ok(None) | Err(Restart::Removed(_))) {
+            return;
         }
     }
 }

@@ -59,11 +59,15 @@ pub struct ProposalReply {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct BarrierReply {
-    pub barrier: Barrier<Option<LeaderId>, Option<LogId>>,
-    /// Whether the node could join under a new ID.
-    pub is_admitted: bool,
+pub enum BarrierReply {
+    Committed(NodeBarrier),
+    /// No entry was written. `is_admitted` tells whether the node could join under a new ID.
+    NotMember {
+        is_admitted: bool,
+    },
 }
+
+pub type NodeBarrier = Barrier<Option<LeaderId>, Option<LogId>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {

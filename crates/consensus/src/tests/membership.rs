@@ -34,6 +34,16 @@ async fn leader_is_removed_and_stays_out() {
     assert!(cluster.hook.calls.lock().unwrap().iter().all(|voters| voters.len() == 2 && !voters.contains(&name)));
     cluster.wait_for_status(order[0], |status| status.phase == Phase::Removed).await;
 
+    // A removed node keeps asking whether it is admitted, which must write nothing.
+    let get_position = async || {
+        cluster.read_sites(order[1]).await;
+        let status = cluster.get_node(order[1]).get_status();
+        status.applied_index as i64 - status.term as i64
+    };
+    let position = get_position().await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert!(get_position().await <= position, "only an election may add an entry");
+
     cluster.stop_node(order[0]).await;
     cluster.wait_for_complete_membership().await;
     cluster.wipe_disk(order[0]);

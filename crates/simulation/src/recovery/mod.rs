@@ -359,7 +359,7 @@ impl Model for RecoveryModel {
             }
             Step::ReceiveBarrier { node, campaign, length } => {
                 let vote = previous.campaigns[campaign].ballot;
-                let barrier = Barrier { vote, log_id: (vote, length), matched_log_id: Some((0, 0)) };
+                let barrier = Barrier { vote, log_id: (vote, length), matched_log_id: (0, 0) };
                 let BarrierDecision::Resume(fence) =
                     rules::decide_after_barrier(previous.get_last_log_id(previous.nodes[node].log), barrier)
                 else {
