@@ -18,10 +18,9 @@ The first three were rejected by reasoning, and were not built.
 | Progress from `TCP_INFO` | quick | works, but through a proxy it measures the proxy, and it cannot tell a long call from a paused node |
 | **Compare pings** | 1.5 s | sent once |
 
-After 1 s of silence the client pings the node on a second connection. If no answer has come 0.5 s later it pings up to
-four others, and gives up only when one of them has answered and twice that ping's time has passed. A slow link delays
-all pings alike, and a busy node still answers its own. If no node answers, a failover gains nothing, so the client
-keeps waiting for 30 s.
+After 1 s of silence the client pings the node on a second connection. If no answer has come 0.5 s later it pings two
+others, and gives up only when one of them has answered five pings in a row. A slow link delays all pings alike, and a
+busy node still answers its own. If no node answers, a failover gains nothing, so the client keeps waiting for 30 s.
 
 The 0.5 s doubles for each node that failed in the last minute. This is a precaution against overload, in which clients
 would abandon half-sent uploads in turn; its gain was not measured.
@@ -38,6 +37,24 @@ average of 90. Twelve operators each run one command, and each prefers a replica
 
 `test_upload_over_a_1_mbit_link_is_sent_once` sends an upload of over 1 MB through a throttled proxy and counts the
 bytes. `slow_reply_of_a_live_node_is_not_abandoned` covers a call that is silent for 4 s.
+
+## A paused replica behind a saturated link
+
+On separate one-core virtual machines, a site with a link of 1 Mbit/s and 50 ms of added delay sent 1.4 MB uploads. They
+took 12 s and were never abandoned while the replica was healthy.
+
+The first rule (commit 1e09ad5) gave up once another node had answered one ping and twice that ping's time had passed.
+I expected a few seconds. But a paused process's kernel keeps accepting the upload, the link's queue stays full, and the
+ping's handshake waits in it three times. The upload was abandoned after 29.5 s of silence. Counting pings adapts as the
+queue drains. It is also safer: on an open connection the old rule allowed three round trips, no more than the suspect
+node needs for a new connection.
+
+| Rule | Seconds from the pause to the acknowledgement by another replica, of which 12 are the new transfer |
+|---|---|
+| one ping and twice its time | about 42 (one observation; paused as the upload began) |
+| five pings | 20.2, 14.4, 13.6 (paused 4 s into the upload) |
+
+The pauses came at different moments, so the rows are not a controlled comparison.
 
 ## What is left
 
