@@ -27,8 +27,6 @@ class Injector:
         self.workload = workload
         self.random = random.Random(seed)
         self.fault_name = ""
-        # The replicas that may exit, since their disk is full or corrupt.
-        self.exempt_replicas: list[Replica] = []
 
     @property
     def replicas(self) -> list[Replica]:
@@ -89,7 +87,6 @@ class Injector:
         async with self.expect_completion("liveness", "a publication, and every replica ready"):
             await self.workload.wait_for_publication()
             await self.workload.wait_until_ready()
-        self.exempt_replicas = []
 
     async def wait_for_repair(self) -> None:
         """Waits until no earlier disk fault is outstanding, so that the next one stays within the fault model."""
@@ -110,14 +107,13 @@ class Injector:
         return model_hashes
 
     async def supervise_processes(self) -> None:
-        """Restarts a process that exits by itself, as systemd does. That is a violation unless its disk failed."""
+        """Records a violation for a process that exits by itself, and restarts it as systemd does."""
         while True:
             await asyncio.sleep(0.5)
             for process in [*self.replicas, *self.deployment.agents.values()]:
                 if process.child and process.has_exited():
-                    if process not in self.exempt_replicas:
-                        message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
-                        self.workload.recorder.record_event("unmet", promise="liveness", message=message)
+                    message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
+                    self.workload.recorder.record_event("unmet", promise="liveness", message=message)
                     process.start()
 
 

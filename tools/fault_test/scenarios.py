@@ -200,22 +200,20 @@ async def corrupt_blobs(injector: Injector) -> None:
             for path in replica.data_directory.glob(f"*/*/{model_hash}"):
                 flip_bits(injector, path, 1)
             await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
+    await injector.hold_fault(1, 2)
+    # A replica serves recent models from memory, so only its next scrub of the disk is certain to find the damage.
+    kill_processes(targets)
+    start_processes(targets)
 
 
 async def corrupt_database(injector: Injector) -> None:
-    """The replica may refuse to start, but must give no wrong answer. The operator then erases its disk."""
+    """Flips bits in the Raft log or the ledger of a stopped replica, which must then recover unaided."""
     await injector.wait_for_repair()
     replica = (await injector.choose_minority())[0]
     await injector.begin_fault([replica.name])
-    injector.exempt_replicas = [replica]
     replica.kill()
-    path = injector.random.choice([path for path in replica.list_files() if path.suffix == ".redb"])
+    path = injector.random.choice(sorted(replica.data_directory.glob("consensus/*.redb")))
     flip_bits(injector, path, injector.random.choice([3, 30, 300]))
-    replica.start()
-    await injector.hold_fault(2, 4)
-    await injector.workload.operator.call_node(replica.name, "GET", "/v1/ledger")
-    replica.kill()
-    replica.wipe_disk()
     replica.start()
 
 
@@ -224,7 +222,6 @@ async def fill_disks(injector: Injector) -> None:
     targets = injector.random.choice([await injector.choose_minority(), injector.replicas])
     free_bytes = injector.random.choice([0, 64 << 20])
     await injector.begin_fault(list_names(targets))
-    injector.exempt_replicas = targets
     for replica in targets:
         replica.fill_disk(free_bytes)
     await injector.hold_fault(2, 5)
@@ -244,7 +241,6 @@ async def replace_replica(injector: Injector) -> None:
     await injector.wait_for_repair()
     replica = (await injector.choose_minority())[0]
     await injector.begin_fault([replica.name])
-    injector.exempt_replicas = [replica]
     if injector.random.random() < 0.5:
         replica.kill()
     async with injector.expect_completion("liveness", f"the replacement of {replica.name}", 60):
