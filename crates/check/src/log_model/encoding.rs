@@ -10,7 +10,7 @@ const REWARD_WEIGHT: f32 = 30.0;
 
 /// The logged distribution of one quantity.
 #[derive(Clone, Copy)]
-pub(super) struct Distribution {
+struct Distribution {
     mean: f32,
     deviation: f32,
     min: f32,
@@ -27,11 +27,11 @@ impl Distribution {
     }
 
     /// A quantity that is constant in the log is hidden, since nothing can be learned about it.
-    pub fn normalize(&self, value: f32) -> f32 {
+    fn normalize(&self, value: f32) -> f32 {
         if self.deviation > 0.0 { (value - self.mean) / self.deviation } else { 0.0 }
     }
 
-    pub fn denormalize(&self, value: f32) -> f32 {
+    fn denormalize(&self, value: f32) -> f32 {
         self.mean + value * self.deviation
     }
 }
@@ -45,7 +45,7 @@ pub(super) struct Encoding {
     observations: Vec<Distribution>,
     changes: Vec<Distribution>,
     actions: Vec<Distribution>,
-    pub reward: Distribution,
+    reward: Distribution,
     disturbance_indexes: Vec<usize>,
     controlled_indexes: Vec<usize>,
 
@@ -104,12 +104,6 @@ impl Encoding {
         for ((slot, distribution), &value) in input.iter_mut().zip(&self.observations).zip(state) {
             *slot = distribution.normalize(value);
         }
-    }
-
-    /// Writes the normalized state with zeros for the controlled observations.
-    pub fn write_disturbances(&self, state: &[f32], input: &mut [f32]) {
-        self.write_state(state, input);
-        self.controlled_indexes.iter().for_each(|&index| input[index] = 0.0);
     }
 
     /// Reads only the disturbances of `next_state`.

@@ -4,7 +4,6 @@
 //! The models cannot know what happens outside the log, so actions that it does not support are penalized, as in MOPO
 //! (Yu et al., 2020). `journal/log-only-check.md` has the measurements behind the constants.
 
-mod baseline;
 mod encoding;
 mod support;
 mod training;
@@ -14,7 +13,6 @@ use pessimist_nn::{Matrix, Mlp, Policy, Tape};
 use pessimist_task::{Log, Task};
 use rayon::prelude::*;
 
-use self::baseline::Baseline;
 use self::encoding::Encoding;
 use self::support::{measure_distance, train_support};
 use self::training::{Transition, train_network};
@@ -41,7 +39,6 @@ pub(crate) struct LogModel {
     encoding: Encoding,
     models: Vec<Mlp>,
     support: Mlp,
-    baseline: Baseline,
     episodes: Vec<Episode>,
 }
 
@@ -57,18 +54,18 @@ impl LogModel {
         if let Some(index) = encoding.find_constant_action() {
             bail!("{} never varies in reference.log, so the log-only check cannot judge it", task.actions[index].name);
         }
-        let (models, (support, baseline)) = rayon::join(
+        let (models, support) = rayon::join(
             || (0..MODEL_COUNT).into_par_iter().map(|seed| train_dynamics(&log, &encoding, seed)).collect(),
-            || (train_support(&log, &encoding), Baseline::fit(&log, &encoding)),
+            || train_support(&log, &encoding),
         );
         let episodes = select_episodes(&log, task.discount, encoding.has_disturbances());
-        Ok(Self { log, encoding, models, support, baseline, episodes })
+        Ok(Self { log, encoding, models, support, episodes })
     }
 
     /// The ID covers the trained weights, so scores from a CPU that rounds differently are never compared with these.
     pub fn compute_id(&self) -> String {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(format!("{:?}{:?}", self.episodes, self.baseline).as_bytes());
+        hasher.update(format!("{:?}", self.episodes).as_bytes());
         for parameter in self.models.iter().chain([&self.support]).flat_map(Mlp::parameters) {
             hasher.update(&parameter.to_le_bytes());
         }
@@ -85,7 +82,7 @@ impl LogModel {
         );
         let totals: Vec<_> = self.models.par_iter().map(|model| self.run_episodes(model, policy)).collect();
         let step_count: usize = self.episodes.iter().map(|episode| episode.step_count).sum();
-        Ok(totals.iter().sum::<f64>() / (step_count * totals.len()) as f64 - f64::from(self.baseline.attainable_reward))
+        Ok(totals.iter().sum::<f64>() / (step_count * totals.len()) as f64)
     }
 
     /// Returns the sum of all steps' rewards, each weighted by the probability that its episode has not terminated.
@@ -97,7 +94,6 @@ impl LogModel {
         let (mut model_inputs, mut support_inputs) =
             (Matrix::zeros(episodes.len(), encoding.count_inputs()), states.clone());
         let [mut policy_tape, mut model_tape, mut support_tape] = std::array::from_fn(|_| Tape::default());
-        let unit = PENALTY_WEIGHT * self.baseline.residual_deviation;
         let (mut total, mut survivals) = (0.0, vec![1.0; episodes.len()]);
         for step in 0..episodes.iter().map(|episode| episode.step_count).max().unwrap_or(0) {
             let actions = policy.act_with_tape(&states, &mut policy_tape);
@@ -120,7 +116,7 @@ impl LogModel {
             for (index, logged_next_state) in active_episodes {
                 let outcome = encoding.apply_output(outputs.row(index), logged_next_state, states.row_mut(index));
                 let distance = measure_distance(encoding, supported_ranges.row(index), actions.row(index));
-                let penalty = unit * distance;
+                let penalty = PENALTY_WEIGHT * encoding.get_reward_deviation() * distance;
                 total += survivals[index] * f64::from(outcome.reward - penalty);
                 survivals[index] *= f64::from(1.0 - outcome.terminal_probability);
             }
