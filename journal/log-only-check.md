@@ -72,6 +72,27 @@ order: 67 of 73 and 50 of 53 ranked lower, against 66 and 42. In the hard form t
 gate's arithmetic, as a 20% loss of avoidable cost is 4% of that score.
 
 As a gate, the penalty costs quality: in the hard form the night ends below the best operator. Its unit, the reward's
-standard deviation, includes unavoidable cost there, so it is probably too heavy. Not tried: a unit that removes what the
-disturbances explain, and a night gated without the penalty. Role inference also took `flow_demand` for a disturbance in
+standard deviation, includes unavoidable cost there, so it is probably too heavy. Not tried: a night gated without the
+penalty. Role inference also took `flow_demand` for a disturbance in
 the hard form's tuning log, which hides part of the effect of a cold supply.
+
+## Third design: remove what the disturbances explain (commit a9e8a3a, then removed)
+
+A small network predicts the reward's mean and its 95% quantile from the disturbances. The quantile's mean is subtracted
+from the score (the offset), so that the gate's 2% applies to avoidable cost. The residual's standard deviation becomes
+the penalty's unit. One run each on seeds 1 and 2, with newer bases, so the counts differ from those above.
+
+| Refused at 20% (at 5%) | Standard 1, of 38 (45) | Hard 1, of 25 (29) | Hard 2, of 26 (28) |
+|---|---|---|---|
+| Second design | 36 (27) | 21 (13) | 19 (15) |
+| Offset alone | 36 (36) | 21 (18) | 25 (22) |
+| Offset and residual unit, weight 1.5 | 36 (40) | 17 (18) | 19 (19) |
+| ... weight 0.7 | 37 (39) | 17 (17) | 18 (17) |
+| ... weight 0.3 | 35 (38) | 16 (18) | 16 (17) |
+| ... no penalty | 33 (37) | 14 (16) | 16 (17) |
+
+The offset refuses more, but only by making the gate strict. It also refuses real gains: on all three fleets it would
+refuse the policy of round 12 after that of round 2, which the simulator rates 2% to 12% worse. I expected the lighter
+penalty to restore the order of those two in the hard form. It did not, since without any penalty the models rate them
+0.001 and -0.0002 apart, where the simulator has 0.006 and 0.014. With 20,000 rows the bottleneck is the models' accuracy,
+and neither change was kept.
