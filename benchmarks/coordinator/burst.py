@@ -17,13 +17,12 @@ from pathlib import Path
 REPLICA_NAMES = ["a", "b", "c"]
 FIRST_PORT = 9700
 DISTINCT_UPLOAD_COUNT = 4
-# Two critics and a policy of 3 x 900 make 20 MB. Only the sites' own step counts are reduced.
-WIDE_SETTINGS = {
-    "critic_widths": [900] * 3,
-    "policy_widths": [900] * 3,
-    "critic_step_count": 20,
-    "rollout_count": 16,
-    "rollout_length": 64,
+# Both wide cases make 20 MB. Only the sites' own step counts are reduced.
+SHORT_TRAINING = {"critic_step_count": 20, "rollout_count": 16, "rollout_length": 64}
+LEARNER_SETTINGS = {
+    "default": {},
+    "wide": {"critic_widths": [900] * 3, "policy_widths": [900] * 3, **SHORT_TRAINING},
+    "wide-critics": {"critic_widths": [1110] * 3, **SHORT_TRAINING},
 }
 
 
@@ -32,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build-directory", type=Path, default=Path("target/release"))
     parser.add_argument("--site-count", type=int, default=120)
     parser.add_argument("--round-count", type=int, default=4)
-    parser.add_argument("--settings", default=json.dumps(WIDE_SETTINGS), help="learner settings; {} for the defaults")
+    parser.add_argument("--networks", choices=LEARNER_SETTINGS, default="wide")
     parser.add_argument("--spread-seconds", type=float, default=0, help="uploads start evenly over this time")
     parser.add_argument("--kill-after-seconds", type=float, help="SIGKILL the leader this far into each odd round")
     return parser.parse_args()
@@ -66,7 +65,8 @@ def run_benchmark(
     for name in REPLICA_NAMES:
         start_replica(name)
     command = [arguments.build_directory / "examples" / "load", cluster_directory, task_directory]
-    for option in ("site_count", "round_count", "settings", "spread_seconds"):
+    command += ["--settings", json.dumps(LEARNER_SETTINGS[arguments.networks])]
+    for option in ("site_count", "round_count", "spread_seconds"):
         command += ["--" + option.replace("_", "-"), str(getattr(arguments, option))]
     generator = processes["generator"] = subprocess.Popen(command, stdout=subprocess.PIPE)
     assert generator.stdout is not None

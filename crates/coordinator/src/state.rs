@@ -81,9 +81,12 @@ impl Coordinator {
         blobs: BlobStore,
         consensus: Consensus,
     ) -> anyhow::Result<Self> {
+        let (peers, scorer) = (Peers::new(&credentials)?, Scorer::new(config.scoring_thread_count)?);
+        let own_peer = peers.get_peer(&config.name, &config.get_own_node()?.api_address);
+        own_peer.set_scoring_thread_count(scorer.get_thread_count());
         Ok(Self {
-            peers: Peers::new(&credentials)?,
-            scorer: Scorer::new(config.scoring_thread_count)?,
+            peers,
+            scorer,
             config,
             credentials,
             authority,

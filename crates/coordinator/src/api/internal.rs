@@ -34,7 +34,11 @@ async fn answer_ping(
     Query(query): Query<PingQuery>,
 ) -> Json<PingReply> {
     let heartbeats = coordinator.heartbeats.list_direct_heartbeats(Duration::from_millis(query.max_age_ms));
-    Json(PingReply { health: coordinator.get_health(), heartbeats })
+    Json(PingReply {
+        health: coordinator.get_health(),
+        heartbeats,
+        scoring_thread_count: coordinator.scorer.get_thread_count(),
+    })
 }
 
 async fn read_blob(State(coordinator): CoordinatorState, _: NodeCaller, Query(key): Query<BlobKey>) -> Result<Bytes> {

@@ -30,6 +30,7 @@ pub struct PingQuery {
 pub struct PingReply {
     pub health: NodeHealth,
     pub heartbeats: Vec<Heartbeat>,
+    pub scoring_thread_count: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

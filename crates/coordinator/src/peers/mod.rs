@@ -6,8 +6,7 @@ mod monitor;
 mod placement;
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 pub use calls::{CopyQuery, CopyReply, PingQuery, PingReply};
@@ -19,11 +18,14 @@ use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
 pub use placement::compute_hedge_delay;
+use tokio::sync::Semaphore;
 
 /// A connection that delivers nothing for this long is dropped. After a partition heals, a new connection works at once,
 /// whereas an old one waits for its retransmission timer, which has been doubling.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Requests beyond a peer's thread count, which keep its threads busy during a round trip.
+const SPARE_SCORING_SLOT_COUNT: usize = 2;
 
 /// Every node that this one has heard of, itself included.
 pub struct Peers {
@@ -39,8 +41,16 @@ pub struct Peer {
     pub health: Arc<Health>,
     /// The node's own report in the last ping that it answered.
     pub last_report: Mutex<Option<NodeHealth>>,
-    /// The score requests that this node is waiting for.
-    pub score_request_count: AtomicUsize,
+    /// Limits the score requests that this node, as the leader, has open at the peer.
+    pub scoring_slots: Semaphore,
+    scoring_slots_sized: Once,
+}
+
+impl Peer {
+    /// Adds a scoring slot for each of the peer's threads, the first time that their number is known.
+    pub fn set_scoring_thread_count(&self, thread_count: usize) {
+        self.scoring_slots_sized.call_once(|| self.scoring_slots.add_permits(thread_count));
+    }
 }
 
 impl Peers {
@@ -61,7 +71,8 @@ impl Peers {
             http: self.http.clone(),
             health: Arc::default(),
             last_report: Mutex::default(),
-            score_request_count: AtomicUsize::new(0),
+            scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT),
+            scoring_slots_sized: Once::new(),
         };
         self.peers
             .lock()

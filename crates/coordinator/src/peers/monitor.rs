@@ -47,6 +47,7 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
         }
         if let Ok(reply) = result {
             last_answered_start = Some(start);
+            peer.set_scoring_thread_count(reply.scoring_thread_count);
             *peer.last_report.lock() = Some(reply.health);
             for heartbeat in reply.heartbeats {
                 coordinator.heartbeats.record_heartbeat(heartbeat, false);

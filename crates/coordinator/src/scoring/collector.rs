@@ -1,12 +1,12 @@
 //! The leader's side of scoring: one task for each pending upload, which retries until some node delivers its scores.
 
 use std::collections::HashMap;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, Shared, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pessimist_learn::Scores;
 use pessimist_ledger::{Hash, Queries, Receipt, Rejection, RejectionReason, Round};
@@ -19,8 +19,8 @@ use crate::error::{Error, Result};
 use crate::peers::{Peer, collect_successes};
 use crate::state::Coordinator;
 
-/// A node that answers pings gets this long, queueing included, before another holder is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_secs(60);
+/// A node that answers pings gets this long before another holder is asked as well.
+const HEDGE_DELAY: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long a sealed round waits for an upload whose holders are all unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -112,20 +112,24 @@ async fn obtain_scores(
     }
 }
 
-/// Asks the least busy holder, then the other holders, and at last this node, which can fetch the upload.
+/// Asks the first holder that has a free slot, then the other holders, and at last this node, which can fetch the upload.
 async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Result<Outcome> {
     let hash = request.upload.hash;
     let (mut nodes, blob) = coordinator.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
     let holders = blob.map(|blob| blob.holders).unwrap_or_default();
     nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
-    let mut peers = coordinator.rank_peers(&nodes, hash, &holders);
-    peers.sort_by_cached_key(|peer| {
-        let is_holder = nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
-        (!peer.health.is_reachable(), !is_holder, peer.score_request_count.load(Ordering::Relaxed))
-    });
+    let ranked_peers = coordinator.rank_peers(&nodes, hash, &holders);
+    let is_holder = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
+    // The choice is made when a slot is free, not on arrival, so faster nodes take more and all finish together.
+    let candidates = ranked_peers.iter().enumerate().filter(|(_, peer)| is_holder(peer) && peer.health.is_reachable());
+    let acquire_slot = candidates.map(|(index, peer)| peer.scoring_slots.acquire().map(move |slot| (index, slot)));
+    let slot = acquire_slot.collect::<FuturesUnordered<_>>().next().await;
+    let mut peers = ranked_peers.clone();
+    if let Some((index, _)) = slot {
+        peers[..=index].rotate_right(1);
+    }
     let attempts = peers.into_iter().map(|peer| {
         (peer.health.clone(), async move {
-            let _guard = RequestGuard::new(&peer);
             let is_own = coordinator.is_own_peer(&peer);
             let call = if is_own {
                 Either::Left(coordinator.compute_scores(request))
@@ -149,20 +153,4 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
         let not_found = causes.iter().find(|cause| cause.get_code() == ErrorCode::NotFound).cloned();
         not_found.unwrap_or_else(|| Error::from_causes(ErrorCode::Unavailable, "no node can score the upload", &causes))
     })
-}
-
-/// Counts a request in `Peer::score_request_count` until it ends or is cancelled.
-struct RequestGuard<'a>(&'a Peer);
-
-impl<'a> RequestGuard<'a> {
-    fn new(peer: &'a Peer) -> Self {
-        peer.score_request_count.fetch_add(1, Ordering::Relaxed);
-        Self(peer)
-    }
-}
-
-impl Drop for RequestGuard<'_> {
-    fn drop(&mut self) {
-        self.0.score_request_count.fetch_sub(1, Ordering::Relaxed);
-    }
 }

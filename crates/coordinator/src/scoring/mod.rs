@@ -87,6 +87,10 @@ impl Scorer {
             current_round: RecentCache::new(1),
         })
     }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.current_num_threads()
+    }
 }
 
 impl Coordinator {
