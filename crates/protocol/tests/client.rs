@@ -227,3 +227,22 @@ fn token_survives_line_wrapping_but_not_truncation() {
     let error = EnrolmentToken::decode(&text[..text.len() - 8]).err().unwrap();
     assert!(error.to_string().contains("truncated"));
 }
+
+#[test]
+fn authority_with_another_key_is_refused() {
+    let (cluster, other) = (Cluster::new(), Cluster::new());
+    cluster.authority.save(cluster.directory.path()).unwrap();
+    Authority::load(cluster.directory.path()).unwrap();
+    std::fs::write(cluster.directory.path().join("ca.pem"), other.authority.get_certificate_pem()).unwrap();
+    assert!(Authority::load(cluster.directory.path()).err().unwrap().to_string().contains("not the key of ca.pem"));
+}
+
+#[tokio::test]
+async fn node_name_cannot_change_the_route() {
+    let cluster = Cluster::new();
+    let client = cluster.create_client(&[cluster.start_server(Role::Node, Router::new().fallback(async || ()))]);
+    client.remove_node("a").await.unwrap();
+    for name in ["a?b", "a#b", "..", "a/b", "%61"] {
+        assert!(matches!(client.remove_node(name).await, Err(ClientError::Configuration(_))), "{name}");
+    }
+}

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Hash, Release, Round, SiteId, UploadStatus, Version, is_stale};
 use pessimist_protocol::pki::{Credentials, Role};
-use pessimist_protocol::wire::{ErrorCode, PageQuery, SiteHealth, SiteView};
+use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteHealth, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
@@ -127,7 +127,10 @@ impl Agent<'_> {
         if let Some(record) = self.state.observe_view(view).map_err(anyhow::Error::msg)? {
             self.append_records(&[record]).await?;
         }
-        self.trainer.take_if(|trainer| Some(trainer.run) != view.active_run);
+        let first_round = view.round.as_ref().map(get_first_round);
+        self.trainer.take_if(|trainer| {
+            view.active_run.is_none() || first_round.is_some_and(|first_round| first_round != trainer.first_round)
+        });
         let step = self.state.decide_step(view);
         match self.state.find_round_to_train(view) {
             Some(round) => self.report.borrow_mut().progress.start_cycle(round, Instant::now()),
@@ -210,7 +213,7 @@ impl Agent<'_> {
         let model = self.fetch_latest_model(&head).await?;
         let mut trainer = match self.trainer.take() {
             Some(trainer) => trainer,
-            None => match self.create_trainer(round.run).await? {
+            None => match self.create_trainer(round).await? {
                 Ok(trainer) => trainer,
                 Err(problem) => return Ok(Err(problem)),
             },
@@ -257,12 +260,13 @@ impl Agent<'_> {
         sent.map(Ok)
     }
 
-    async fn create_trainer(&mut self, run: u64) -> anyhow::Result<Result<Trainer, Problem>> {
+    async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {
+        let (run, first_round) = (round.run, get_first_round(round));
         let spec = self.client.get_run_description(run).await?.spec;
         self.storage.write_task(&spec.task_text)?;
         self.report.borrow_mut().timing = spec.timing;
         let (config, site, storage) = (self.config.clone(), self.site.clone(), self.storage.clone());
-        let result = run_in_background(move || Trainer::create(&config, site, storage, run, spec)).await;
+        let result = run_in_background(move || Trainer::create(&config, site, storage, first_round, spec)).await;
         let transition_count = result.as_ref().ok().map(|trainer| trainer.transition_count);
         self.report.borrow_mut().health.transition_count = transition_count;
         Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))
@@ -315,7 +319,9 @@ impl Agent<'_> {
     /// Returns `None` for a version whose run was lost in a restore.
     async fn fetch_task_text(&self, version: &Version) -> anyhow::Result<Option<String>> {
         match self.client.get_run_description(version.manifest.run).await {
-            Ok(description) => Ok(Some(description.spec.task_text)),
+            Ok(RunDescription { spec, .. }) => {
+                Ok((spec.task_hash == version.manifest.task_hash).then_some(spec.task_text))
+            }
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -354,6 +360,10 @@ impl Agent<'_> {
         self.state.finish_hand_back(view.epoch, is_complete);
         Ok(())
     }
+}
+
+fn get_first_round(round: &Round) -> u64 {
+    round.round.saturating_sub(round.index_in_run.into())
 }
 
 /// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.

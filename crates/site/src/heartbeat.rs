@@ -65,7 +65,7 @@ pub(crate) async fn run_heartbeat(
             }
         };
         if request.revision.is_none() {
-            tracing::info!(status = ?view.site_status, latest_version = view.latest_version, "connected to the cluster");
+            tracing::info!(status = ?view.site_status, view.latest_version, "connected to the cluster");
         }
         if follows_addresses
             && !view.node_addresses.is_empty()

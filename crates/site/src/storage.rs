@@ -18,7 +18,7 @@ const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 pub(crate) enum Slot {
     /// The last upload, numbered by its round.
     Outbox,
-    /// The learner's state, numbered by its run.
+    /// The learner's state, numbered by the first round of its run.
     Learner,
     /// The last downloaded model, numbered by its version. A restored cluster gets it back.
     LatestModel,

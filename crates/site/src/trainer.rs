@@ -48,7 +48,8 @@ pub(crate) async fn run_in_background<T: Send + 'static>(
 
 /// The learner of one run.
 pub(crate) struct Trainer {
-    pub(crate) run: u64,
+    /// Identifies the run. A restored cluster may use a run's number again, but never a round's.
+    pub(crate) first_round: u64,
     pub(crate) spec: RunSpec,
     pub(crate) transition_count: u64,
     site: SiteId,
@@ -64,7 +65,7 @@ impl Trainer {
         config: &SiteConfig,
         site: SiteId,
         storage: Storage,
-        run: u64,
+        first_round: u64,
         spec: RunSpec,
     ) -> Result<Self, Problem> {
         let (task, settings) = parse_spec(&spec)
@@ -75,19 +76,19 @@ impl Trainer {
             .map_err(|error| Problem::new("the learner cannot use the log; run `pessimist check-log`", error))?;
         let transition_count = log.count_transitions() as u64;
         drop(log);
-        if let Ok(Some((saved_run, state))) = storage.read_slot(Slot::Learner)
-            && saved_run == run
+        if let Ok(Some((saved_first_round, state))) = storage.read_slot(Slot::Learner)
+            && saved_first_round == first_round
         {
             match learner.restore_state(&state) {
-                Ok(()) => tracing::info!(run, "resumed the learner's state"),
-                Err(error) => tracing::warn!(run, %error, "cannot resume the learner's state; starting anew"),
+                Ok(()) => tracing::info!("resumed the learner's state"),
+                Err(error) => tracing::warn!(%error, "cannot resume the learner's state; starting anew"),
             }
         }
         let (unsaved_training_time, last_save_time) = (Duration::ZERO, Duration::ZERO);
-        Ok(Self { run, spec, transition_count, site, storage, learner, unsaved_training_time, last_save_time })
+        Ok(Self { first_round, spec, transition_count, site, storage, learner, unsaved_training_time, last_save_time })
     }
 
-    /// Returns the upload. At the run's training timeout, or when `should_stop` says so, it holds what was learned so far.
+    /// Returns the upload. The run's training timeout or `should_stop` ends the training early.
     pub(crate) fn train_round(
         &mut self,
         round: &Round,
@@ -119,7 +120,7 @@ impl Trainer {
     pub(crate) fn save_state_if_due(&mut self) {
         if self.last_save_time <= self.unsaved_training_time.mul_f64(MAX_SAVE_SHARE) {
             let start = Instant::now();
-            if let Err(error) = self.storage.write_slot(Slot::Learner, self.run, &self.learner.save_state()) {
+            if let Err(error) = self.storage.write_slot(Slot::Learner, self.first_round, &self.learner.save_state()) {
                 tracing::warn!("{error:#}");
             }
             (self.unsaved_training_time, self.last_save_time) = (Duration::ZERO, start.elapsed());

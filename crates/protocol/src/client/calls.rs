@@ -187,11 +187,11 @@ impl Client {
 
     /// Returns when the node has joined and holds its share of the blobs.
     pub async fn add_node(&self, name: &str, request: &AddNodeRequest) -> Result<()> {
-        self.send_command(Method::PUT, &format!("/v1/nodes/{name}"), request).await
+        self.send_command(Method::PUT, &format_node_path(name)?, request).await
     }
 
     pub async fn remove_node(&self, name: &str) -> Result<()> {
-        self.send_command(Method::DELETE, &format!("/v1/nodes/{name}"), &()).await
+        self.send_command(Method::DELETE, &format_node_path(name)?, &()).await
     }
 
     pub async fn finish_restore(&self, force: bool) -> Result<()> {
@@ -255,6 +255,13 @@ impl Client {
             }
         }
     }
+}
+
+/// The rule for site IDs excludes every character that has a meaning in a URL.
+fn format_node_path(name: &str) -> Result<String> {
+    let valid_name = name.parse::<SiteId>();
+    let name = valid_name.map_err(|_| ClientError::Configuration(format!("{name:?} is not a valid node name")))?;
+    Ok(format!("/v1/nodes/{name}"))
 }
 
 /// The unit value stands for no body.

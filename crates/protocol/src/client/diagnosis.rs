@@ -57,7 +57,8 @@ fn diagnose_tls_error(error: &rustls::Error, own: &CertificateInfo) -> Failure {
             format!("the certificate of {} expired at {}; {remedy}", own.identity, own.not_after)
         }
         rustls::Error::AlertReceived(AlertDescription::CertificateExpired) => format!(
-            "the replica's clock is outside the validity of this certificate ({} to {}); check both clocks, or {remedy}",
+            "the replica's clock is outside the validity of this certificate ({} to {}); \
+             check both clocks, or {remedy}",
             own.not_before, own.not_after
         ),
         rustls::Error::AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
@@ -66,10 +67,12 @@ fn diagnose_tls_error(error: &rustls::Error, own: &CertificateInfo) -> Failure {
         rustls::Error::InvalidCertificate(
             CertificateError::ExpiredContext { .. } | CertificateError::NotValidYetContext { .. },
         ) => format!(
-            "the replica's certificate is not valid at this machine's time, {now:.0}; correct the clock, or tell the operator"
+            "the replica's certificate is not valid at this machine's time, {now:.0}; \
+             correct the clock, or tell the operator"
         ),
         rustls::Error::InvalidCertificate(cause) => format!(
-            "the server is not a replica of this cluster ({cause}); check the address, and exempt it from TLS inspection"
+            "the server is not a replica of this cluster ({cause}); \
+             check the address, and exempt it from TLS inspection"
         ),
         rustls::Error::InvalidMessage(_) => "the server does not speak TLS; check the port".into(),
         other => return Failure::Transient(format!("TLS failed: {other}")),

@@ -1,8 +1,8 @@
 //! One request to one node, with stall detection.
 //!
 //! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a second starts
-//! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all pings
-//! alike, and a busy node still answers its own. See journal/client-failover.md.
+//! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all
+//! pings alike, and a busy node still answers its own. See journal/client-failover.md.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;

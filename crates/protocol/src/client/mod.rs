@@ -40,12 +40,16 @@ pub enum ClientError {
     #[error(transparent)]
     Refused(#[from] ApiError),
     /// No node answered. Holds the last failure at each address.
-    #[error("no replica answered{}", .0.iter().map(|(address, cause)| format!("\n  {address}: {cause}")).collect::<String>())]
+    #[error("no replica answered{}", format_causes(.0))]
     Unavailable(BTreeMap<String, String>),
     #[error("{0}")]
     Configuration(String),
     #[error(transparent)]
     Credentials(#[from] PkiError),
+}
+
+fn format_causes(causes: &BTreeMap<String, String>) -> String {
+    causes.iter().map(|(address, cause)| format!("\n  {address}: {cause}")).collect()
 }
 
 impl ClientError {

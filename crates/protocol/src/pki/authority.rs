@@ -9,7 +9,7 @@ use rcgen::{
 };
 use time::OffsetDateTime;
 
-use super::identity::CLOCK_SKEW_ALLOWANCE;
+use super::identity::{CLOCK_SKEW_ALLOWANCE, decode_certificate};
 use super::{
     CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
     read_text,
@@ -65,6 +65,13 @@ impl Authority {
         let issuer = KeyPair::from_pem(&key_pem)
             .and_then(|key| Issuer::from_ca_cert_pem(&certificate_pem, key))
             .map_err(|error| PkiError::from_cause(format!("authority in {}", directory.display()), error))?;
+        // rcgen does not check this, and a wrong key would renew good certificates into ones that nobody accepts.
+        let der = decode_certificate(&certificate_pem)?;
+        let public_key = issuer.key().subject_public_key_info();
+        if !x509_parser::parse_x509_certificate(&der).is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key) {
+            let subject = directory.join(AUTHORITY_KEY_FILE);
+            return Err(PkiError::from_cause(subject.display(), "it is not the key of ca.pem"));
+        }
         Ok(Self { certificate_pem, issuer })
     }
 
