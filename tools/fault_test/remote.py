@@ -2,13 +2,30 @@
 
 import asyncio
 import contextlib
+import time
 import tomllib
 from pathlib import Path
 
 from .campaign import HISTORY_NAME
+from .checker import RECOVERY_TIMEOUT_SECONDS
 from .deployment import enrol_sites
 from .history import Recorder
 from .workload import Workload, list_site_names
+
+
+async def monitor_publications(workload: Workload) -> None:
+    """The times of the heals are unknown here, so the limit applies to every interval, fault included."""
+    longest_seconds = 0.0
+    while True:
+        started = time.monotonic()
+        try:
+            await asyncio.wait_for(workload.wait_for_publication(), RECOVERY_TIMEOUT_SECONDS)
+        except TimeoutError:
+            message = f"nothing was published for {RECOVERY_TIMEOUT_SECONDS} s"
+            workload.recorder.record_event("unmet", promise="liveness", message=message)
+        if (seconds := time.monotonic() - started) > longest_seconds:
+            longest_seconds = seconds
+            print(f"longest interval between publications so far: {seconds:.1f} s", flush=True)
 
 
 async def record_remote_runs(binary: Path, directory: Path, site_count: int, seed: int, min_seconds: float) -> None:
@@ -21,6 +38,7 @@ async def record_remote_runs(binary: Path, directory: Path, site_count: int, see
         await enrol_sites(binary, directory, list_site_names(site_count))
         workload.start_sites(seed, score_sign=1)
         timer = asyncio.create_task(asyncio.sleep(min_seconds))
+        monitor = asyncio.create_task(monitor_publications(workload))
         while not timer.done():
             await workload.start_run()
             run = (await workload.wait_for_run_end())["run"]
@@ -28,6 +46,7 @@ async def record_remote_runs(binary: Path, directory: Path, site_count: int, see
             print(message, flush=True)
             if run["status"] != "completed":
                 recorder.record_event("unmet", promise="liveness", message=message)
+        monitor.cancel()
         await workload.stop_sites()
         await workload.record_audit(scores={})
         await workload.close()

@@ -142,6 +142,42 @@ async def roll_back_disk(injector: Injector) -> None:
     await restart_with_lost_data(injector, is_wipe=False)
 
 
+async def disturb_replicas(injector: Injector, step_count: int) -> None:
+    """Overlaps kills, pauses and partitions of any replicas, with no recovery between them."""
+    network, generator = injector.deployment.network, injector.random
+    for _ in range(step_count):
+        await injector.hold_fault(0, generator.choice([0.1, 0.5, 2.5]))
+        replica, peer = generator.sample(injector.replicas, 2)
+        match generator.choice(["restart", "restart", "pause", "resume", "isolate", "block", "heal"]):
+            case "restart":
+                replica.kill()
+                replica.start()
+            case "pause":
+                replica.send_signal(signal.SIGSTOP)
+            case "resume":
+                for paused in injector.replicas:
+                    paused.send_signal(signal.SIGCONT)
+            case "isolate":
+                network.block_flows(list_all_flows([replica.name], list_names(injector.list_others([replica]))))
+            case "block":
+                network.block_flows([(replica.name, peer.name, generator.choice(["request", "reply"]))])
+            case "heal":
+                network.heal_partition(drops_held_bytes=generator.random() < 0.5)
+    for replica in injector.replicas:
+        replica.send_signal(signal.SIGCONT)
+    network.heal_partition(drops_held_bytes=generator.random() < 0.5)
+
+
+async def overlap_faults(injector: Injector) -> None:
+    await injector.begin_fault(list_names(injector.replicas))
+    await disturb_replicas(injector, 12)
+
+
+async def disturb_rejoin(injector: Injector) -> None:
+    await restart_with_lost_data(injector, is_wipe=injector.random.random() < 0.5)
+    await disturb_replicas(injector, 8)
+
+
 async def lose_last_running_copy(injector: Injector, is_wipe: bool) -> None:
     """Only f+1 replicas get a version and uploads. Then f of them lose that data, while the last one is down."""
     await injector.wait_for_repair()
@@ -352,7 +388,7 @@ SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
         *(kill_leader, kill_follower, kill_majority, kill_all, kill_during_recovery, kill_before_reply, pause_leader),
-        *(partition_symmetric, partition_one_way, partition_one_link),
+        *(partition_symmetric, partition_one_way, partition_one_link, overlap_faults, disturb_rejoin),
         *(wipe_disk, roll_back_disk, roll_back_with_peer_down, wipe_with_peer_down),
         *(corrupt_blobs, corrupt_database, fill_disks, skew_clocks, replace_replica),
         *(kill_sites, kill_agents, cancel_run, cross_quorum_boundary, cross_gate_boundary, hang_reference_command),
