@@ -213,7 +213,7 @@ fn certificate_for_another_key_is_not_installed() {
     let request = SigningRequest::from_pem(&SigningRequest::create_pem(&key_pem).unwrap()).unwrap();
     let identity = credentials.get_identity();
     let certificate = cluster.authority.sign_request(&identity, &request, DEFAULT_CERTIFICATE_LIFETIME).unwrap();
-    assert_eq!(CertificateInfo::from_pem(&certificate).unwrap().key_hash, request.compute_key_hash());
+    assert_ne!(CertificateInfo::from_pem(&certificate).unwrap().key_hash, credentials.get_certificate_info().key_hash);
     assert!(credentials.install_certificate(&certificate).is_err());
     Credentials::load(&cluster.directory.path().join("site")).unwrap();
 }

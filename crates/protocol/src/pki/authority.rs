@@ -34,11 +34,6 @@ impl SigningRequest {
         let request = CertificateSigningRequestParams::from_pem(pem);
         Ok(Self(request.map_err(|error| PkiError::from_cause("certificate signing request", error))?.public_key))
     }
-
-    /// Equals [`CertificateInfo::key_hash`] of the certificate that is issued for this request.
-    pub fn compute_key_hash(&self) -> [u8; 32] {
-        *blake3::hash(&self.0.subject_public_key_info()).as_bytes()
-    }
 }
 
 pub struct Authority {
