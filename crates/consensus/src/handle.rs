@@ -109,8 +109,15 @@ impl Consensus {
         if !members.iter().any(|member| member.is_voter) {
             return Err(Error::InvalidRequest(format!("{name:?} is the only voter and cannot be removed")));
         }
-        self.hook.prepare_voters(self.clone(), members).await.map_err(Error::Unavailable)?;
-        self.change_membership(Call::Remove { name: name.into() }).await
+        let prepare_voters = || self.hook.prepare_voters(self.clone(), members.clone());
+        prepare_voters().await.map_err(Error::Unavailable)?;
+        self.change_membership(Call::Remove { name: name.into() }).await?;
+        // Uploads that were committed in between can name the node as a holder. If this fails, as it does on the
+        // removed node itself, the leader's periodic repair copies them.
+        if let Err(cause) = prepare_voters().await {
+            tracing::warn!(name, cause, "cannot confirm the copies after a removal");
+        }
+        Ok(())
     }
 
     async fn change_membership(&self, call: Call) -> Result<(), Error> {

@@ -70,11 +70,16 @@ pub async fn watch_membership(node: &Node, session: &Session) -> Result<std::con
     }
 }
 
-/// Starts an election at once when the leader's process is known to have stopped, or there has been no leader yet.
+/// Enables elections, and starts one at once when the leader's process has stopped, or there has been no leader.
 ///
 /// Timeouts must be long enough for an overloaded machine, but a closed port is no sign of overload. Skipping the
 /// lease is safe because reads use ReadIndex, not the lease.
-pub async fn accelerate_elections(node: &Node, session: &Session) -> std::convert::Infallible {
+pub async fn manage_elections(node: &Node, session: &Session) -> std::convert::Infallible {
+    // Once the log has reached the fence, the stored membership is recent, and checking the requests is sufficient.
+    while !node.may_campaign(&session.storage) {
+        sleep(POLL_INTERVAL).await;
+    }
+    session.raft.runtime_config().elect(true);
     let mut contested_vote = None;
     loop {
         sleep(POLL_INTERVAL).await;

@@ -97,6 +97,11 @@ impl Node {
         Err(Error::from_unavailable("the candidate's log is shorter than one that was reported after the restart"))
     }
 
+    /// The only voter of a stored membership wins without sending a request, so its timer needs the fence too.
+    pub fn may_campaign(&self, storage: &Storage) -> bool {
+        storage.get_log_position().is_ok_and(|(last_log_id, _)| self.check_fence(last_log_id).is_ok())
+    }
+
     fn get_phase_error(&self) -> Error {
         self.status.borrow().phase.to_error()
     }

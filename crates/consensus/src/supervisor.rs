@@ -40,12 +40,14 @@ impl From<Fault> for Restart {
 }
 
 /// See `journal/leader-failover.md` for the timeouts. A follower campaigns after the maximum plus a random timeout.
-fn create_raft_config() -> openraft::Config {
+fn create_raft_config(may_campaign: bool) -> openraft::Config {
     let election_timeout_max = 1_200;
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
         election_timeout_min: 800,
         election_timeout_max,
+        enable_elect: may_campaign,
+        enable_leader_restore: Some(may_campaign),
         enable_pre_vote: Some(true),
         // A leader that can send but not receive must fall silent, or its heartbeats would prevent an election.
         quorum_loss_probe_interval: Some(2 * election_timeout_max),
@@ -112,14 +114,15 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
         fault = storage.faults.wait_for_fault() => Err(fault.into()),
         restart = monitor::publish_status(node, &session) => Err(restart),
         result = take_part => result,
-        never = monitor::accelerate_elections(node, &session) => Ok(never),
+        never = monitor::manage_elections(node, &session) => Ok(never),
     }
 }
 
 async fn start_raft(node: &Arc<Node>, storage: &Storage) -> StorageResult<Raft> {
     let network = RaftClientFactory { node: node.clone(), cluster: storage.identity.cluster };
     let (log, state_machine) = (storage.log.clone(), storage.state_machine.clone());
-    let result = Raft::new(storage.identity.node_id, Arc::new(create_raft_config()), network, log, state_machine).await;
+    let config = Arc::new(create_raft_config(node.may_campaign(storage)));
+    let result = Raft::new(storage.identity.node_id, config, network, log, state_machine).await;
     // Unless an I/O error was recorded, openraft found that the log and the ledger contradict each other.
     result.map_err(|error| storage.faults.wait_for_fault().now_or_never().unwrap_or(Fault::Corrupt(error.to_string())))
 }

@@ -87,12 +87,10 @@ impl AgentState {
 
     /// The highest numbers that the site knows, which a restored cluster must not use again.
     pub fn get_history(&self) -> SiteHistory {
-        let release = self.get_release();
         SiteHistory {
             version: self.highest_announced_version,
             round: self.highest_round,
-            release: release.map_or(0, |release| release.release),
-            released_version: release.map(|release| release.version),
+            release: self.get_release().map_or(0, |release| release.release),
         }
     }
 

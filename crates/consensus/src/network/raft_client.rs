@@ -107,6 +107,10 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         let SnapshotData::Local(view) = snapshot.snapshot else {
             unreachable!("get_current_snapshot returns only local snapshots");
         };
+        // The snapshot is the live ledger. If it has a later leader's entry, openraft on the follower would panic.
+        if snapshot.meta.last_log_id.is_some_and(|log_id| log_id.leader_id > *vote.leader_id()) {
+            return Err(convert_error(Error::from_unavailable("this node no longer leads")));
+        }
         let address = self.get_address();
         tokio::select! {
             closed = cancel => Err(closed.into()),

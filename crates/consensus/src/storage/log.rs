@@ -100,8 +100,12 @@ impl LogStore {
 
     pub async fn write_vote(&self, vote: Vote) -> StorageResult<()> {
         self.lock_contents().vote = Some(vote);
+        self.write_durably(None, vec![(VOTE_KEY.into(), encode_record(&vote))]).await
+    }
+
+    async fn write_durably(&self, deleted: Option<(u64, u64)>, rows: Vec<Row>) -> StorageResult<()> {
         let (sender, receiver) = oneshot::channel();
-        self.enqueue_write(None, vec![(VOTE_KEY.into(), encode_record(&vote))], |result| drop(sender.send(result)))?;
+        self.enqueue_write(deleted, rows, |result| drop(sender.send(result)))?;
         receiver.await.map_err(|_| create_stopped_fault())?
     }
 
@@ -197,17 +201,17 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         Ok(self.enqueue_write(None, rows, |result| callback.io_completed(result.map_err(Into::into)))?)
     }
 
-    // Truncation and purge do not wait for the disk: the queue orders them before every later acknowledgement.
-
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
         self.lock_contents().entries.split_off(&last_log_id.next_index());
-        Ok(self.enqueue_write(Some((last_log_id.next_index(), u64::MAX)), Vec::new(), drop)?)
+        // The ledger's file could otherwise become durable first, and contradict the old entries after a crash.
+        Ok(self.write_durably(Some((last_log_id.next_index(), u64::MAX)), Vec::new()).await?)
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let mut contents = self.lock_contents();
         contents.entries = contents.entries.split_off(&(log_id.index + 1));
         contents.last_purged = Some(log_id);
+        // Nothing waits for a purge: if it is lost, the next start or checkpoint repeats it.
         Ok(self.enqueue_write(Some((0, log_id.index + 1)), vec![(PURGED_KEY.into(), encode_record(&log_id))], drop)?)
     }
 }

@@ -9,7 +9,7 @@ use super::cluster::{TestCluster, read_sites, register_site};
 use crate::network::{Call, Transport};
 use crate::storage::Fault;
 use crate::types::{LogId, TypeConfig, Vote};
-use crate::{Error, Phase};
+use crate::{Error, Phase, Role};
 
 /// Long enough for an election, which must not succeed.
 const ELECTION_DURATION: Duration = Duration::from_secs(4);
@@ -206,6 +206,35 @@ async fn replaced_id_never_returns() {
     cluster.wait_for_complete_membership().await;
     assert!(!used_ids.contains(&cluster.get_node_id(0)));
     cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+#[tokio::test]
+async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
+    let mut cluster = TestCluster::start(1).await;
+    save_disk_of_running_node(&mut cluster, 0).await;
+    for _ in 0..2 {
+        let index = cluster.add_config(Role::Voter);
+        cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+    }
+    cluster.list_all_nodes_as_peers();
+    cluster.start_stopped_nodes();
+    cluster.wait_for_complete_membership().await;
+    cluster.commit_site(0, "acknowledged").await;
+    cluster.stop_all_nodes().await;
+    cluster.roll_back_disk(0);
+    // The others answer polls, but cannot complete their own recovery.
+    for index in [1, 2] {
+        cluster.start_node(index);
+        let faults = &cluster.get_node(index).node.transport.faults;
+        faults.blocked_requests.send_replace([cluster.configs[0].node.consensus_address.clone()].into());
+    }
+    cluster.start_node(0);
+    let mut status = cluster.get_node(0).watch_status();
+    let election = status.wait_for(|status| status.leader.is_some() && status.leader == status.node_id);
+    assert!(tokio::time::timeout(ELECTION_DURATION, election).await.is_err(), "the old disk elected itself");
+
+    cluster.heal_network();
+    cluster.assert_sites_everywhere(&["acknowledged"]).await;
 }
 
 #[tokio::test]

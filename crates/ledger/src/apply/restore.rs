@@ -61,9 +61,7 @@ impl Ledger<'_> {
         let highest = &mut restore.highest_seen;
         highest.version = highest.version.max(history.version);
         highest.round = highest.round.max(history.round);
-        if history.release > highest.release {
-            (highest.release, highest.released_version) = (history.release, history.released_version);
-        }
+        highest.release = highest.release.max(history.release);
         Ok(())
     }
 
@@ -136,14 +134,8 @@ impl Ledger<'_> {
                 self.republish_best_version(now_ms)?;
             }
         }
-        if seen.release > self.state.last_release {
-            self.state.last_release = seen.release;
-            if let Some(version) = seen.released_version
-                && self.has_model(version)?
-            {
-                self.append_release(seen.release, version, None, now_ms)?;
-            }
-        }
+        // A lost release is not made again, because one site's report must not choose the policy of every plant.
+        self.state.last_release = self.state.last_release.max(seen.release);
         self.state.restore = None;
         Ok(())
     }

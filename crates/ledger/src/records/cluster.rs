@@ -56,8 +56,6 @@ pub struct SiteHistory {
     pub round: u64,
     /// The release number, or 0.
     pub release: u64,
-    /// The version that `release` names.
-    pub released_version: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -20,7 +20,7 @@ fn restore_backup() -> (Harness, Harness) {
 }
 
 fn create_report(site: usize) -> Command {
-    let history = SiteHistory { version: Some(3), round: 3, release: 1, released_version: Some(3) };
+    let history = SiteHistory { version: Some(3), round: 3, release: 1 };
     Command::ReportHistory { site: get_site_id(site), history }
 }
 
@@ -66,7 +66,7 @@ fn complete_restore_adopts_the_lost_versions_and_leaves_no_gap() {
     ledger.apply_valid(finish);
 
     assert_eq!(ledger.store.get_latest_version(), lost.store.get_latest_version());
-    assert_eq!(ledger.store.get_release().unwrap().map(|release| (release.release, release.version)), Some((1, 3)));
+    assert_eq!((ledger.store.get_release().unwrap(), ledger.get_state().last_release), (None, 1));
     assert_eq!(publish_next_version(&mut ledger), (4, 4));
 }
 
