@@ -6,7 +6,6 @@ use anyhow::{Context, anyhow, ensure};
 use pessimist_consensus::{Consensus, Peer, Role};
 use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
 use pessimist_protocol::tls::{self, TlsListener, bind_listener};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::JoinSet;
 
 use crate::blob::BlobStore;
@@ -31,7 +30,7 @@ pub async fn run_coordinator(
     );
     let has_issuing_key = config.credentials_directory.join("ca-key.pem").exists();
     let authority = has_issuing_key.then(|| Authority::load(&config.credentials_directory)).transpose()?;
-    configure_process()?;
+    pin_mmap_threshold();
     let address = config.api_listen_address;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
     let blobs = BlobStore::open(&config.data_directory, config.storage.reserved_bytes)
@@ -68,17 +67,14 @@ pub async fn run_coordinator(
     result
 }
 
-fn configure_process() -> anyhow::Result<()> {
-    // glibc raises this threshold after each large free, and each thread's arena then keeps the models that passed
-    // through it. With 20 MB uploads the leader grew past 1 GB in six rounds. See journal/upload-path.md.
+/// glibc raises its mmap threshold after each large free, and each thread's arena then keeps the models that passed
+/// through it. With 20 MB uploads the leader grew past 1 GB in six rounds. See journal/upload-path.md.
+fn pin_mmap_threshold() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: `mallopt` takes the allocator's lock and accesses no memory of ours.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
     }
-    // Each site needs two connections and a file, so 1,000 sites exceed the usual soft limit of 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on open files")
 }
 
 pub(crate) fn create_consensus_config(

@@ -103,7 +103,8 @@ pub async fn measure_round(
     let latencies = status_probe.join().expect("the status probe does not panic")?;
 
     check_receipts(operator, &closed_round, &receipts).await?;
-    let get_latency_ms = |percent: usize| latencies[latencies.len() * percent / 100].as_secs_f64() * 1000.0;
+    let get_latency_ms =
+        |percent: usize| latencies[((latencies.len() - 1) * percent).div_ceil(100)].as_secs_f64() * 1000.0;
     let result = json!({
         "event": "closed",
         "round": round.round,
@@ -115,6 +116,7 @@ pub async fn measure_round(
         "round_seconds": closed.as_secs_f64(),
         "status_p50_ms": get_latency_ms(50),
         "status_p99_ms": get_latency_ms(99),
+        "status_max_ms": get_latency_ms(100),
         "election_count": get_term(operator).await? - first_term,
     });
     println!("{result}");

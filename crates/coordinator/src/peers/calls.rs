@@ -1,4 +1,4 @@
-//! The client side of the node-to-node routes in `api::node`.
+//! The client side of the node-to-node routes in `api::internal`.
 
 use std::time::Duration;
 
