@@ -40,7 +40,8 @@ It also works when A's old disk has an outdated membership, which counting peers
 - The fence also applies to the vote requests that a node sends, because a candidate counts its own vote. That was
   not enough: a review found that a disk from the time when the node was the only voter, as just after a restore, elects
   itself with no request at all. Neither the model, whose membership is fixed, nor the random faults could reach this. The
-  election timer now stays off until the log reaches the fence.
+  election timer now stays off until the log reaches the fence. Such a disk also satisfies "all voters" by itself, so it must
+  hear from half of the replicas that the restore admitted.
 - The first version ended the fence after a read index. The model showed that the log must also reach the fence.
 - A rolled-back node discards its log only after a barrier has proved that a majority has everything. Without a barrier it
   keeps its ID, and `allow_log_reversion` lets it catch up. Otherwise two rolled-back replicas of three would both

@@ -29,7 +29,7 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
         if is_new_or_member && let Ok(is_member) = poll.call_leader(node, identity.cluster, call).await {
             return if is_member { Ok(()) } else { Err(Restart::Removed(identity)) };
         }
-        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(identity.cluster) });
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(identity.cluster) });
         refresh_fence(node, &poll, identity.cluster).await;
         sleep(POLL_INTERVAL).await;
     }

@@ -11,7 +11,7 @@ use crate::network::{NodeReport, Transport};
 use crate::session::Session;
 use crate::storage::{DataDirectory, Storage};
 use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
-use crate::{Config, Error, Phase, Status, rules};
+use crate::{Config, Error, Phase, Role, Status, rules};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -142,13 +142,15 @@ impl Node {
             }
         };
         let (last_log_id, membership) = storage.get_log_position()?;
+        let mut replicas = list_members(membership.membership());
+        replicas.retain(|member| member.role == Role::Voter);
         Ok(NodeReport {
             node_id: storage.identity.node_id,
             cluster: Some(storage.identity.cluster),
             has_history: true,
             vote: storage.log.get_vote().map(|vote| *vote.leader_id()),
             last_log_id,
-            voters: list_members(membership.membership()).into_iter().filter(|member| member.is_voter).collect(),
+            replicas,
             ..report
         })
     }

@@ -19,14 +19,14 @@ pub struct Poll {
     pub reports: Vec<NodeReport>,
 }
 
-/// Asks the configured peers and this node's voters, and then any other voter that their reports name.
+/// Asks the configured peers and this node's replicas, and then any other replica that their reports name.
 pub async fn poll_nodes(node: &Node) -> Poll {
     let mut reports = Vec::from_iter(node.create_report().ok());
     let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
     loop {
-        let voters = reports.iter().flat_map(|report| &report.voters);
-        let addresses: Vec<_> = voters
-            .map(|voter| node.transport.get_address(voter.id, &voter.peer))
+        let replicas = reports.iter().flat_map(|report| &report.replicas);
+        let addresses: Vec<_> = replicas
+            .map(|replica| node.transport.get_address(replica.id, &replica.peer))
             .chain(node.config.peers.iter().map(|peer| peer.consensus_address.clone()))
             .filter(|address| polled_addresses.insert(address.clone()))
             .collect();
@@ -48,9 +48,13 @@ impl Poll {
         self.reports.iter().filter_map(|report| report.cluster).any(|other| other.epoch > cluster.epoch)
     }
 
-    /// Returns the voters according to the most recent log, since an old disk also has an old membership.
-    pub fn get_voters(&self, cluster: Cluster) -> &[Member] {
-        self.list_reports(cluster).max_by_key(|report| report.last_log_id).map_or(&[], |report| &report.voters)
+    /// Takes the replicas from the most recent log, since an old disk also has an old membership.
+    fn get_replicas(&self, cluster: Cluster) -> &[Member] {
+        self.list_reports(cluster).max_by_key(|report| report.last_log_id).map_or(&[], |report| &report.replicas)
+    }
+
+    pub fn get_voters(&self, cluster: Cluster) -> Vec<&Member> {
+        self.get_replicas(cluster).iter().filter(|replica| replica.is_voter).collect()
     }
 
     /// A node with another ID at the voter's address proves that the voter's process and disk are gone.
@@ -59,9 +63,17 @@ impl Poll {
         self.reports.iter().find(|report| report.node_id == voter.id).or_else(by_address)
     }
 
-    pub fn list_silent_voters(&self, cluster: Cluster) -> Vec<String> {
-        let silent_voters = self.get_voters(cluster).iter().filter(|voter| self.find_report(voter).is_none());
-        let names: BTreeSet<_> = silent_voters.map(|voter| voter.peer.name.clone()).collect();
+    /// Returns the names of the silent replicas that a fence needs.
+    ///
+    /// These are the voters. But a disk with one voter, as after a restore, may predate the promotion of the admitted
+    /// replicas, and no other voter can say so. At least half of all replicas must then answer.
+    pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
+        let replicas = self.get_replicas(cluster);
+        let mut silent: Vec<_> = replicas.iter().filter(|replica| self.find_report(replica).is_none()).collect();
+        if self.get_voters(cluster).len() > 1 || 2 * silent.len() <= replicas.len() {
+            silent.retain(|replica| replica.is_voter);
+        }
+        let names: BTreeSet<_> = silent.into_iter().map(|replica| replica.peer.name.clone()).collect();
         names.into_iter().collect()
     }
 

@@ -29,7 +29,7 @@ pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart>
         if let Some(fence) = repeat_poll(node, &poll, cluster).await {
             break fence;
         }
-        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_voters(cluster) });
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(cluster) });
         sleep(POLL_INTERVAL).await;
     };
     if let Some(leader_id) = fence.vote.filter(|&vote| Some(vote) > storage.log.get_vote().map(|own| *own.leader_id()))
@@ -69,7 +69,7 @@ pub async fn refresh_fence(node: &Node, poll: &Poll, cluster: Cluster) {
 }
 
 async fn repeat_poll(node: &Node, first_poll: &Poll, cluster: Cluster) -> Option<NodeFence> {
-    if !first_poll.list_silent_voters(cluster).is_empty() {
+    if !first_poll.list_awaited_names(cluster).is_empty() {
         return None;
     }
     let second_poll = &poll_nodes(node).await;

@@ -80,7 +80,8 @@ pub struct NodeReport {
     pub has_bootstrap_flag: bool,
     pub vote: Option<LeaderId>,
     pub last_log_id: Option<LogId>,
-    pub voters: Vec<Member>,
+    /// The voters, and the replicas that are admitted or catching up.
+    pub replicas: Vec<Member>,
     pub is_leader: bool,
     /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.
     pub is_leaderless: bool,

@@ -3,7 +3,7 @@
 use pessimist_ledger::Queries;
 
 use super::cluster::TestCluster;
-use crate::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
+use crate::{Phase, download_ledger, open_ledger_file, override_quorum, restore_ledger};
 
 async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
     for index in cluster.list_running_indexes() {
@@ -34,6 +34,25 @@ async fn restore_replaces_the_state_of_every_replica() {
     cluster.start_stopped_nodes();
     assert_epoch_everywhere(&cluster, epoch).await;
     cluster.assert_sites_everywhere(&["saved"]).await;
+}
+
+#[tokio::test]
+async fn disk_from_just_after_an_override_does_not_continue_alone() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.stop_all_nodes().await;
+    let epoch = override_quorum(&cluster.configs[0]).await.unwrap();
+    cluster.save_disk(0);
+    cluster.start_stopped_nodes();
+    assert_epoch_everywhere(&cluster, epoch).await;
+    cluster.commit_site(0, "acknowledged").await;
+    cluster.stop_all_nodes().await;
+
+    cluster.roll_back_disk(0);
+    cluster.start_node(0);
+    let expected = Phase::Recovering { waiting_for: vec!["node-1".into(), "node-2".into()] };
+    cluster.wait_for_status(0, |status| status.phase == expected).await;
+    cluster.start_stopped_nodes();
+    cluster.assert_sites_everywhere(&["acknowledged"]).await;
 }
 
 #[tokio::test]
