@@ -9,6 +9,7 @@ The replicas and the generator share the given cores and one disk. Round 1 picks
 import argparse
 import json
 import re
+import signal
 import subprocess
 import tempfile
 import time
@@ -96,6 +97,8 @@ def run_benchmark(
 
 def main() -> None:
     arguments = parse_arguments()
+    # SIGTERM then stops the replicas and deletes their files, as Ctrl-C does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     processes: dict[str, subprocess.Popen[bytes]] = {}
     # The system's temporary directory may be in memory, where fsync costs nothing.
     with tempfile.TemporaryDirectory(dir=arguments.build_directory) as directory:
