@@ -9,6 +9,7 @@ from tools.fault_test.api import compute_hash
 from tools.fault_test.campaign import HISTORY_NAME, Campaign, run_campaign
 from tools.fault_test.checker import check_history
 from tools.fault_test.history import read_history
+from tools.fault_test.scenarios import SCENARIOS, kill_processes, start_processes
 
 SITE_COUNT = 20
 
@@ -32,6 +33,22 @@ def run_faults(binary, directory, replica_count, score_sign, fault_names):
 )
 def test_promises_hold_under_faults(binary, tmp_path, replica_count, score_sign, fault_names):
     run_faults(binary, tmp_path / "campaign", replica_count, score_sign, fault_names)
+
+
+def test_campaign_reports_data_loss_beyond_the_fault_model(binary, tmp_path, monkeypatch):
+    async def roll_back_all_disks(injector):
+        for replica in injector.replicas:
+            await replica.take_snapshot()
+        for _ in range(3):
+            await injector.workload.wait_for_publication()
+        kill_processes(injector.replicas)
+        for replica in injector.replicas:
+            await replica.roll_back_disk()
+        start_processes(injector.replicas)
+
+    monkeypatch.setitem(SCENARIOS, "roll_back_all_disks", roll_back_all_disks)
+    verdict = run_campaign(Campaign(binary, tmp_path / "campaign", 1, 3, 1, SITE_COUNT, ["roll_back_all_disks"]))
+    assert {"P1", "P3", "P4"} <= set(verdict.violations)
 
 
 @pytest.fixture(scope="module")
