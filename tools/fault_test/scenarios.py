@@ -15,6 +15,9 @@ from .task import set_score_override
 
 Scenario = Callable[[Injector], Awaitable[None]]
 
+# A replica keeps fewer recently used models than this in memory.
+MODEL_CACHE_BOUND = 8
+
 
 def list_names(processes: Sequence[Process]) -> list[str]:
     return [process.name for process in processes]
@@ -221,23 +224,35 @@ def flip_bits(injector: Injector, path: Path, bit_count: int) -> None:
             file.write(bytes([value]))
 
 
+async def corrupt_models(injector: Injector, targets: list[Replica], model_hashes: list[tuple[int, str]]) -> None:
+    """Flips a bit in each model on each of `targets`, and downloads it from there."""
+    for replica in targets:
+        for version, model_hash in model_hashes:
+            for path in replica.data_directory.glob(f"*/*/{model_hash}"):
+                flip_bits(injector, path, 1)
+            await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
+
+
 async def corrupt_blobs(injector: Injector) -> None:
-    """Flips a bit in the uploads and the latest models of running replicas."""
+    """Corrupts the uploads and models of running replicas."""
     await injector.wait_for_repair()
+    while len(model_hashes := list((await injector.list_model_hashes()).items())) < MODEL_CACHE_BOUND + 3:
+        await injector.wait_for_repair()
     targets = await injector.choose_minority()
+    for replica in targets:
+        for version, _ in model_hashes[-MODEL_CACHE_BOUND:]:
+            await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
     await injector.begin_fault(list_names(targets))
     for replica in targets:
         for path in replica.list_files():
             if len(path.name) >= 64 and "versions" not in path.parts:
                 flip_bits(injector, path, 1)
-    latest_models = list((await injector.list_model_hashes()).items())[-3:]
-    for replica in targets:
-        for version, model_hash in latest_models:
-            for path in replica.data_directory.glob(f"*/*/{model_hash}"):
-                flip_bits(injector, path, 1)
-            await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
+    # These models are read from the disk, so the running replica must find and repair them.
+    await corrupt_models(injector, targets, injector.random.sample(model_hashes[:-MODEL_CACHE_BOUND], 3))
+    await injector.wait_for_repair()
+    # These are served from memory, so only the scrub after a start is certain to find the damage.
+    await corrupt_models(injector, targets, list((await injector.list_model_hashes()).items())[-3:])
     await injector.hold_fault(1, 2)
-    # A replica serves recent models from memory, so only its next scrub of the disk is certain to find the damage.
     kill_processes(targets)
     start_processes(targets)
 
