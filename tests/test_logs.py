@@ -54,6 +54,17 @@ def test_check_log_counts_the_same_transitions_in_files_from_pyarrow(binary, dir
         assert json.loads(report)["transition_count"] == expected
 
 
+def test_parquet_page_checksums_are_verified(binary, directory, tmp_path):
+    path = tmp_path / "log.parquet"
+    table = pyarrow.parquet.read_table(list_logs(directory)[0])
+    pyarrow.parquet.write_table(table, path, compression="none", use_dictionary=False, write_page_checksum=True)
+    run_command(binary, "check-log", directory / "fleet/task.toml", path)
+    contents = bytearray(path.read_bytes())
+    contents[contents.index(table["load"].to_numpy()[100:104].tobytes())] ^= 1
+    path.write_bytes(contents)
+    assert "checksum" in run_command(binary, "check-log", directory / "fleet/task.toml", path, check=False).stderr
+
+
 def test_held_out_states_are_answered(binary, directory):
     rows = [row for log in list_logs(directory) for row in replay_log(binary, directory / "site.toml", log)]
     assert sum(row["status"] == "ok" for row in rows) >= 0.95 * len(rows) > 0

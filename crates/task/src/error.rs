@@ -13,6 +13,7 @@ pub enum ImportErrorKind {
     InvalidValue,
     ConflictingRows,
     NoTransitions,
+    TooLarge,
 }
 
 /// The message may quote the log, so it must stay at the site. [`Self::get_safe_summary`] may leave it.
@@ -49,6 +50,7 @@ impl ImportError {
             ImportErrorKind::InvalidValue => "the log has an invalid or ambiguous value",
             ImportErrorKind::ConflictingRows => "the log has different rows with the same timestamp",
             ImportErrorKind::NoTransitions => "the log has no transitions",
+            ImportErrorKind::TooLarge => "the log has too many rows for this machine",
         };
         let column = self.task_column.as_ref().map(|name| format!(" ({name})")).unwrap_or_default();
         format!("{cause}{column}; run `pessimist check-log` at the site for details")

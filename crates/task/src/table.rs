@@ -3,6 +3,7 @@
 //! The table has the layout of [`crate::Log`], so the last stage hands over its buffers instead of copying them.
 //! A cell without a usable value holds a non-finite marker that says why.
 
+use std::collections::TryReserveError;
 use std::ops::Range;
 
 use crate::Task;
@@ -59,6 +60,18 @@ impl Table {
 
     pub fn count_rows(&self) -> usize {
         self.timestamps.len()
+    }
+
+    /// Allocates for `row_count` more rows and for the spare row of a sort. Growing on demand would abort the process
+    /// when the memory is full.
+    pub fn reserve_rows(&mut self, row_count: usize) -> Result<(), TryReserveError> {
+        let row_count = row_count + 1;
+        self.timestamps.try_reserve(row_count)?;
+        self.inputs.try_reserve(row_count * self.input_count)?;
+        self.observations.try_reserve(row_count * self.observation_count)?;
+        self.actions.try_reserve(row_count * self.action_count)?;
+        self.rewards.try_reserve(row_count)?;
+        self.terminals.try_reserve(row_count)
     }
 
     /// Appends a row of missing values and returns its index.

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::schema::Schema;
 
+/// A log that is given as a task file by mistake must not be read into memory.
+const MAX_TEXT_FILE_BYTES: u64 = 1 << 20;
+
 /// Why a task file was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum TaskError {
@@ -153,9 +156,12 @@ impl Task {
     }
 }
 
-/// Reads a text file that is UTF-8 or starts with a byte-order mark, as Windows editors write them.
+/// Reads a configuration file that is UTF-8 or starts with a byte-order mark, as Windows editors write them.
 pub fn read_text_file(path: &Path) -> std::io::Result<String> {
-    let mut text = String::new();
-    encoding_rs_io::DecodeReaderBytes::new(std::fs::File::open(path)?).read_to_string(&mut text)?;
-    Ok(text)
+    let mut bytes = Vec::new();
+    let decoder = encoding_rs_io::DecodeReaderBytes::new(std::fs::File::open(path)?);
+    if decoder.take(MAX_TEXT_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_TEXT_FILE_BYTES {
+        return Err(std::io::Error::other("the file is larger than 1 MiB, the limit for a configuration file"));
+    }
+    String::from_utf8(bytes).map_err(|_| std::io::Error::other("the file is not UTF-8 text"))
 }

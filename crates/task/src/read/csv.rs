@@ -137,9 +137,14 @@ pub(crate) fn find_header(
         ImportError::new(ImportErrorKind::UnreadableFile, format!("cannot read {}: {cause}", label.name))
     };
     let mut best_candidate = None;
+    let mut text = text.take(MAX_RECORD_BYTES);
     for line in 1..=MAX_HEADER_LINE {
         let mut bytes = Vec::new();
-        text.take(MAX_RECORD_BYTES).read_until(b'\n', &mut bytes).map_err(|cause| refuse(&cause))?;
+        text.read_until(b'\n', &mut bytes).map_err(|cause| refuse(&cause))?;
+        if text.limit() == 0 {
+            best_candidate.get_or_insert(((0, 0), refuse(&"its first line is longer than 1 MiB")));
+            break;
+        }
         for delimiter in DELIMITERS {
             let Some(record) = split_line(&bytes, delimiter) else { continue };
             let names: Vec<_> = record.iter().map(|name| trim_cell(name.trim_start_matches('#')).to_string()).collect();

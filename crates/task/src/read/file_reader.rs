@@ -18,9 +18,6 @@ use crate::settings::Settings;
 use crate::table::INVALID;
 use crate::{ImportError, WarningKind};
 
-/// Row indexes are `u32`, which halves the memory that sorting needs.
-const MAX_ROW_COUNT: usize = 2_000_000_000;
-
 /// A batch row that holds data.
 struct Record {
     index: usize,
@@ -89,9 +86,10 @@ impl<'a> FileReader<'a> {
 
     pub fn read_batch(&mut self, batch: &Batch, rows: &mut RawRows) -> Result<(), ImportError> {
         rows.report.row_count += batch.lines.len() + batch.truncated_lines.len();
-        if rows.report.row_count > MAX_ROW_COUNT {
-            return Err(self.label.create_error(batch.lines[0], format!("the log has over {MAX_ROW_COUNT} rows")));
-        }
+        self.label.check_row_count(rows.report.row_count as u64)?;
+        rows.table.reserve_rows(batch.lines.len()).map_err(|_| {
+            self.label.create_size_error(format!("the memory is full after {} rows", rows.table.count_rows()))
+        })?;
         for &line in &batch.truncated_lines {
             self.skip_row(line, "it has fewer fields than the header", rows);
         }

@@ -40,7 +40,8 @@ impl Layout {
     pub fn find(names: &[String], settings: &Settings) -> Result<Self, LayoutError> {
         let format = &settings.format;
         let tags: Vec<_> = settings.fields.iter().map(|field| field.tag.as_str()).collect();
-        let find = |tag: &str| find_column(names, tag, &tags).map_err(LayoutError::Ambiguous);
+        let columns: Vec<_> = names.iter().map(|name| ColumnName::new(name)).collect();
+        let find = |tag: &str| find_column(&columns, tag, &tags).map_err(LayoutError::Ambiguous);
         let mut wide_columns = Vec::new();
         for (index, _) in settings.schema.get_logged_fields() {
             wide_columns.extend(find(tags[index])?.map(|column| (index, column)));
@@ -89,14 +90,28 @@ impl Layout {
     }
 }
 
+/// A column's name in the forms that a tag can match.
+struct ColumnName<'a> {
+    exact: &'a str,
+    normalized: String,
+    normalized_without_unit: Option<String>,
+}
+
+impl<'a> ColumnName<'a> {
+    fn new(exact: &'a str) -> Self {
+        let normalized_without_unit = split_unit(exact).map(|(base, _)| normalize_name(base));
+        Self { exact, normalized: normalize_name(exact), normalized_without_unit }
+    }
+}
+
 /// Prefers an exact match. A looser match ignores letter case, word separators and then a unit in brackets, and never
 /// takes a column whose name is exactly another of `all_tags`.
-fn find_column(names: &[String], tag: &str, all_tags: &[&str]) -> Result<Option<usize>, String> {
+fn find_column(names: &[ColumnName], tag: &str, all_tags: &[&str]) -> Result<Option<usize>, String> {
     let normalized_tag = normalize_name(tag);
-    let is_free = |name: &str| !all_tags.contains(&name);
-    let rules: [&dyn Fn(&str) -> bool; 3] =
-        [&|name| name == tag, &|name| normalize_name(name) == normalized_tag && is_free(name), &|name| {
-            split_unit(name).is_some_and(|(base, _)| normalize_name(base) == normalized_tag) && is_free(name)
+    let is_free = |name: &ColumnName| !all_tags.contains(&name.exact);
+    let rules: [&dyn Fn(&ColumnName) -> bool; 3] =
+        [&|name| name.exact == tag, &|name| name.normalized == normalized_tag && is_free(name), &|name| {
+            name.normalized_without_unit.as_ref() == Some(&normalized_tag) && is_free(name)
         }];
     for is_match in rules {
         let mut columns = (0..names.len()).filter(|&column| is_match(&names[column]));

@@ -18,6 +18,9 @@ use crate::{ImportError, ImportErrorKind};
 /// A batch of 20 columns then fits in a core's L2 cache together with the table rows that it fills.
 pub(crate) const BATCH_ROW_COUNT: usize = 2048;
 
+/// Row indexes are `u32`, which halves the memory that sorting needs.
+const MAX_ROW_COUNT: u64 = 2_000_000_000;
+
 /// A file's name, and what its errors count.
 #[derive(Clone)]
 pub(crate) struct FileLabel {
@@ -29,6 +32,17 @@ pub(crate) struct FileLabel {
 impl FileLabel {
     pub fn describe_line(&self, line: u64) -> String {
         format!("{}, {} {line}", self.name, self.position_noun)
+    }
+
+    pub fn check_row_count(&self, row_count: u64) -> Result<(), ImportError> {
+        if row_count > MAX_ROW_COUNT {
+            return Err(self.create_size_error(format!("the log has over {MAX_ROW_COUNT} rows")));
+        }
+        Ok(())
+    }
+
+    pub fn create_size_error(&self, cause: String) -> ImportError {
+        ImportError::new(ImportErrorKind::TooLarge, format!("{}: {cause}; export a shorter period", self.name))
     }
 
     pub fn create_error(&self, line: u64, cause: impl std::fmt::Display) -> ImportError {

@@ -48,3 +48,12 @@ fn invalid_tasks_are_refused() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn oversized_and_binary_task_files_are_refused() {
+    let (_directory, paths) = write_files(&[format!("{TASK}{}", "\n".repeat(1 << 20)).into_bytes(), vec![0x80; 8]]);
+    for (path, expected) in paths.iter().zip(["larger than 1 MiB", "not UTF-8"]) {
+        let message = format!("{:?}", Task::load(path).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
+}

@@ -202,3 +202,11 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn header_search_stops_after_one_mebibyte() {
+    assert_refused("a,".repeat(1 << 20), "", &["first line is longer than 1 MiB"]);
+    let title_line = "a".repeat(300 << 10) + "\n";
+    assert_clean(title_line.repeat(3) + CLEAN_CSV, "");
+    assert_refused(title_line.repeat(4) + CLEAN_CSV, "", &["\"timestamp\" is missing"]);
+}
