@@ -15,7 +15,7 @@ use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ErrorCode, PageQuery};
 
 use crate::chart::{Point, render_score_chart};
-use crate::format::{format_interval, format_time};
+use crate::format::{format_interval, format_time, get_now_ms};
 use crate::night::Night;
 use crate::page::{render_page, render_table};
 use crate::sites::{find_max_weight, render_evidence_cells, render_sites};
@@ -65,20 +65,19 @@ async fn render_overview(client: &Client) -> Result<Markup> {
         }
         section { h2 { "Score by version" } (render_score_chart("version", &points, None)) }
         (render_nodes(client).await)
-        (render_sites(&night.sites, night.status.run.as_ref()))
+        (render_sites(&night.sites, &night.status))
         (night.render_rounds(|version| html! { a href={ "versions/" (version) } { (version) } }))
     })
 }
 
 fn render_live_round(round: &Round) -> Markup {
-    let now_ms = jiff::Timestamp::now().as_millisecond() as u64;
     html! {
         section #live-round {
             h2 { "Round " (round.round) @if round.status == RoundStatus::Open { " is open" } @else { " is merging" } }
             progress value=(round.reported_count) max=(round.roster_size) {}
             p.note {
                 (round.reported_count) " of " (round.roster_size) " sites have reported after "
-                (format_interval(round.opened_at_ms, now_ms)) ". The quorum is " (round.quorum_size) "."
+                (format_interval(round.opened_at_ms, get_now_ms())) ". The quorum is " (round.quorum_size) "."
             }
         }
     }

@@ -5,11 +5,13 @@
 
 mod chart;
 mod dashboard;
+mod diagnosis;
 mod format;
 mod night;
 mod page;
 mod sites;
 
 pub use dashboard::create_dashboard_router;
-pub use format::{format_score, format_variant};
-pub use night::{Benchmarks, Night, render_report};
+pub use diagnosis::{find_site_problem, has_run_succeeded};
+pub use format::{format_score, format_variant, get_now_ms};
+pub use night::{Benchmarks, Night, fetch_rounds, render_report};

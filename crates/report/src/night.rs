@@ -2,14 +2,15 @@
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_ledger::{Round, RoundStatus, RunStatus, Version};
+use pessimist_ledger::{Round, RoundStatus, Run, RunStatus, Version};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
+use pessimist_protocol::wire::{ClusterStatus, MAX_PAGE_SIZE, PageQuery, SiteReport};
 
 use crate::chart::{Point, render_score_chart};
+use crate::diagnosis::{find_site_problem, has_run_succeeded};
 use crate::format::{ABSENT, format_interval, format_optional, format_score, format_time, format_variant};
 use crate::page::{render_figure, render_page, render_table};
-use crate::sites::{describe_problem, render_sites};
+use crate::sites::render_sites;
 
 /// What the ledger holds about the last run, active or not.
 pub struct Night {
@@ -29,16 +30,26 @@ pub struct Benchmarks {
     pub held_out_scores: Vec<(&'static str, f64)>,
 }
 
+/// Returns the rounds of `run`, oldest first.
+pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
+    let mut rounds: Vec<Round> = Vec::new();
+    loop {
+        let previous_count = rounds.len();
+        let page = PageQuery { from: Some(run.first_round + previous_count as u64), limit: None };
+        rounds.extend(client.list_rounds(page).await?.into_iter().filter(|round| round.run == run.run));
+        if rounds.len() < previous_count + MAX_PAGE_SIZE {
+            return Ok(rounds);
+        }
+    }
+}
+
 impl Night {
     pub async fn fetch(client: &Client) -> Result<Self> {
         let (status, sites) = tokio::try_join!(client.get_status(), client.list_sites())?;
-        let mut rounds: Vec<Round> = Vec::new();
-        let mut next_round = status.run.as_ref().map_or(u64::MAX, |run| run.first_round);
-        while next_round <= status.state.last_round {
-            let page = client.list_rounds(PageQuery { from: Some(next_round), limit: None }).await?;
-            next_round = page.last().map_or(u64::MAX, |round| round.round + 1);
-            rounds.extend(page.into_iter().filter(|round| round.round <= status.state.last_round));
-        }
+        let rounds = match &status.run {
+            Some(run) => fetch_rounds(client, run).await?,
+            None => Vec::new(),
+        };
         let released_version = match status.release {
             Some(release) => Some(client.get_version(release.version).await?),
             None => None,
@@ -53,12 +64,12 @@ impl Night {
     /// Answers the operator's three questions: did the run work, is the policy better, and which sites need a call.
     pub(crate) fn render_figures(&self) -> Markup {
         let run = self.status.run.as_ref();
-        let problem_count = self.sites.iter().filter_map(|report| describe_problem(report, run)).count();
+        let problem_count = self.sites.iter().filter_map(|report| find_site_problem(report, &self.status)).count();
         let released = self.released_version.as_ref().map(|version| &version.manifest);
         html! {
             .figures {
                 @if let Some(run) = run {
-                    @let succeeded = run.status == RunStatus::Completed && run.published_count > 0;
+                    @let succeeded = has_run_succeeded(run);
                     @let failed = !succeeded && run.status != RunStatus::Running;
                     (render_figure(
                         &format!("Run {}", run.run),
@@ -135,7 +146,7 @@ pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchma
                 }))
             }
         }
-        (render_sites(&night.sites, night.status.run.as_ref()))
+        (render_sites(&night.sites, &night.status))
         (night.render_rounds(|version| html! { (version) }))
     };
     render_page(&format!("Pessimist report: {task_name}"), None, content)

@@ -1,34 +1,12 @@
 //! The table of sites, with those that need a call first.
 
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, Run, SiteStatus};
-use pessimist_protocol::wire::SiteReport;
+use pessimist_ledger::Evidence;
+use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
+use crate::diagnosis::find_site_problem;
 use crate::format::{ABSENT, format_optional, format_time, format_variant};
 use crate::page::render_table;
-
-/// Returns why the operator should call the site, given the latest run.
-pub fn describe_problem(report: &SiteReport, run: Option<&Run>) -> Option<String> {
-    let statistics = &report.site.statistics;
-    let is_silent = run.is_some_and(|run| {
-        let closed_count = run.published_count + run.refused_count;
-        // A slow site may take three rounds for an upload.
-        let had_time = closed_count >= run.round_count.min(3);
-        let was_on_roster = report.site.first_round <= run.first_round;
-        had_time && was_on_roster && statistics.last_upload_round < Some(run.first_round)
-    });
-    if report.site.status != SiteStatus::Active {
-        None
-    } else if let Some(problem) = report.health.as_ref().and_then(|health| health.problem.clone()) {
-        Some(problem)
-    } else if is_silent {
-        Some("no upload in this run".to_owned())
-    } else if statistics.last_evidence.is_some_and(|evidence| evidence.flagged) {
-        Some("flagged: its critics contradict the fleet".to_owned())
-    } else {
-        None
-    }
-}
 
 /// Returns the weight and disagreement cells. `max_weight` is the full length of the bar.
 pub fn render_evidence_cells(evidence: Option<Evidence>, max_weight: f32) -> Markup {
@@ -46,8 +24,8 @@ pub fn find_max_weight(evidence: impl Iterator<Item = Evidence>) -> f32 {
     evidence.map(|evidence| evidence.weight).fold(0.0, f32::max)
 }
 
-pub fn render_sites(sites: &[SiteReport], run: Option<&Run>) -> Markup {
-    let mut rows: Vec<_> = sites.iter().map(|report| (describe_problem(report, run), &report.site)).collect();
+pub fn render_sites(sites: &[SiteReport], status: &ClusterStatus) -> Markup {
+    let mut rows: Vec<_> = sites.iter().map(|report| (find_site_problem(report, status), &report.site)).collect();
     rows.sort_by_key(|(problem, _)| problem.is_none());
     let max_weight = find_max_weight(sites.iter().filter_map(|report| report.site.statistics.last_evidence));
     let headings = ["Site", "State", "Weight", "Disagreement", "Merged", "Rejected", "Last rejection", "Last upload"];

@@ -42,10 +42,6 @@ pub fn format_time(unix_ms: u64) -> String {
     time.to_zoned_datetime(TimeZone::system()).strftime("%Y-%m-%d %H:%M:%S %Z").to_string()
 }
 
-pub fn format_score(score: f64) -> String {
-    format!("{score:.4}")
-}
-
 pub fn format_option(value: Option<impl Display>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }

@@ -4,15 +4,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use jiff::Timestamp;
 use pessimist_learn::Settings;
-use pessimist_ledger::{Round, RoundTiming, Run, RunStatus, Schedule};
-use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery, RunParameters, ScheduleRequest};
+use pessimist_ledger::{RoundTiming, Run, Schedule};
+use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_report::{fetch_rounds, format_score, get_now_ms, has_run_succeeded};
 use serde_json::json;
 
 use super::Output;
-use super::output::{format_option, format_reason, format_score, format_table, format_time, format_variant};
+use super::output::{format_option, format_reason, format_table, format_time, format_variant};
 use super::setup::parse_duration;
 
 #[derive(clap::Subcommand)]
@@ -161,10 +161,6 @@ pub async fn run_schedule_command(command: ScheduleCommand, client: &Client, out
     })
 }
 
-pub fn get_now_ms() -> u64 {
-    Timestamp::now().as_millisecond() as u64
-}
-
 fn find_next_start_ms(schedule: &Schedule) -> Option<u64> {
     schedule.find_next_start(get_now_ms()).ok().map(|start| start.start_at_ms)
 }
@@ -194,10 +190,10 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     let run = client.get_run(number).await?;
-    let (status, published_count) = (run.status, run.published_count);
+    let (has_succeeded, status, published_count) = (has_run_succeeded(&run), run.status, run.published_count);
     print_run(client, run, output).await?;
     ensure!(
-        matches!(status, RunStatus::Completed | RunStatus::DeadlineReached) && published_count > 0,
+        has_succeeded,
         "run {number} ended as {} with {published_count} published versions",
         format_variant(status)
     );
@@ -205,16 +201,7 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
 }
 
 async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<()> {
-    let mut rounds: Vec<Round> = Vec::new();
-    loop {
-        let from = Some(run.first_round + rounds.len() as u64);
-        let page = client.list_rounds(PageQuery { from, limit: None }).await?;
-        let previous_count = rounds.len();
-        rounds.extend(page.into_iter().filter(|round| round.run == run.run));
-        if rounds.len() < previous_count + MAX_PAGE_SIZE {
-            break;
-        }
-    }
+    let rounds = fetch_rounds(client, &run).await?;
     let rows = rounds.iter().map(|round| {
         let duration_ms = round.closed_at_ms.map(|closed_at_ms| closed_at_ms.saturating_sub(round.opened_at_ms));
         [
@@ -239,7 +226,7 @@ pub fn format_runs(runs: &[Run]) -> String {
         [
             run.run.to_string(),
             format_time(run.started_at_ms),
-            format!("{}/{}", run.published_count + run.refused_count, run.round_count),
+            format!("{}/{}", run.count_closed_rounds(), run.round_count),
             run.refused_count.to_string(),
             format_option(run.best.map(|best| format_score(best.score))),
             format_option(run.released_version),

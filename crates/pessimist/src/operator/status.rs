@@ -2,18 +2,17 @@
 
 use std::fmt::Write;
 
-use pessimist_ledger::{SiteId, SiteStatus};
+use pessimist_ledger::SiteId;
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
+use pessimist_protocol::wire::{ClusterStatus, PageQuery};
+use pessimist_report::{find_site_problem, format_score};
 use serde::Serialize;
 
 use super::Output;
 use super::nodes::{NodeReport, format_nodes, inspect_nodes};
-use super::output::{format_score, format_table, format_time, format_variant};
+use super::output::format_table;
 use super::releases::describe_release;
-use super::runs::{describe_schedule, format_runs, get_now_ms};
-
-const SILENCE_LIMIT_MS: u64 = 120_000;
+use super::runs::{describe_schedule, format_runs};
 
 #[derive(Serialize)]
 struct Report {
@@ -43,7 +42,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         .filter(|previous| (&previous.check_id, previous.task_hash) == (&released[0].check_id, released[0].task_hash));
     let sites = client.list_sites().await?;
     let site_problems = sites.iter().filter_map(|report| {
-        Some(SiteProblem { site: report.site.id.clone(), problem: find_problem(report, &status)? })
+        Some(SiteProblem { site: report.site.id.clone(), problem: find_site_problem(report, &status)? })
     });
     let report = Report {
         released_score: released.first().map(|manifest| manifest.score),
@@ -53,39 +52,6 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         status,
     };
     output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))
-}
-
-/// The most urgent reason to call the site, if any.
-fn find_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
-    let statistics = &report.site.statistics;
-    match report.site.status {
-        SiteStatus::Active => {}
-        SiteStatus::Invited => return Some("has not used its enrolment token".into()),
-        SiteStatus::Suspended | SiteStatus::Revoked => return None,
-    }
-    let Some(seen_at_ms) = report.seen_at_ms else { return Some("is not connected".into()) };
-    if get_now_ms().saturating_sub(seen_at_ms) > SILENCE_LIMIT_MS {
-        return Some(format!("has been silent since {}", format_time(seen_at_ms)));
-    }
-    if let Some(problem) = report.health.as_ref().and_then(|health| health.problem.clone()) {
-        return Some(problem);
-    }
-    let run = status.run.as_ref().filter(|run| run.finished_at_ms.is_some() && run.published_count > 0)?;
-    let first_version = (status.state.latest_version? + 1).saturating_sub(run.published_count.into());
-    if report.site.first_round > run.first_round {
-        None
-    } else if statistics.last_upload_round < Some(run.first_round) {
-        Some(format!("sent nothing in run {}", run.run))
-    } else if statistics.last_merged_version < Some(first_version) {
-        Some(format!(
-            "was never merged in run {}; last rejection: {}",
-            run.run,
-            format_variant(statistics.last_rejection)
-        ))
-    } else {
-        let is_flagged = statistics.last_evidence?.flagged;
-        is_flagged.then(|| "was flagged by the merge for disagreeing with the fleet".into())
-    }
 }
 
 fn format_report(report: &Report) -> Result<String, std::fmt::Error> {

@@ -7,9 +7,10 @@ use pessimist_ledger::{SiteId, Version};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
+use pessimist_report::format_score;
 use serde_json::json;
 
-use super::output::{format_option, format_reason, format_score, format_table, format_time, format_variant};
+use super::output::{format_option, format_reason, format_table, format_time, format_variant};
 use super::{Output, Session};
 
 #[derive(clap::Subcommand)]
