@@ -1,0 +1,110 @@
+"""Gives each stated limit an input beyond it under a memory cap, and prints how long the refusal took.
+
+It fails unless every input is refused with a message that names the limit.
+"""
+
+import argparse
+import struct
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow
+import pyarrow.parquet
+from blake3 import blake3
+from cluster import SETTINGS, SITE, Cluster
+from processes import Runner
+
+MEMORY_CAP_BYTES = 512 << 20
+MEBIBYTE = 1 << 20
+
+# The input, the text that the refusal must contain, the seconds that it took, and the refusal.
+Results = Iterator[tuple[str, str, float, str]]
+
+
+def write_oversized_files(directory: Path) -> None:
+    table = pyarrow.parquet.read_table(directory / "task/reference.parquet").take([0] * 1_000_000)
+    with pyarrow.parquet.ParquetWriter(directory / "compressed.parquet", table.schema, compression="zstd") as writer:
+        for _ in range(30):
+            writer.write_table(table)
+    # Only a footer, which declares the row groups of that file 70 times.
+    footers = [pyarrow.parquet.read_metadata(directory / "compressed.parquet") for _ in range(70)]
+    pyarrow.parquet.write_metadata(table.schema, directory / "rows.parquet", metadata_collector=footers)
+    header = ",".join(table.column_names).encode() + b"\n"
+    for name, prefix in ("columns.csv", b"a," * MEBIBYTE), ("row.csv", header + b'"'):
+        with (directory / name).open("wb") as file:
+            file.write(prefix)
+            file.truncate(10 * MEMORY_CAP_BYTES)
+    task = (directory / "task/task.toml").read_text()
+    for name, expression in ("lag.toml", "lag(load, 10081)"), ("expression.toml", "load" + " + 1" * 1000):
+        (directory / name).write_text(f'{task}\n[reward]\nexpression = "{expression}"\n')
+    (directory / "hold.toml").write_text("format.hold_seconds = 1e12\n")
+
+
+def check_commands(runner: Runner) -> Results:
+    write_oversized_files(runner.directory)
+    for command, expected in [
+        ("check-log task/task.toml columns.csv", "longer than 1 MiB"),
+        ("check-log task/task.toml row.csv", "longer than 1 MiB"),
+        ("check-log task/task.toml rows.parquet", "over 2000000000 rows"),
+        ("check-log task/task.toml compressed.parquet", "the memory is full"),
+        ("check-log task/task.toml task/sites --config hold.toml", "100000 steps"),
+        ("check-log row.csv task/sites", "larger than 1 MiB"),
+        ("check-log lag.toml task/sites", "between 1 and 10080"),
+        ("check-log expression.toml task/sites", "longer than 2000 bytes"),
+        ("site --config row.csv", "larger than 1 MiB"),
+        ("generate fleet --sites 10001", "1 to 10000"),
+        ("generate fleet --scale 11", "at most 10"),
+        ("local task --output out --replicas 8", "1..=7"),
+        ("""local task --output out --settings '{"critic_widths": [65536, 65536]}'""", "between 1 and 2048"),
+        ("""local task --output out --settings '{"probe_count": 1000000000}'""", "probe_count must be between"),
+        (f"sites invite {'a' * 65}", "1 to 64 bytes"),
+    ]:
+        measurement = runner.measure_command(command)
+        yield command, expected, measurement.seconds, measurement.stderr if measurement.exit_code > 0 else ""
+
+
+def check_endpoints(cluster: Cluster) -> Results:
+    def create_run_request(settings: str) -> object:
+        return {"request_id": "limits", "parameters": {"round_count": 1, "learner_settings": settings}}
+
+    cluster.enrol_site()
+    cluster.send_request("operator", "POST", "/v1/runs", create_run_request(SETTINGS)).parse_json()
+    upload_path = f"/v1/sites/{SITE}/uploads/{cluster.wait_for_round()['round']}"
+    body = bytes(32 * MEBIBYTE)
+    bad_header = struct.pack("<Q", 1 << 60)
+    task_text = (cluster.runner.directory / "task/task.toml").read_text() + "#" * MEBIBYTE
+    long_task = {"request_id": "long", "parameters": {"round_count": 1, "task_text": task_text}}
+    query = f"?hash={blake3(bad_header).hexdigest()}&size_bytes="
+    for label, expected, role, method, path, content in [
+        ("an upload that declares 1 TB", "too_large", "site", "PUT", f"{upload_path}{query}{10**12}", body),
+        ("an upload longer than declared", "too_large", "site", "PUT", f"{upload_path}{query}8", body),
+        ("an upload with a header of 1 EiB", "exceeds the limit", "site", "PUT", f"{upload_path}{query}8", bad_header),
+        ("a poll of 32 MiB", "too_large", "site", "POST", "/v1/poll", body),
+        ("a manifest of 1 MiB", "limit is 65536", "site", "POST", "/v1/restore/manifests", {"manifests": [task_text]}),
+        ("a task of 1 MiB", "limit is 1048576", "operator", "POST", "/v1/runs", long_task),
+        ("a token for 1,000 years", "30 years", "operator", "POST", "/v1/sites/a/token", {"lifetime_seconds": 3 << 34}),
+    ]:
+        reply = cluster.send_request(role, method, path, content)
+        yield label, expected, reply.seconds, reply.body.decode()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
+    with tempfile.TemporaryDirectory() as directory:
+        runner = Runner(parser.parse_args().binary.resolve(), Path(directory), MEMORY_CAP_BYTES)
+        cluster = Cluster(runner)
+        results = list(check_commands(runner))
+        with cluster.run_replicas():
+            results += check_endpoints(cluster)
+    print("| Input | Refusal | Milliseconds |\n|---|---|---:|")
+    for label, expected, seconds, message in results:
+        outcome = expected if expected in message else f"UNEXPECTED: {message[:200]!r}"
+        print(f"| `{label}` | {outcome} | {1000 * seconds:,.0f} |")
+    sys.exit(any(expected not in message for _, expected, _, message in results))
+
+
+if __name__ == "__main__":
+    main()

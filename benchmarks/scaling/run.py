@@ -1,0 +1,233 @@
+"""Times every command and endpoint at several sizes, and prints a table in milliseconds.
+
+    cargo build --release --bin pessimist --example load
+    python3 benchmarks/scaling/run.py
+
+Each figure is one run. `demo` and `site` are not listed, since `local` runs both.
+"""
+
+import argparse
+import json
+import math
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pyarrow
+import pyarrow.csv
+import pyarrow.parquet
+from blake3 import blake3
+from cluster import FIRST_PORT, SETTINGS, SITE, Cluster
+from processes import Runner
+
+OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
+# `enrol`, `nodes add`, `nodes remove` and `finish-restore` are timed instead.
+OPERATIONS_OF_COMMANDS = {"enrol_site", "add_node", "remove_node", "finish_restore"}
+
+Timings = Iterator[tuple[str, float]]
+
+
+class Size(NamedTuple):
+    site_count: int
+    round_count: int
+    row_count: int
+
+
+SIZES = {
+    "small": Size(3, 4, 30_000),
+    "usual": Size(120, 40, 3_000_000),
+    "10x-sites-and-rows": Size(1200, 40, 30_000_000),
+    "10x-rounds": Size(120, 400, 30_000),
+}
+
+
+def time_commands(runner: Runner, *commands: str) -> Timings:
+    """A command's label is its text before `|`, if it has one."""
+    for command in commands:
+        yield command.split("|")[0].strip(), runner.run_command(command.replace("|", " ")).seconds
+
+
+def write_logs(directory: Path, row_count: int) -> None:
+    """Repeats a generated log under new series names. The live stream has a hundredth of the rows."""
+    table = pyarrow.parquet.read_table(directory / "fleet/reference.parquet").slice(0, 300)
+    series_index = table.schema.get_field_index("series")
+    names = (pyarrow.repeat(str(index), len(table)) for index in range(row_count // len(table)))
+    log = pyarrow.concat_tables(table.set_column(series_index, "series", name) for name in names)
+    pyarrow.parquet.write_table(log, directory / "log.parquet")
+    pyarrow.csv.write_csv(log.slice(0, row_count // 100), directory / "live.csv")
+
+
+def time_offline_commands(runner: Runner, size: Size) -> Timings:
+    yield from time_commands(runner, f"generate | fleet --sites {size.site_count} --scale 0.01")
+    write_logs(runner.directory, size.row_count)
+    night = f"fleet --rounds 2 --settings '{SETTINGS}'"
+    policy = "--policy policy.onnx --task fleet/task.toml"
+    yield from time_commands(
+        runner,
+        f"compare | {night} --policy-output policy.onnx",
+        f"local | {night} --output out",
+        "evaluate | fleet policy.onnx",
+        "check-log | fleet/task.toml log.parquet",
+        f"advise | {policy} log.parquet",
+        f"advise --live | {policy} <live.csv",
+        "completions | bash",
+    )
+    (runner.directory / "log.parquet").unlink()
+
+
+class EndpointTimer:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        paths = json.loads(OPENAPI_PATH.read_text())["paths"]
+        self.routes = {
+            operation["operationId"]: (method.upper(), path, "site" if "site" in operation["tags"] else "operator")
+            for path, operations in paths.items()
+            for method, operation in operations.items()
+        }
+        self.parameters: dict[str, object] = {"site": SITE, "run": 1, "round": 1, "version": 1}
+        self.seconds: dict[str, float] = {}
+
+    def call_operation(self, operation: str, body: object = None, query: str = "") -> bytes:
+        method, path, role = self.routes[operation]
+        reply = self.cluster.send_request(role, method, path.format_map(self.parameters) + query, body)
+        assert reply.status in (200, 204), (operation, reply.body)
+        self.seconds[operation] = reply.seconds
+        return reply.body
+
+    def call_operator_writes(self, size: Size) -> None:
+        parameters = {"round_count": 1, "learner_settings": SETTINGS}
+        self.call_operation("register_sites", {"sites": [f"site-{index:04}" for index in range(size.site_count)]})
+        self.call_operation("create_token", {"lifetime_seconds": 60})
+        self.call_operation("set_site_status", {"status": "active"})
+        self.call_operation("set_schedule", {"start_time": "00:00", "time_zone": "UTC", "parameters": parameters})
+        self.call_operation("clear_schedule")
+        self.call_operation("set_release_hold", {"held": False})
+        last_release = json.loads(self.call_operation("get_status"))["state"]["last_release"]
+        self.call_operation("release_version", {"release": last_release + 1, "version": 1})
+        run = json.loads(self.call_operation("start_run", {"request_id": "scaling", "parameters": parameters}))
+        self.parameters["run"] = run["run"]
+
+    def call_site_cycle(self) -> None:
+        round_record = self.cluster.wait_for_round()
+        self.parameters["round"] = round_record["round"]
+        self.call_operation("poll_cluster", {})
+        upload = create_upload(round_record, json.loads(self.call_operation("get_run_description")))
+        query = f"?hash={blake3(upload).hexdigest()}&size_bytes={len(upload)}"
+        assert json.loads(self.call_operation("send_upload", upload, query))["status"] == "pending"
+        self.call_operation("get_transfer", query=query)
+        self.call_operation("get_upload")
+        self.call_operation("renew_certificate")
+        self.call_operation("cancel_run")
+        self.parameters["round"] = 1
+
+    def call_remaining_reads(self) -> None:
+        for operation, (method, _, _) in self.routes.items():
+            if method == "GET" and operation not in self.seconds:
+                self.call_operation(operation)
+
+    def call_hand_back(self) -> None:
+        self.call_operation("restore_manifests", self.call_operation("list_manifests"))
+        self.call_operation("restore_model", self.call_operation("download_model"))
+        self.call_operation("report_history", {"round": 1, "release": 0})
+
+    def list_timings(self) -> Timings:
+        assert self.routes.keys() - self.seconds.keys() == OPERATIONS_OF_COMMANDS
+        return ((" ".join(self.routes[operation][:2]), seconds) for operation, seconds in self.seconds.items())
+
+
+def create_upload(round_record: Any, description: Any) -> bytes:
+    """Returns a valid upload whose values are all 1."""
+    metadata = {key: str(round_record[key]) for key in ("round", "base_version", "base_hash")}
+    metadata |= {"format_version": "1", "site": SITE, "task_hash": description["spec"]["task_hash"]}
+    header: dict[str, object] = {"__metadata__": metadata}
+    values = b""
+    for name, shape in description["upload_layout"].items():
+        start = len(values)
+        values += struct.pack("<f", 1) * math.prod(shape)
+        header[name] = {"dtype": "F32", "shape": shape, "data_offsets": [start, len(values)]}
+    text = json.dumps(header).encode()
+    return struct.pack("<Q", len(text)) + text + values
+
+
+def time_dashboard(runner: Runner) -> Timings:
+    with runner.start_process("dashboard --port 0", stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout is not None
+            url = process.stdout.readline().decode().strip()
+            for path in ("", "versions/1"):
+                started_at = time.monotonic()
+                urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url + path).read()
+                yield f"dashboard /{path}", time.monotonic() - started_at
+        finally:
+            process.terminate()
+
+
+def time_operator_commands(cluster: Cluster) -> Timings:
+    runner, node = cluster.runner, f"d=127.0.0.1:{FIRST_PORT + 6}"
+    yield from time_commands(
+        runner,
+        *("status", "audit", "nodes list", "uploads --round 1", "uploads --site | site-0001"),
+        *("sites list", "sites invite | new", "sites suspend | site-0001", "sites resume | site-0001"),
+        *("sites revoke | site-0002", "runs list", "runs show | 1", "runs wait | 1", "runs start", "runs cancel"),
+        *("schedule set | 00:00 --time-zone UTC", "schedule show", "schedule clear"),
+        *("versions list", "versions show | 1", "versions export | 1 exported.onnx", "releases list"),
+        *("releases create | 2", "releases rollback", "releases hold", "releases resume"),
+        "cluster issue | second --credentials second",
+        f"cluster create-node | {node} --task task",
+    )
+    yield from time_dashboard(runner)
+    cluster.start_node("d")
+    yield from time_commands(runner, f"nodes add | {node}", "nodes remove | d")
+
+
+def time_cluster(runner: Runner, size: Size) -> Timings:
+    cluster = Cluster(runner)
+    endpoints, config = EndpointTimer(cluster), "--config cluster/nodes/a/coordinator.toml"
+    with cluster.run_replicas():
+        load_options = [f"--site-count={size.site_count}", f"--round-count={size.round_count}", "--settings", SETTINGS]
+        load_command = [str(runner.binary.parent / "examples/load"), "cluster", "task", *load_options]
+        started_at = time.monotonic()
+        subprocess.run(load_command, cwd=runner.directory, stdout=subprocess.DEVNULL, check=True)
+        yield "(one round of the load generator)", (time.monotonic() - started_at) / size.round_count
+        runner.run_command("runs wait 1")
+    with cluster.run_replicas() as seconds:
+        yield "coordinator (restart of all)", seconds
+        yield "enrol", cluster.enrol_site()
+        endpoints.call_operator_writes(size)
+        endpoints.call_site_cycle()
+        endpoints.call_remaining_reads()
+        yield from time_operator_commands(cluster)
+        yield from time_commands(runner, f"backup | backup {config}")
+    yield from time_commands(runner, f"restore | backup {config}", f"override-quorum | {config}")
+    with cluster.run_replicas():
+        endpoints.call_hand_back()
+        yield from time_commands(runner, "finish-restore | --force")
+    yield from endpoints.list_timings()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
+    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    arguments = parser.parse_args()
+    rows: dict[str, list[str]] = {}
+    for name in arguments.sizes:
+        with tempfile.TemporaryDirectory() as directory:
+            runner = Runner(arguments.binary.resolve(), Path(directory))
+            for time_group in (time_offline_commands, time_cluster):
+                for label, seconds in time_group(runner, SIZES[name]):
+                    print(f"{name}: {label}: {seconds:.3f} s", file=sys.stderr)
+                    rows.setdefault(label, []).append(f"{1000 * seconds:,.0f}")
+    print(f"| Milliseconds | {' | '.join(arguments.sizes)} |\n|---|{'---:|' * len(arguments.sizes)}")
+    for label, cells in rows.items():
+        print(f"| `{label}` | {' | '.join(cells)} |")
+
+
+if __name__ == "__main__":
+    main()
