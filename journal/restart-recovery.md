@@ -53,3 +53,5 @@ It also works when A's old disk has an outdated membership, which counting peers
 - After a full disk, the node resumes without a new fence: a failed write was never acknowledged. A fence would make it
   wait for any replica that is down.
 - An epoch is the Unix time, not a counter, because two restores of one backup would get the same count.
+- A node without state first polled only its configured peers. The black-box fault test replaced both of them and then wiped
+  the node, which waited for good. Every request now carries its sender's address, and a node that is not ready polls its callers.

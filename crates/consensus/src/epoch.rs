@@ -26,7 +26,7 @@ async fn fetch_reports(config: &Config, transport: &Transport) -> Vec<NodeReport
 
 /// Atomically replaces `path` with a linearizable copy of the running cluster's ledger.
 pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> {
-    let transport = Transport::new(&config.credentials);
+    let transport = Transport::new(&config.credentials, None);
     let mut last_error = Error::from_unavailable("no replica is running");
     for report in fetch_reports(config, &transport).await {
         let Some(target) = report.get_identity() else { continue };
@@ -77,7 +77,7 @@ pub async fn override_quorum(config: &Config) -> Result<u64, Error> {
 
 /// A new epoch replaces the state of every other node, so it must not start while they can still commit.
 async fn check_no_leader(config: &Config) -> Result<Vec<NodeReport>, Error> {
-    let reports = fetch_reports(config, &Transport::new(&config.credentials)).await;
+    let reports = fetch_reports(config, &Transport::new(&config.credentials, None)).await;
     match reports.iter().find(|report| report.is_leader && !report.is_leaderless) {
         None => Ok(reports),
         Some(leader) => Err(Error::InvalidRequest(format!(

@@ -1,8 +1,9 @@
 //! The state that the tasks of one node share.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pessimist_ledger::NodeId;
 use tokio::sync::watch;
@@ -14,6 +15,7 @@ use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
 use crate::{Config, Error, Phase, Role, Status, rules};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const CALLER_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What the node can currently report and serve.
 #[derive(Clone)]
@@ -38,13 +40,16 @@ pub struct Node {
     state: Mutex<(State, u64)>,
     /// `rules::Fence::last_log_id`, until the node has caught up.
     fence_log_id: Mutex<Option<LogId>>,
+    /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.
+    callers: Mutex<HashMap<String, Instant>>,
 }
 
 impl Node {
     pub fn new(config: Config) -> Result<Self, Error> {
         Ok(Self {
             directory: DataDirectory::lock(&config.data_directory)?,
-            transport: Transport::new(&config.credentials),
+            transport: Transport::new(&config.credentials, Some(config.node.consensus_address.clone())),
+            callers: Mutex::default(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),
             state: Mutex::new((State::Closed, generate_id())),
             fence_log_id: Mutex::default(),
@@ -78,6 +83,19 @@ impl Node {
             }
             is_modified
         });
+    }
+
+    /// Every configured peer may have been replaced since. A node without state then finds the cluster by its callers.
+    pub fn record_caller(&self, address: String) {
+        if !self.status.borrow().is_ready() {
+            self.callers.lock().expect("no holder panics").insert(address, Instant::now());
+        }
+    }
+
+    pub fn list_recent_callers(&self) -> Vec<String> {
+        let mut callers = self.callers.lock().expect("no holder panics");
+        callers.retain(|_, called_at| called_at.elapsed() < CALLER_LIFETIME);
+        callers.keys().cloned().collect()
     }
 
     pub fn set_fence(&self, log_id: Option<LogId>) {

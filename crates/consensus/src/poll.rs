@@ -19,7 +19,7 @@ pub struct Poll {
     pub reports: Vec<NodeReport>,
 }
 
-/// Asks the configured peers and this node's replicas, and then any other replica that their reports name.
+/// Asks the configured peers, recent callers and this node's replicas, and then the replicas that their reports name.
 pub async fn poll_nodes(node: &Node) -> Poll {
     let mut reports = Vec::from_iter(node.create_report().ok());
     let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
@@ -28,6 +28,7 @@ pub async fn poll_nodes(node: &Node) -> Poll {
         let addresses: Vec<_> = replicas
             .map(|replica| node.transport.get_address(replica.id, &replica.peer))
             .chain(node.config.peers.iter().map(|peer| peer.consensus_address.clone()))
+            .chain(node.list_recent_callers())
             .filter(|address| polled_addresses.insert(address.clone()))
             .collect();
         if addresses.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::NodeId;
@@ -13,10 +14,16 @@ use crate::storage::{StateMachine, StorageResult, run_blocking};
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, generate_id};
 use crate::{Config, Peer, Phase, Role};
 
+/// A node that lists no other peer waits this long for a call from a cluster that has grown around it.
+const SOLE_PEER_BOOTSTRAP_DELAY: Duration = Duration::from_secs(1);
+
 /// Polls until it finds a cluster or may create one, and then creates the Raft state under a new node ID.
 pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
     let node_id = generate_id();
     node.replace_state(State::Empty { node_id, has_history: node.directory.has_history()? });
+    if node.config.bootstrap && node.config.peers.len() <= 1 {
+        sleep(SOLE_PEER_BOOTSTRAP_DELAY).await;
+    }
     let (cluster, membership) = loop {
         let poll = poll_nodes(node).await;
         if let Some(cluster) =

@@ -9,6 +9,9 @@ use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Member, Peer};
 
+/// A request, and the Raft address of its sender unless that is a command such as a backup.
+pub type Envelope = (Option<String>, Request);
+
 /// Every reply is a `Result<T, Error>`, where the variant's comment names `T`.
 #[derive(Serialize, Deserialize)]
 pub enum Request {

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::connection::{Connection, decode_message, encode_message};
-use super::message::{Call, ProposalReply, ProposalResult, Request};
+use super::message::{Call, Envelope, ProposalReply, ProposalResult, Request};
 use super::transport::IDLE_TIMEOUT;
 use crate::node::Node;
 use crate::storage::{LedgerView, Snapshot, SnapshotData};
@@ -37,7 +37,11 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
 
 async fn serve_connection(node: Arc<Node>, mut connection: Connection) -> io::Result<()> {
     loop {
-        let reply = match timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await?? {
+        let (sender_address, request): Envelope = timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await??;
+        if let Some(address) = sender_address {
+            node.record_caller(address);
+        }
+        let reply = match request {
             Request::GetReport => encode_message(&node.create_report()),
             // Without a quorum, a leader holds a call indefinitely. The caller has given up by this timeout.
             Request::Call { target, call } => timeout(IDLE_TIMEOUT, create_reply(&node, target, call)).await?,

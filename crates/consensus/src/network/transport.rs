@@ -30,6 +30,7 @@ const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transport {
     connector: TlsConnector,
+    own_address: Option<String>,
     idle_connections: Mutex<HashMap<String, Vec<(Instant, Connection)>>>,
     /// Addresses that nodes reported themselves. They override the membership, which a moved node can only update
     /// after an election that may need its vote.
@@ -39,8 +40,9 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(credentials: &Credentials) -> Self {
+    pub fn new(credentials: &Credentials, own_address: Option<String>) -> Self {
         Self {
+            own_address,
             connector: Arc::new(pessimist_protocol::tls::create_client_config(credentials)).into(),
             idle_connections: Mutex::default(),
             announced_addresses: Mutex::default(),
@@ -81,7 +83,7 @@ impl Transport {
             #[cfg(test)]
             self.faults.wait_until_request_passes(address).await;
             let mut connection = self.get_connection(address).await?;
-            connection.send_encoded(encode_message(request)).await?;
+            connection.send_encoded(encode_message(&(&self.own_address, request))).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]
             self.faults.wait_until_reply_passes(address).await;

@@ -68,6 +68,31 @@ async fn replica_at_a_new_address_replaces_its_running_namesake() {
 }
 
 #[tokio::test]
+async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.stop_node(0).await;
+    cluster.save_disk(0);
+    cluster.start_node(0);
+    for replaced in [1, 2] {
+        let index = cluster.add_config(Role::Voter);
+        cluster.wait_until_all_ready().await;
+        cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+        cluster.start_node(index);
+        cluster.wait_for_complete_membership().await;
+        cluster.stop_node(replaced).await;
+        cluster.get_node(0).remove_replica(&cluster.configs[replaced].node.name).await.unwrap();
+    }
+    cluster.commit_site(0, "site").await;
+    for damage_disk in [TestCluster::roll_back_disk, TestCluster::wipe_disk] {
+        cluster.stop_node(0).await;
+        damage_disk(&cluster, 0);
+        cluster.start_node(0);
+        cluster.wait_for_complete_membership().await;
+        cluster.assert_sites_everywhere(&["site"]).await;
+    }
+}
+
+#[tokio::test]
 async fn unsafe_removals_are_refused() {
     let single = TestCluster::start(1).await;
     for name in ["node-0", "unknown"] {

@@ -169,7 +169,7 @@ async fn fenced_node_refuses_a_candidate_that_its_own_log_would_allow() {
     holder_faults.blocked_requests.send_replace([cluster.configs[lagging].node.consensus_address.clone()].into());
     cluster.start_stopped_nodes();
 
-    let transport = Transport::new(&cluster.configs[0].credentials);
+    let transport = Transport::new(&cluster.configs[0].credentials, None);
     let address = &cluster.configs[damaged].node.consensus_address;
     let get_report = async || transport.fetch_report(address).await.ok().filter(|report| report.is_leaderless);
     let report = cluster.wait_until("the damaged node handles Raft messages", get_report).await;

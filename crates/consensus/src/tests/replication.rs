@@ -119,7 +119,7 @@ async fn node_behind_the_compacted_log_receives_a_snapshot() {
 async fn calls_need_the_exact_identity_and_a_node_certificate() {
     let cluster = TestCluster::start(1).await;
     let address = &cluster.configs[0].node.consensus_address;
-    let transport = Transport::new(&cluster.configs[0].credentials);
+    let transport = Transport::new(&cluster.configs[0].credentials, None);
     let identity = transport.fetch_report(address).await.unwrap().get_identity().unwrap();
     let send_call = async |target| transport.send_call::<u64>(address, target, Call::GetReadIndex, Duration::MAX).await;
     send_call(identity).await.unwrap();
@@ -135,7 +135,7 @@ async fn calls_need_the_exact_identity_and_a_node_certificate() {
         cluster.issue_credentials(pki::Role::Operator, "operator"),
         TestCluster::new(1).configs[0].credentials.clone(),
     ] {
-        assert!(Transport::new(&credentials).fetch_report(address).await.is_err());
+        assert!(Transport::new(&credentials, None).fetch_report(address).await.is_err());
     }
 }
 
