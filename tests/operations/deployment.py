@@ -34,15 +34,15 @@ command = ["sh", "check.sh"]
 """
 NEW_SENSOR = '\n[[observations]]\nname = "outflow"\nmin = 0.0\nmax = 1000.0\n'
 # These tests concern operations, so learning is cut to a minimum and every policy passes the gate.
-SETTINGS = """\
-policy_widths = [16]
-critic_widths = [16]
-dynamics_widths = [16]
-dynamics_step_count = 10
-critic_step_count = 10
-policy_step_count = 10
-probe_count = 64
-"""
+SETTINGS = {
+    "policy_widths": [16],
+    "critic_widths": [16],
+    "dynamics_widths": [16],
+    "dynamics_step_count": 10,
+    "critic_step_count": 10,
+    "policy_step_count": 10,
+    "probe_count": 64,
+}
 SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'
 SITES = ["north", "south", "west"]
 TIMEOUT_SECONDS = 240
@@ -108,8 +108,8 @@ class Deployment:
     def __init__(self, binary, root):
         self.binary, self.root = binary, root
         self.addresses, self.processes = {}, {}
+        self.settings = dict(SETTINGS)
         write_task_directory(root / "task")
-        (root / "settings.toml").write_text(SETTINGS)
 
     def run_process(self, *arguments, machine="."):
         command = [self.binary, *map(str, arguments)]
@@ -180,9 +180,8 @@ class Deployment:
         self.start_agent(name)
 
     def start_run(self, round_count, *options):
-        return self.run_command("runs", "start", "--rounds", round_count, "--settings", "settings.toml", *options)[
-            "run"
-        ]
+        settings = json.dumps(self.settings)
+        return self.run_command("runs", "start", "--rounds", round_count, "--settings", settings, *options)["run"]
 
     def complete_run(self, round_count=3):
         run = self.start_run(round_count, "--wait")

@@ -1,6 +1,7 @@
 """Runs the commands of docs/deploy.md and docs/site.md as they are printed, with machines as directories."""
 
 import datetime
+import json
 import os
 import re
 import shutil
@@ -69,7 +70,7 @@ def test_manual_deploys_runs_a_night_replaces_a_replica_and_revokes_a_site(deplo
     manual.replacements |= {
         "set 01:00": f"set {start:%H:%M}",
         "by 05:30": f"by {start + datetime.timedelta(hours=4):%H:%M}",
-        "--rounds 40": "--rounds 40 --settings settings.toml",
+        "--rounds 40": f"--rounds 40 --settings '{json.dumps(deployment.settings)}'",
     }
     assert "Release 1 is version" in manual.run_block("Schedule the night")
     [run] = deployment.run_command("runs", "list")

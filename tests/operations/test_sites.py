@@ -42,8 +42,7 @@ def test_site_enrols_and_trains_through_a_proxy(cluster):
 
 
 def test_upload_over_a_1_mbit_link_is_sent_once(cluster):
-    settings = cluster.root / "settings.toml"
-    settings.write_text(settings.read_text().replace("critic_widths = [16]", "critic_widths = [360, 360]"))
+    cluster.settings["critic_widths"] = [360, 360]
     proxy, config = create_proxy_config(cluster, "plant:correct", bytes_per_second=125_000)
     with proxy:
         cluster.add_site("north", config)

@@ -12,6 +12,7 @@ use super::output::{format_option, format_table, format_time};
 pub enum Command {
     /// List the releases, newest first
     List {
+        /// How many to list, up to 1000
         #[arg(long, default_value_t = 20)]
         limit: usize,
     },

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pessimist_learn::Settings;
 use pessimist_ledger::{RoundTiming, Run, Schedule};
 use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
@@ -45,6 +44,7 @@ pub enum Command {
     },
     /// List the runs, newest first
     List {
+        /// How many to list, up to 1000
         #[arg(long, default_value_t = 20)]
         limit: usize,
     },
@@ -79,9 +79,9 @@ pub struct ParameterArguments {
     /// The task file [default: task.toml in the replicas' task directory]
     #[arg(long, value_name = "FILE")]
     task: Option<PathBuf>,
-    /// A TOML file with the learner's settings
-    #[arg(long, value_name = "FILE")]
-    settings: Option<PathBuf>,
+    /// Learner settings as a JSON object; see docs/method.md
+    #[arg(long, value_name = "JSON")]
+    settings: Option<String>,
     /// Refuse a round that has no quorum after this long [default: 15m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     quorum_timeout: Option<Duration>,
@@ -98,10 +98,6 @@ impl ParameterArguments {
         let read_file = |path: &Path| {
             pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
         };
-        let load_settings = |path: &Path| -> anyhow::Result<String> {
-            let settings = toml::from_str::<Settings>(&read_file(path)?);
-            Ok(serde_json::to_string(&settings.with_context(|| format!("invalid settings in {}", path.display()))?)?)
-        };
         let mut timing = RoundTiming::default();
         for (field, value) in [
             (&mut timing.quorum_timeout_ms, self.quorum_timeout),
@@ -112,7 +108,7 @@ impl ParameterArguments {
         }
         Ok(RunParameters {
             task_text: self.task.as_deref().map(read_file).transpose()?,
-            learner_settings: self.settings.as_deref().map(load_settings).transpose()?,
+            learner_settings: self.settings,
             round_count: self.rounds,
             timing,
         })
