@@ -1,12 +1,21 @@
 """`pessimist local`, end to end."""
 
+import io
 import json
 import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
+import sys
+import tomllib
+from pathlib import Path
 
+import numpy as np
+import onnxruntime
+import pyarrow.csv
+import pyarrow.parquet
 import pytest
 from local_night import Night, check_ledger, generate_fleet, run_night, wait_until
 
@@ -25,7 +34,7 @@ def list_site_logs(fleet):
     return sorted((fleet / "sites").iterdir())
 
 
-def test_second_night_continues_the_ledger_without_a_removed_site(binary, fleet, tmp_path):
+def test_second_night_continues_the_ledger_with_a_site_removed_and_a_port_taken(binary, fleet, tmp_path):
     first = run_night(binary, fleet, tmp_path / "out", "--rounds", "6")
     assert first.process.returncode == 0, first.read_log()
     assert first.list_live_pids() == []
@@ -37,7 +46,9 @@ def test_second_night_continues_the_ledger_without_a_removed_site(binary, fleet,
     assert evaluation["score"] > evaluation["own_operators"]
 
     list_site_logs(fleet)[0].unlink()
-    second = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
+    host, port = first.read_json("cluster.json")["replicas"][0]["address"].split(":")
+    with socket.create_server((host, int(port))):
+        second = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
     assert second.process.returncode == 0, second.read_log()
     ledger = second.read_json("ledger.json")
     check_ledger(ledger)
@@ -111,3 +122,24 @@ def test_failing_reference_command_is_named_and_releases_nothing(binary, fleet, 
     assert "no licence" in night.read_log()
     assert not (tmp_path / "out/policy.onnx").exists()
     assert "&lt;b&gt;no licence" in (tmp_path / "out/report.html").read_text()
+
+
+def test_pendulum_night_with_a_python_check_exports_a_policy_that_onnxruntime_reproduces(binary, tmp_path):
+    task = tmp_path / "pendulum"
+    generator = Path(__file__).parent.parent / "examples/generate.py"
+    subprocess.run([sys.executable, generator, "pendulum", task, "--sites", "4", "--rows", "4000"], check=True)
+    night = run_night(binary, task, tmp_path / "out", "--rounds", "4")
+    assert night.process.returncode == 0, night.read_log()
+    check_ledger(night.read_json("ledger.json"))
+
+    policy, log = tmp_path / "out/policy.onnx", list_site_logs(task)[0]
+    definition = tomllib.loads((task / "task.toml").read_text())
+    table = pyarrow.parquet.read_table(log)
+    observations = np.stack([table[entry["name"]].to_numpy() for entry in definition["observations"]], axis=1)
+    [expected] = onnxruntime.InferenceSession(policy).run(["action"], {"observation": observations.astype(np.float32)})
+    advice = subprocess.check_output([binary, "advise", "--policy", policy, "--task", task / "task.toml", log])
+    table = pyarrow.csv.read_csv(io.BytesIO(advice))
+    is_answered = table["status"].to_numpy() == "ok"
+    assert is_answered.mean() > 0.9
+    actions = table[definition["actions"][0]["name"]].to_numpy()
+    np.testing.assert_allclose(actions[is_answered], expected[is_answered, 0], atol=1e-3)

@@ -21,7 +21,7 @@ use super::task_directory::TaskDirectory;
 const PORT_RANGE: Range<u16> = 10_000..32_000;
 const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
 
-/// The replicas' addresses, which the Raft membership pins for later nights.
+/// The replicas' addresses, which later nights reuse unless another program has taken one.
 #[derive(Serialize, Deserialize)]
 struct Membership {
     format_version: u32,
@@ -109,21 +109,26 @@ impl LayoutWriter<'_> {
 /// The membership file is written last, so its presence means that the authority is complete.
 fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Result<(Authority, Vec<NodeConfig>)> {
     let (path, authority_directory) = (state_directory.join("membership.toml"), state_directory.join("authority"));
-    if !path.exists() {
+    if path.exists() {
+        let Membership { format_version, nodes } =
+            toml::from_str(&fs::read_to_string(&path)?).with_context(|| format!("invalid {}", path.display()))?;
+        ensure!(format_version == MEMBERSHIP_FORMAT_VERSION, "{} has unknown format {format_version}", path.display());
+        ensure!(
+            nodes.len() == replica_count,
+            "the cluster in {} has {1} replicas; pass --replicas {1} or another --output",
+            state_directory.display(),
+            nodes.len()
+        );
+        let is_free = |address: &String| TcpListener::bind(address).is_ok();
+        if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
+            return Ok((Authority::load(&authority_directory)?, nodes));
+        }
+    } else {
         Authority::generate()?.save(&authority_directory)?;
-        let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
-        write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
     }
-    let Membership { format_version, nodes } =
-        toml::from_str(&fs::read_to_string(&path)?).with_context(|| format!("invalid {}", path.display()))?;
-    ensure!(format_version == MEMBERSHIP_FORMAT_VERSION, "{} has unknown format {format_version}", path.display());
-    ensure!(
-        nodes.len() == replica_count,
-        "the cluster in {} has {1} replicas; pass --replicas {1} or another --output",
-        state_directory.display(),
-        nodes.len()
-    );
-    Ok((Authority::load(&authority_directory)?, nodes))
+    let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
+    write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
+    Ok((Authority::load(&authority_directory)?, membership.nodes))
 }
 
 fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {
