@@ -13,7 +13,7 @@ from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
 from .processes import run_command
 from .scenarios import SCENARIOS, find_missing_requirement
-from .task import read_scores
+from .task import LEARNER_SETTINGS, read_scores
 from .workload import Workload, list_site_names
 
 AGENT_NAMES = ["agent-0", "agent-1"]
@@ -29,6 +29,7 @@ class Campaign:
     score_sign: int
     site_count: int
     fault_names: list[str]
+    critic_width: int = 8
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -65,7 +66,9 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
             deployment.start_agent(name)
         injector = Injector(deployment, workload, campaign.seed)
         stack.callback(asyncio.create_task(injector.supervise_processes()).cancel)
-        runs = asyncio.create_task(workload.repeat_runs())
+        runs = asyncio.create_task(
+            workload.repeat_runs(LEARNER_SETTINGS | {"critic_widths": [campaign.critic_width] * 2})
+        )
         with contextlib.suppress(UnmetExpectation):
             await inject_faults(injector, campaign, counts)
         runs.cancel()

@@ -62,15 +62,20 @@ class Deployment:
             (await self._install_replica(name, host)).start("--bootstrap")
             self.addresses[name] = f"{host}:{LISTEN_PORT}"
 
-    async def replace_replica(self, old_name: str) -> None:
+    async def add_node(self, *options: str) -> Replica:
+        """With the option `--worker`, the caller must remove the node before the next fault."""
         name, host = next(self._names), allocate_host()
-        await self.run_operator_command("cluster", "create-node", f"{name}={host}:{RELAY_PORT}", "--task", "task")
+        node = f"{name}={host}:{RELAY_PORT}"
+        await self.run_operator_command("cluster", "create-node", node, "--task", "task", *options)
         (await self._install_replica(name, host)).start()
-        await self.run_operator_command("nodes", "add", f"{name}={host}:{RELAY_PORT}")
+        await self.run_operator_command("nodes", "add", node, *options)
         self.addresses[name] = f"{host}:{LISTEN_PORT}"
-        await self.run_operator_command("nodes", "remove", old_name)
-        del self.addresses[old_name]
-        self.replicas.pop(old_name).remove()
+        return self.replicas[name]
+
+    async def remove_node(self, name: str) -> None:
+        await self.run_operator_command("nodes", "remove", name)
+        del self.addresses[name]
+        self.replicas.pop(name).remove()
 
     async def _install_replica(self, name: str, host: str) -> Replica:
         directory = self.directory / "cluster/nodes" / name

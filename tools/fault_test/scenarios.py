@@ -295,7 +295,45 @@ async def replace_replica(injector: Injector) -> None:
     if injector.random.random() < 0.5:
         replica.kill()
     async with injector.expect_completion("liveness", f"the replacement of {replica.name}", 60):
-        await injector.deployment.replace_replica(replica.name)
+        await injector.deployment.add_node()
+        await injector.deployment.remove_node(replica.name)
+
+
+async def disturb_replacement(injector: Injector) -> None:
+    """Restarts random nodes while the membership changes."""
+
+    async def restart_nodes() -> None:
+        for _ in range(3):
+            await injector.hold_fault(0, 1.5)
+            victim = injector.random.choice(injector.replicas)
+            if victim.child:
+                victim.kill()
+                victim.start()
+
+    await injector.wait_for_repair()
+    replica = (await injector.choose_minority())[0]
+    await injector.begin_fault([replica.name])
+    restarts = asyncio.create_task(restart_nodes())
+    async with injector.expect_completion("liveness", f"the replacement of {replica.name}", 90):
+        await injector.deployment.add_node()
+        await injector.deployment.remove_node(replica.name)
+    await restarts
+
+
+async def wipe_worker(injector: Injector) -> None:
+    """A worker joins, holds uploads, loses its disk, and is removed, running or dead."""
+    await injector.wait_for_repair()
+    async with injector.expect_completion("liveness", "a publication with a new worker", 60):
+        worker = await injector.deployment.add_node("--worker")
+        await injector.workload.wait_for_publication()
+    await injector.begin_fault([worker.name])
+    worker.kill()
+    worker.wipe_disk()
+    if injector.random.random() < 0.5:
+        worker.start()
+        await injector.hold_fault()
+    async with injector.expect_completion("liveness", "the removal of the worker", 60):
+        await injector.deployment.remove_node(worker.name)
 
 
 async def kill_sites(injector: Injector) -> None:
@@ -405,7 +443,8 @@ SCENARIOS: dict[str, Scenario] = {
         *(kill_leader, kill_follower, kill_majority, kill_all, kill_during_recovery, kill_before_reply, pause_leader),
         *(partition_symmetric, partition_one_way, partition_one_link, overlap_faults, disturb_rejoin),
         *(wipe_disk, roll_back_disk, roll_back_with_peer_down, wipe_with_peer_down),
-        *(corrupt_blobs, corrupt_database, fill_disks, skew_clocks, replace_replica),
+        *(corrupt_blobs, corrupt_database, fill_disks, skew_clocks),
+        *(replace_replica, disturb_replacement, wipe_worker),
         *(kill_sites, kill_agents, cancel_run, cross_quorum_boundary, cross_gate_boundary, hang_reference_command),
     )
 }

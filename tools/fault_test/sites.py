@@ -9,8 +9,11 @@ from .api import Client, compute_hash
 from .history import Json, Recorder
 from .uploads import DEFECTS, create_upload, get_upload_path
 
-# The probability of each client-side fault in each round of a site.
-FAULT_PROBABILITY = 0.02
+
+async def stream_with_delay(data: bytes, offset: int, delay_seconds: float) -> AsyncIterator[bytes]:
+    yield data[:offset]
+    await asyncio.sleep(delay_seconds)
+    yield data[offset:]
 
 
 class Site:
@@ -43,8 +46,8 @@ class Site:
             if not task.cancelled():
                 task.result()
 
-    def _draw_fault(self, name: str) -> bool:
-        is_drawn = self._random.random() < FAULT_PROBABILITY
+    def _draw_fault(self, name: str, probability: float = 0.02) -> bool:
+        is_drawn = self._random.random() < probability
         self.fault_counts[name] += is_drawn
         return is_drawn
 
@@ -53,7 +56,7 @@ class Site:
         while True:
             if self._outbox:
                 await self._send_upload(*self._outbox)
-                self._sent_files = [*self._sent_files[-50:], self._outbox]
+                self._sent_files = [*self._sent_files[-20:], self._outbox]
                 self._outbox = None
                 await self._revisit_upload(*self._random.choice(self._sent_files))
             request: Json = {"revision": revision, "wait_ms": 2000}
@@ -114,6 +117,10 @@ class Site:
             await self.client.call_node(self.client.choose_node(), "PUT", path, query, None, data, timeout_seconds)
         elif self._draw_fault("interrupted_transfer"):
             await self._interrupt_and_resume(path, query, data)
+        elif not self._is_reliable and self._draw_fault("slow_transfer", 0.3):
+            body = stream_with_delay(data, self._random.randrange(1, len(data)), self._random.uniform(0, 1))
+            if (await self.client.call_node(self.client.choose_node(), "PUT", path, query, data=body)).is_final:
+                return
         await self.client.call_cluster("PUT", path, query, data=data)
 
     async def _send_concurrently(self, files: list[tuple[int, bytes]]) -> None:
@@ -125,12 +132,9 @@ class Site:
         await asyncio.gather(*calls)
 
     async def _interrupt_and_resume(self, path: str, query: Json, data: bytes) -> None:
-        async def send_prefix() -> AsyncIterator[bytes]:
-            yield data[: self._random.randrange(1, len(data))]
-            await asyncio.Event().wait()
-
+        body = stream_with_delay(data, self._random.randrange(1, len(data)), delay_seconds=60)
         node = self.client.choose_node()
-        await self.client.call_node(node, "PUT", path, query, data=send_prefix(), timeout_seconds=0.2)
+        await self.client.call_node(node, "PUT", path, query, data=body, timeout_seconds=0.2)
         transfer = await self.client.call_node(node, "GET", f"{path}/transfer", {"hash": query["hash"]})
         if transfer.status == 200:
             offset = transfer.body["received_bytes"]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 LEARNER_SETTINGS = {
     "policy_widths": [8],
-    "critic_widths": [8],
+    "critic_widths": [8, 8],
     "dynamics_widths": [8],
     "dynamics_step_count": 5,
     "rollout_count": 4,

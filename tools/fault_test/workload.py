@@ -11,7 +11,7 @@ from pathlib import Path
 from .api import Client, create_tls_context
 from .history import FORMAT_VERSION, Json, Recorder
 from .sites import Site
-from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest
+from .task import ROUND_TIMING, compute_policy_digest
 
 ROUNDS_PER_RUN = 40
 AUDIT_TIMEOUT_SECONDS = 30
@@ -64,8 +64,8 @@ class Workload:
             while (await self.operator.call_node(node, "GET", "/v1/ready")).status != 204:
                 await asyncio.sleep(0.1)
 
-    async def start_run(self) -> None:
-        settings = json.dumps(LEARNER_SETTINGS)
+    async def start_run(self, learner_settings: Json) -> None:
+        settings = json.dumps(learner_settings)
         parameters = {"round_count": ROUNDS_PER_RUN, "learner_settings": settings, "timing": ROUND_TIMING}
         request = {"request_id": str(uuid.uuid4()), "parameters": parameters}
         await self.operator.call_cluster("POST", "/v1/runs", request=request)
@@ -75,9 +75,9 @@ class Workload:
             await asyncio.sleep(0.3)
         return status
 
-    async def repeat_runs(self) -> None:
+    async def repeat_runs(self, learner_settings: Json) -> None:
         while True:
-            await self.start_run()
+            await self.start_run(learner_settings)
             await self.wait_for_run_end()
 
     async def cancel_run(self) -> None:
