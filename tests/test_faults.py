@@ -2,6 +2,8 @@
 
 import copy
 import json
+import os
+import socket
 
 import pytest
 
@@ -9,6 +11,7 @@ from tools.fault_test.api import compute_hash
 from tools.fault_test.campaign import HISTORY_NAME, Campaign, run_campaign
 from tools.fault_test.checker import check_history
 from tools.fault_test.history import read_history
+from tools.fault_test.relay import find_socket_inode
 from tools.fault_test.scenarios import SCENARIOS, kill_processes, start_processes
 
 SITE_COUNT = 20
@@ -33,6 +36,13 @@ def run_faults(binary, directory, replica_count, score_sign, fault_names):
 )
 def test_promises_hold_under_faults(binary, tmp_path, replica_count, score_sign, fault_names):
     run_faults(binary, tmp_path / "campaign", replica_count, score_sign, fault_names)
+
+
+def test_relay_finds_the_socket_that_opened_a_connection():
+    # Otherwise a partition would block nothing, and every campaign would pass.
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as client:
+        assert find_socket_inode(client.getsockname(), server.getsockname()) == os.fstat(client.fileno()).st_ino
+        assert find_socket_inode(("127.0.0.1", 1), server.getsockname()) is None
 
 
 def test_campaign_reports_data_loss_beyond_the_fault_model(binary, tmp_path, monkeypatch):

@@ -95,6 +95,8 @@ async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[
 async def audit_cluster(injector: Injector) -> None:
     deployment, workload = injector.deployment, injector.workload
     injector.fault_name = "audit"
+    # A scenario that ended with an unmet expectation may have left its partition in force.
+    deployment.network.heal_partition(drops_held_bytes=True)
     async with injector.expect_completion("liveness", "the end of the last run"):
         # The cancelled request of `repeat_runs` can still start a run.
         await asyncio.sleep(1)

@@ -4,18 +4,23 @@ import asyncio
 import contextlib
 import os
 import socket
+import struct
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from pathlib import Path
 
 # A node that opened a connection, the node that accepted it, and `request` or `reply`.
 Flow = tuple[str, str, str]
+Endpoint = tuple[str, int]
+
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
 
 
 @dataclass(eq=False)
 class Connection:
-    # The local and remote address of the dialling socket, as in /proc/net/tcp.
-    endpoints: tuple[str, str]
+    # The local and remote address of the dialling socket.
+    endpoints: tuple[Endpoint, Endpoint]
     destination: str
     writers: list[asyncio.StreamWriter]
     # `None` until a partition needs it, and empty for a site.
@@ -32,8 +37,7 @@ class Network:
 
     async def add_relay(self, node: str, host: str, public_port: int, listen_port: int) -> None:
         async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            endpoints = format_endpoint(*writer.get_extra_info("peername")), format_endpoint(host, public_port)
-            connection = Connection(endpoints, node, [writer])
+            connection = Connection((writer.get_extra_info("peername"), (host, public_port)), node, [writer])
             self._connections.add(connection)
             try:
                 node_reader, node_writer = await asyncio.open_connection(host, listen_port)
@@ -69,7 +73,7 @@ class Network:
 
     def _is_blocked(self, connection: Connection, direction: str) -> bool:
         if self._blocked_flows and connection.source is None:
-            self._identify_sources()
+            connection.source = self._identify_source(connection)
         return (connection.source, connection.destination, direction) in self._blocked_flows
 
     async def _copy_bytes(
@@ -85,23 +89,28 @@ class Network:
                 writer.write(data)
                 await writer.drain()
 
-    def _identify_sources(self) -> None:
+    def _identify_source(self, connection: Connection) -> str:
         """All nodes dial the same address and TLS hides their names, so the socket's owner identifies the source."""
-        owners = {}
+        link = f"socket:[{find_socket_inode(*connection.endpoints)}]"
         for node, pid in self._get_node_pids().items():
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(FileNotFoundError):
                 for descriptor in os.listdir(f"/proc/{pid}/fd"):
-                    with contextlib.suppress(OSError):
-                        owners[os.readlink(f"/proc/{pid}/fd/{descriptor}")] = node
-        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
-        sources = {(row[1], row[2]): owners.get(f"socket:[{row[9]}]", "") for row in rows}
-        for connection in self._connections:
-            # A read of /proc/net/tcp can skip a row while the table changes. Such a connection is looked up again.
-            connection.source = connection.source or sources.get(connection.endpoints)
+                    with contextlib.suppress(FileNotFoundError):
+                        if os.readlink(f"/proc/{pid}/fd/{descriptor}") == link:
+                            return node
+        return ""
 
 
-def format_endpoint(host: str, port: int) -> str:
-    return f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
+def find_socket_inode(local: Endpoint, remote: Endpoint) -> int | None:
+    """Looks up one TCP socket with sock_diag(7). Reading /proc/net/tcp is slow enough to stall the other links."""
+    socket_id = struct.pack(">HH16s16s", local[1], remote[1], socket.inet_aton(local[0]), socket.inet_aton(remote[0]))
+    # An `inet_diag_req_v2` for any state, interface and cookie.
+    request = struct.pack("=BBxxi36siq", socket.AF_INET, socket.IPPROTO_TCP, -1, socket_id, 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(struct.pack("=IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST) + request)
+        reply = netlink.recv(4096)
+    message_type, inode = struct.unpack_from("=4xH78xI", reply)
+    return int(inode) if message_type == SOCK_DIAG_BY_FAMILY else None
 
 
 def list_flows(sources: Iterable[str], destinations: Iterable[str], direction: str) -> list[Flow]:
