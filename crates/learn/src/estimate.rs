@@ -1,6 +1,6 @@
 //! What one site's networks say about one action at one state.
 
-use pessimist_nn::{Architecture, Matrix, Mlp};
+use pessimist_nn::{Architecture, Matrix, Mlp, Precision, Tape};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
@@ -15,9 +15,10 @@ pub fn create_critic_architecture(observation_count: usize, action_count: usize,
     create_architecture(observation_count, &settings.critic_widths, 2 * action_count)
 }
 
-/// The outputs are each logged action's mean, then the logarithm of each standard deviation.
+/// The outputs are each logged action's mean, then the logarithm of each standard deviation. Each action has 24
+/// units of its own in each hidden layer.
 pub fn create_behavior_architecture(observation_count: usize, action_count: usize) -> Architecture {
-    create_architecture(observation_count, &[48, 48], 2 * action_count)
+    create_architecture(observation_count, &[24 * action_count; 2], 2 * action_count)
 }
 
 #[inline]
@@ -65,7 +66,8 @@ impl<Parameters: AsRef<[f32]>> SiteNetworks<'_, Parameters> {
         actions: &Matrix,
         action_scaling: &Scaling,
     ) -> Vec<Estimate> {
-        let critics = self.critics.each_ref().map(|critic| predict_rows(critic, observations));
+        let mut tape = Tape::new(Precision::Bf16);
+        let critics = self.critics.each_ref().map(|critic| critic.predict(observations, &mut tape).clone());
         let behaviors = predict_rows(self.behavior, observations);
         let action_count = actions.column_count();
         let mut estimates = Vec::with_capacity(actions.as_slice().len());

@@ -3,13 +3,14 @@
 //! One round is [`SiteLearner::train_round`] at each site, then [`Probes::new`], [`score_upload`] for each upload and
 //! [`merge`] at the coordinator. `docs/method.md` explains the method.
 
+mod consensus;
 mod encoding;
 mod error;
 mod estimate;
 mod merge;
 mod mixture;
 mod model;
-mod preconditioner;
+
 mod probes;
 mod random;
 mod scaling;
@@ -28,6 +29,6 @@ pub use model::GlobalModel;
 pub use probes::Probes;
 pub use schedule::RoundPosition;
 pub use scores::{Scores, score_upload};
-pub use settings::{Method, Settings};
+pub use settings::{Ablation, Method, Settings};
 pub use site::{SiteLearner, infer_roles};
 pub use upload::{UploadLayout, get_upload_layout, read_local_policy, validate_upload};

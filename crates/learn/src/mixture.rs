@@ -14,8 +14,11 @@ use crate::training::predict_rows;
 const MAX_COMPONENT_COUNT: usize = 16;
 /// Bounds a mixture's size for tasks with many observations.
 const MAX_VALUE_COUNT: usize = 24_000;
-const SAMPLE_SIZE: usize = 3072;
-/// A cluster with fewer distinct rows is left out, since its mean would be close to a single row.
+/// The most rows that a mixture is fitted to.
+pub const SAMPLE_SIZE: usize = 3072;
+/// Widens each component when measuring distances, so that a constant column does not make them infinite.
+const BANDWIDTH: f64 = 0.15;
+/// A cluster with fewer rows is left out, since its mean would be close to a single row.
 const MIN_CLUSTER_SIZE: usize = 16;
 const ITERATION_COUNT: usize = 4;
 
@@ -141,12 +144,12 @@ impl Mixture {
         states
     }
 
-    /// Returns, for each of `states`, the squared Mahalanobis distance per observation to the nearest component,
-    /// after widening each component by `bandwidth`. It is about 1 or less for states that the mixture covers.
-    pub fn measure_distances(&self, states: &Matrix, bandwidth: f32) -> Vec<f32> {
+    /// Returns, for each of `states`, the squared Mahalanobis distance per observation to the nearest component.
+    /// It is about 1 or less for states that the mixture covers.
+    pub fn measure_distances(&self, states: &Matrix) -> Vec<f32> {
         let width = states.column_count();
         let mut distances = vec![f32::MAX; states.row_count()];
-        for whitening in self.components.iter().filter_map(|component| create_whitening(component, bandwidth)) {
+        for whitening in self.components.iter().filter_map(create_whitening) {
             for (distance, row) in distances.iter_mut().zip(predict_rows(&whitening, states).rows()) {
                 *distance = distance.min(row.iter().map(|value| value * value).sum::<f32>() / width as f32);
             }
@@ -156,11 +159,11 @@ impl Mixture {
 }
 
 /// Returns the linear map from a state to its standardized offset from `component`.
-fn create_whitening(component: &Component, bandwidth: f32) -> Option<Mlp> {
+fn create_whitening(component: &Component) -> Option<Mlp> {
     let width = component.mean.len();
     let get_entry = |row, column| component.get_factor_row(row).get(column).map_or(0.0, |&value| f64::from(value));
     let factor = DMatrix::from_fn(width, width, get_entry);
-    let factor = factorize_covariance(&factor * factor.transpose(), bandwidth.into())?;
+    let factor = factorize_covariance(&factor * factor.transpose(), BANDWIDTH)?;
     let inverse = factor.solve_lower_triangular(&DMatrix::identity(width, width))?;
     let bias = -&inverse * DVector::from_iterator(width, component.mean.iter().map(|&mean| f64::from(mean)));
     let parameters = inverse.transpose().iter().chain(&bias).map(|&value| value as f32).collect();
@@ -178,4 +181,24 @@ fn choose_centers(rows: &[&[f32]], count: usize, generator: &mut Generator) -> V
         centers.push(rows[generator.sample(distribution)].to_vec());
     }
     centers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::create_generator;
+
+    #[test]
+    fn a_mixture_keeps_correlations_and_holds_no_single_row() {
+        let generator = &mut create_generator(0, "test", 0);
+        let mut values: Vec<f32> = (0..2000).flat_map(|_| [sample_normal(generator); 2]).collect();
+        values.extend([50.0, -50.0]);
+        let mixture = Mixture::fit(&Matrix::from_vec(2001, 2, values), 2, generator);
+        assert_eq!(Mixture::from_values(&mixture.to_values(2), 2), mixture);
+        assert!(mixture.components.iter().all(|component| component.mean[0].abs() < 10.0));
+        let distances = mixture.measure_distances(&Matrix::from_slice(2, 2, &[1.0, 1.0, 1.0, -1.0]));
+        assert!(distances[0] < 1.0 && distances[1] > 10.0 * distances[0], "{distances:?}");
+        let samples = mixture.sample_states(160, generator);
+        assert!(samples.rows().filter(|state| (state[0] - state[1]).abs() < 0.1).count() >= 150);
+    }
 }

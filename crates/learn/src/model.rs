@@ -29,10 +29,17 @@ pub(crate) struct Header {
     pub is_calibrated: bool,
     /// Whether the policy has been initialized from the sites' behavior.
     pub is_started: bool,
-    /// The task's roles. The first merge fills in the missing ones.
-    pub roles: Vec<Option<Role>>,
+    /// How much each action influences each observation, row-major `[observations, actions]`. The first merge sets it.
+    pub influences: Option<Vec<f32>>,
     /// The range of the states that the fleet has logged.
     pub coverage: Option<Coverage>,
+}
+
+impl Header {
+    /// Returns the roles that the task declares.
+    pub fn list_roles(&self) -> Vec<Option<Role>> {
+        self.observations.iter().map(|observation| observation.role).collect()
+    }
 }
 
 impl GlobalModel {
@@ -52,7 +59,7 @@ impl GlobalModel {
             coordinates,
             is_calibrated: reference_log.is_some(),
             is_started: false,
-            roles: task.observations.iter().map(|observation| observation.role).collect(),
+            influences: None,
             coverage: None,
         };
         Ok(Self { network: create_network(architecture, &mut create_generator(settings.seed, "policy", 0)), header })
@@ -83,7 +90,7 @@ impl GlobalModel {
     }
 
     pub(crate) fn count_observations(&self) -> usize {
-        self.header.roles.len()
+        self.header.observations.len()
     }
 
     pub(crate) fn count_actions(&self) -> usize {
@@ -92,13 +99,16 @@ impl GlobalModel {
 
     /// Returns each action's minimum and maximum, normalized by `scaling`.
     pub(crate) fn get_action_limits(&self, scaling: &Scaling) -> Vec<[f32; 2]> {
-        let actions = self.header.actions.iter().enumerate();
-        actions.map(|(index, action)| [action.min, action.max].map(|raw| scaling.normalize_value(index, raw))).collect()
+        scaling.normalize_limits(&self.header.actions)
     }
 
     /// Returns the range of each observation that both the task and the fleet's logs allow, normalized by `scaling`.
-    pub(crate) fn get_observation_limits(&self, scaling: &Scaling) -> Vec<[f32; 2]> {
-        let (count, coverage) = (self.count_observations(), self.header.coverage.as_ref().map(Coverage::to_values));
+    /// The fleet's logs include those of `own_coverage`.
+    pub(crate) fn get_observation_limits(&self, scaling: &Scaling, own_coverage: Option<&Coverage>) -> Vec<[f32; 2]> {
+        let (count, coverage) = (
+            self.count_observations(),
+            Coverage::merge(self.header.coverage.iter().chain(own_coverage)).map(|union| union.to_values()),
+        );
         let get_limits = |(index, &Variable { min, max, .. }): (usize, &Variable)| {
             let [low, high] = coverage.as_ref().map_or([min, max], |bounds| [bounds[index], bounds[count + index]]);
             [low, high.max(low)].map(|raw| scaling.normalize_value(index, raw.min(max).max(min)))

@@ -7,8 +7,14 @@ use rand::RngExt;
 use crate::mixture::Mixture;
 use crate::model::check_log;
 use crate::random::{Generator, create_generator};
+use crate::site::complete_roles;
 use crate::step::{apply_limits, compute_actions};
-use crate::{Error, GlobalModel, MergeState, Settings};
+use crate::{Ablation, Error, GlobalModel, MergeState, Settings};
+
+/// The share of probes whose controlled observations are moved away from the policy's distribution.
+const WIDE_SHARE: f32 = 0.45;
+/// They move by up to this multiple of the difference between two draws from one component.
+const MAX_WIDE_FACTOR: f32 = 5.0;
 
 /// One round's probe states, with everything else that scoring and merging need. Equal arguments give equal probes.
 pub struct Probes {
@@ -39,9 +45,15 @@ impl Probes {
         }
         let generator = &mut create_generator(settings.seed, "probes", round);
         let observations = if !state.states.components.is_empty() {
-            let is_controlled = |&index: &usize| parent.header.roles[index] != Some(Role::Disturbance);
-            let controlled: Vec<usize> = (0..width).filter(is_controlled).collect();
-            let limits = parent.get_observation_limits(&coordinates.observation);
+            let roles = parent
+                .header
+                .influences
+                .as_ref()
+                .map(|influences| complete_roles(&parent.header.list_roles(), influences));
+            let controlled: Vec<usize> = (0..width)
+                .filter(|&index| roles.as_ref().is_none_or(|roles| roles[index] == Role::Controlled))
+                .collect();
+            let limits = parent.get_observation_limits(&coordinates.observation, None);
             sample_probes(&state.states, settings.probe_count, &controlled, &limits, settings, generator)
         } else if let Some(log) = reference_log {
             check_log(log, width, parent.count_actions())?;
@@ -74,9 +86,10 @@ pub(crate) fn sample_probes(
     generator: &mut Generator,
 ) -> Matrix {
     let mut states = mixture.sample_states(count, generator);
-    let others = mixture.sample_states((settings.x("wide", 0.45) * count as f32) as usize, generator);
+    let wide_share = if settings.is_ablated(Ablation::WideProbes) { 0.0 } else { settings.x("wide", WIDE_SHARE) };
+    let others = mixture.sample_states((wide_share * count as f32) as usize, generator);
     for (state, other) in states.rows_mut().zip(others.rows()) {
-        let factor = generator.random_range(0.5..settings.x("wide_factor", 5.0));
+        let factor = generator.random_range(0.5..MAX_WIDE_FACTOR);
         controlled.iter().for_each(|&index| state[index] += factor * (other[index] - state[index]));
     }
     apply_limits(&mut states, limits);

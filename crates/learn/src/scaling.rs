@@ -67,6 +67,14 @@ impl Scaling {
         }
     }
 
+    /// Returns each variable's normalized minimum and maximum.
+    pub fn normalize_limits(&self, variables: &[Variable]) -> Vec<[f32; 2]> {
+        let normalize = |(column, variable): (usize, &Variable)| {
+            [variable.min, variable.max].map(|raw| self.normalize_value(column, raw))
+        };
+        variables.iter().enumerate().map(normalize).collect()
+    }
+
     pub fn normalize_matrix(&self, raw: &Matrix) -> Matrix {
         let mut normalized = raw.clone();
         self.normalize_rows(normalized.as_mut_slice());
@@ -135,5 +143,28 @@ impl Coordinates {
         self.observation.convert_input_layer(&mut converted, &target.observation);
         self.action.convert_output_layer(&mut converted, &target.action);
         converted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::create_generator;
+    use crate::training::{create_architecture, predict_rows};
+
+    #[test]
+    fn a_converted_policy_gives_the_same_raw_actions() {
+        let create_coordinates = |shift: f32, factor: f32| Coordinates {
+            observation: Scaling { mean: vec![shift, 2.0], deviation: vec![factor, 3.0] },
+            action: Scaling { mean: vec![-shift], deviation: vec![2.0 * factor] },
+        };
+        let compute_action = |policy: &Mlp, coordinates: &Coordinates| {
+            let input = coordinates.observation.normalize_matrix(&Matrix::from_slice(1, 2, &[1.5, -4.0]));
+            coordinates.action.denormalize_value(0, predict_rows(policy, &input)[(0, 0)])
+        };
+        let (source, target) = (create_coordinates(1.0, 2.0), create_coordinates(-7.0, 0.3));
+        let policy = Mlp::new(create_architecture(2, &[5, 3], 1), &mut create_generator(0, "test", 0)).unwrap();
+        let converted = source.convert_policy(&policy, &target);
+        assert!((compute_action(&policy, &source) - compute_action(&converted, &target)).abs() < 1e-4);
     }
 }

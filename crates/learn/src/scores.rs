@@ -66,6 +66,6 @@ pub fn score_upload(bytes: &[u8], probes: &Probes) -> Result<Scores, Error> {
     }
     let logged_states = upload.summary.logged_states.clone();
     let logged_states = logged_states.normalize_states(&site.observation.get_conversion(&fleet.observation));
-    let state_distances = logged_states.measure_distances(&probes.observations, settings.x("bandwidth", 0.15));
+    let state_distances = logged_states.measure_distances(&probes.observations);
     Ok(Scores { estimates, state_distances, summary: upload.summary, policy })
 }

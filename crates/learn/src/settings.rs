@@ -7,7 +7,6 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::training::create_architecture;
 
 /// How the coordinator combines the uploads. All but the first are baselines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +41,42 @@ impl fmt::Display for Method {
     }
 }
 
+/// A part of the method that a benchmark can turn off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ablation {
+    /// Weighting a site by how near the policy's action is to its logged actions.
+    SupportWeights,
+    /// Weighting a site by how near a probe is to its logged states.
+    StateWeights,
+    /// Weighting a site by the agreement of its twins.
+    PrecisionWeights,
+    /// Excluding sites that differ from their peers.
+    Trust,
+    /// Moving toward the logged actions where the fleet has no data.
+    Fallback,
+    /// Probes away from the states that the policy visits.
+    WideProbes,
+    /// Repeating part of the last step.
+    Momentum,
+    /// Ranking several steps on the reference check after a refusal.
+    StepSearch,
+    /// Past observations and actions as inputs of the dynamics models.
+    Memory,
+    /// Whitening the inputs of the dynamics models.
+    Whitening,
+    /// Limiting actions at the bounds of the observations that they drive.
+    Saturation,
+    /// Subtracting the part of the reward that the disturbances predict.
+    RewardBaseline,
+    /// The penalty on rollouts that leave the fleet's logged range.
+    Barrier,
+    /// A row's age as an input of the dynamics models.
+    Recency,
+    /// Noise on the critics' inputs.
+    CriticJitter,
+}
+
 /// The defaults serve every task: each scale comes from the data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -64,7 +99,7 @@ pub struct Settings {
     pub rollout_length: usize,
     /// Gradient steps per round for each critic.
     pub critic_step_count: usize,
-    /// Gradient steps per round for the global policy. A local policy gets a quarter of them.
+    /// Gradient steps per round for the global policy. A local policy gets an eighth of them.
     pub policy_step_count: usize,
     /// States on which the critics are compared in each round.
     pub probe_count: usize,
@@ -76,6 +111,12 @@ pub struct Settings {
     pub pessimism: f32,
     /// `fedora` weights a site by `exp(value_temperature * standardized value)`.
     pub value_temperature: f32,
+    /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
+    /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
+    pub horizon_factor: f32,
+    /// Parts of the method to turn off, in order to measure them. Each one costs quality or robustness, so leave this
+    /// empty otherwise. `journal/ablations.md` has the figures.
+    pub ablations: Vec<Ablation>,
     /// Research parameters.
     pub x: std::collections::BTreeMap<String, f32>,
 }
@@ -89,16 +130,18 @@ impl Default for Settings {
             critic_widths: vec![64, 64],
             dynamics_widths: vec![96, 96],
             max_row_count: 160_000,
-            dynamics_step_count: 500,
+            dynamics_step_count: 800,
             rollout_count: 64,
             rollout_length: 256,
             critic_step_count: 300,
-            policy_step_count: 1000,
+            policy_step_count: 2000,
             probe_count: 4096,
             support_limit: 3.5,
-            step_size: 0.4,
+            step_size: 0.2,
             pessimism: 0.2,
             value_temperature: 2.0,
+            horizon_factor: 3.0,
+            ablations: Vec::new(),
             x: Default::default(),
         }
     }
@@ -107,6 +150,10 @@ impl Default for Settings {
 impl Settings {
     pub(crate) fn x(&self, name: &str, default: f32) -> f32 {
         self.x.get(name).copied().unwrap_or(default)
+    }
+
+    pub(crate) fn is_ablated(&self, part: Ablation) -> bool {
+        self.ablations.contains(&part)
     }
 
     pub fn validate(&self) -> Result<(), Error> {
@@ -119,7 +166,6 @@ impl Settings {
             if widths.is_empty() || widths.len() > 8 || widths.iter().any(|width| !(1..=2048).contains(width)) {
                 return refuse(format!("{name} must hold 1 to 8 widths between 1 and 2048, not {widths:?}"));
             }
-            create_architecture(1, widths, 1).validate()?;
         }
         for (name, value, range) in [
             ("max_row_count", self.max_row_count, 100..=30_000_000),
@@ -143,6 +189,9 @@ impl Settings {
             if !(0.0..=100.0).contains(&value) {
                 return refuse(format!("{name} must be between 0 and 100, not {value}"));
             }
+        }
+        if !(1.0..=1000.0).contains(&self.horizon_factor) {
+            return refuse(format!("horizon_factor must be between 1 and 1000, not {}", self.horizon_factor));
         }
         Ok(())
     }

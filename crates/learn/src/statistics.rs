@@ -53,3 +53,13 @@ pub fn compute_weighted_median(pairs: &mut [(f32, f32)]) -> f32 {
 pub fn compute_squared_distance(left: &[f32], right: &[f32]) -> f32 {
     left.iter().zip(right).map(|(left, right)| (left - right).powi(2)).sum()
 }
+
+/// Returns `None` if a vector is zero.
+pub fn compute_cosine(left: &[f32], right: &[f32]) -> Option<f32> {
+    let norms = compute_root_mean_square(left.iter().copied()) * compute_root_mean_square(right.iter().copied());
+    (norms > 0.0).then(|| compute_mean(left.iter().zip(right).map(|(left, right)| left * right)) / norms)
+}
+
+pub fn compute_norm(values: &[f32]) -> f32 {
+    values.iter().map(|value| value * value).sum::<f32>().sqrt()
+}

@@ -4,19 +4,21 @@ use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Precision, Tape}
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::preconditioner::PreconditionedAdam;
 use crate::random::Generator;
 use crate::scaling::Scaling;
 
 const BATCH_SIZE: usize = 128;
-/// Minibatches on which a preconditioner is measured.
-const BASIS_BATCH_COUNT: usize = 6;
 /// Adam starts without moments in each fit, so its first steps are shortened.
 const WARMUP_STEP_COUNT: f32 = 16.0;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.
 pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
     Architecture::new(input_width, hidden_widths, output_width).with_hidden_activation(Activation::Silu)
+}
+
+/// Returns the learning rate for a network whose widths are a setting. Wider layers need a lower one.
+pub fn scale_learning_rate(learning_rate: f32, network: &Architecture) -> f32 {
+    learning_rate * 64.0 / network.hidden_widths.iter().fold(64, |max, &width| width.max(max)) as f32
 }
 
 /// Returns a random network whose output starts at zero.
@@ -35,23 +37,13 @@ pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix
 pub struct Fit<'a> {
     pub step_count: usize,
     pub learning_rate: f32,
-    pub batch_size: usize,
-    pub precision: Precision,
-    /// Converges in far fewer steps, each of which costs more.
-    pub is_preconditioned: bool,
+
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
 impl Fit<'_> {
     pub fn new(step_count: usize, learning_rate: f32) -> Self {
-        Self {
-            step_count,
-            learning_rate,
-            batch_size: BATCH_SIZE,
-            precision: Precision::Bf16,
-            is_preconditioned: false,
-            should_stop: &|| false,
-        }
+        Self { step_count, learning_rate, should_stop: &|| false }
     }
 
     /// Trains `network` on uniformly drawn rows of `inputs`. `write_gradient(row, output, gradient)` writes the
@@ -63,36 +55,30 @@ impl Fit<'_> {
         generator: &mut Generator,
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
-        let (mut tape, mut rows, mut batch) = (Tape::new(self.precision), vec![0; self.batch_size], Matrix::default());
-        let mut output_gradient = Matrix::zeros(self.batch_size, network.architecture().output_width);
-        let mut compute_gradient = |network: &Mlp, parameter_gradient: &mut [f32]| {
+        let mut optimizer = Adam::new(network.parameters().len(), self.learning_rate);
+
+        let mut parameter_gradient = vec![0.0; network.parameters().len()];
+        let mut batch = Matrix::zeros(BATCH_SIZE, inputs.column_count());
+        let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.architecture().output_width);
+        let (mut tape, mut rows) = (Tape::new(Precision::Bf16), [0; BATCH_SIZE]);
+        for step in 0..self.step_count {
+            if (self.should_stop)() {
+                return;
+            }
             rows.fill_with(|| generator.random_range(0..inputs.row_count()));
             batch.gather_rows(inputs, &rows, inputs.column_count());
             let outputs = network.forward(&batch, &mut tape);
-            for ((&row, output), gradient) in rows.iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
+            for ((row, output), gradient) in rows.into_iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
                 write_gradient(row, output, gradient);
             }
-            network.backward(&mut tape, &output_gradient, Some(parameter_gradient), None);
-        };
-        let mut gradient = vec![0.0; network.parameters().len()];
-        let mut adam = Adam::new(gradient.len(), self.learning_rate);
-        let mut preconditioned = self.is_preconditioned.then(|| {
-            let mut gradients = vec![gradient.clone(); BASIS_BATCH_COUNT];
-            gradients.iter_mut().for_each(|gradient| compute_gradient(network, gradient));
-            PreconditionedAdam::new(network.architecture(), &gradients)
-        });
-        for step in (0..self.step_count).take_while(|_| !(self.should_stop)()) {
-            compute_gradient(network, &mut gradient);
+            network.backward(&mut tape, &output_gradient, Some(&mut parameter_gradient), None);
             let warmup = ((step + 1) as f32 / WARMUP_STEP_COUNT).min(1.0);
-            adam.learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
-            match &mut preconditioned {
-                Some(optimizer) => optimizer.apply_gradient(network.parameters_mut(), &gradient, adam.learning_rate),
-                None => adam.apply_gradient(network.parameters_mut(), &gradient),
-            }
+            optimizer.learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
+            optimizer.apply_gradient(network.parameters_mut(), &parameter_gradient);
         }
     }
 
-    /// Minimizes the squared error between the outputs and `targets`.
+    /// Minimizes the squared error between `targets` and as many outputs as it has columns.
     pub fn fit_targets(&self, network: &mut Mlp, inputs: &Matrix, targets: &Matrix, generator: &mut Generator) {
         self.train_network(network, inputs, generator, |row, output, gradient| {
             for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(targets.row(row)) {

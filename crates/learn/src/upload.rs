@@ -21,7 +21,7 @@ const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
 pub(crate) struct Summary {
     /// The site's coordinates, in which its networks and mixtures work.
     pub coordinates: Coordinates,
-    /// How much the actions influence each observation; zeros if the roles were already known.
+    /// How much each action influences each observation, row-major `[observations, actions]`.
     pub influences: Vec<f32>,
     pub coverage: Coverage,
     pub logged_states: Mixture,
@@ -92,7 +92,7 @@ impl<'a> Upload<&'a [f32]> {
                 observation: read_scaling("observation", &model.header.coordinates.observation)?,
                 action: read_scaling("action", &model.header.coordinates.action)?,
             },
-            influences: read_vector("influences", width)?,
+            influences: read_vector("influences", width * action_count)?,
             coverage: Coverage::from_values(&read_vector("coverage", Coverage::count_values(width))?),
             logged_states: read_mixture("logged_states")?,
             visited_states: read_mixture("visited_states")?,
@@ -152,7 +152,7 @@ pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
         ("observation_deviation", width),
         ("action_mean", action_count),
         ("action_deviation", action_count),
-        ("influences", width),
+        ("influences", width * action_count),
         ("coverage", Coverage::count_values(width)),
         ("logged_value", 1),
         ("policy_value", 1),

@@ -2,15 +2,27 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_nn::Mlp;
+use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
+use super::start::find_best_policy;
 use super::trust::{SiteRecord, update_trust};
 use super::{Contribution, MergeInput, SiteEvidence};
+use crate::consensus::{Consensus, Member};
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_quantile, compute_weighted_mean};
-use crate::step::{Consensus, Member, Step, StepState, compute_consensus, scale_learning_rate};
-use crate::training::Fit;
-use crate::{GlobalModel, Method};
+use crate::step::{Step, StepState};
+use crate::{Ablation, GlobalModel, Method};
+
+/// State distances count from this quantile over the sites, so that a few false claims do not set the reference.
+const NEAREST_QUANTILE: f32 = 0.03;
+/// A site's weight falls with this power of its state distance.
+const STATE_WEIGHT_POWER: f32 = 5.0;
+/// A `step_scale` below this follows a recent refusal.
+const SEARCH_STEP_SCALE: f32 = 0.6;
+/// The lengths of the alternative steps, relative to a full one.
+const SEARCH_LENGTHS: [f32; 3] = [0.3, 0.9, 2.7];
 
 pub struct Ensemble<'a> {
     input: MergeInput<'a>,
@@ -25,111 +37,123 @@ impl<'a> Ensemble<'a> {
         records: &mut BTreeMap<String, SiteRecord>,
         evidence: &mut [SiteEvidence],
     ) -> Self {
-        let (settings, action_count) = (&input.probes.settings, input.probes.actions.column_count());
-        let (members, near_distances) = create_members(input, records);
-
-        if settings.x("debug", 0.0) > 1.0 {
-            eprintln!(
-                "near {:?}",
-                [0.1, 0.5, 0.8, 0.9, 0.97].map(|q| compute_quantile(near_distances.iter().copied(), q))
-            );
-        }
-        let combine = |index: usize| {
-            let consensus = compute_consensus(
-                &members,
-                index / action_count,
-                index % action_count,
-                near_distances[index / action_count],
-                settings,
-            );
-            let slopes = || input.contributions.iter().flat_map(|site| site.scores.estimates[index].slopes);
-            match settings.method {
-                // The least advantage of a step up is the least slope, and of a step down the greatest.
-                Method::EnsembleMin => {
-                    let (min, max) = (slopes().fold(f32::MAX, f32::min), slopes().fold(f32::MIN, f32::max));
-                    Consensus { lower_bound: min.max(0.0) + max.min(0.0), ..consensus }
-                }
-                Method::EnsembleMean => {
-                    let slope = compute_mean(slopes());
-                    Consensus { slope, lower_bound: slope, ..consensus }
-                }
-                _ => consensus,
-            }
-        };
-        let consensus: Vec<Consensus> =
-            (0..input.probes.actions.as_slice().len()).into_par_iter().map(combine).collect();
-        if settings.method == Method::Ensemble {
-            update_trust(input, &members, &consensus, records, evidence);
-        }
+        let count_flags = |evidence: &[SiteEvidence]| evidence.iter().filter(|evidence| evidence.flagged).count();
+        let flag_count = count_flags(evidence);
+        let consensus = combine_critics(input, records, evidence);
+        // A site that this round exposed must not shape this round's step.
+        let consensus =
+            if count_flags(evidence) > flag_count { combine_critics(input, records, evidence) } else { consensus };
         Self { input, consensus }
     }
 
+    /// After a refusal, a shorter copy of the refused step would often be refused too. So the reference check then
+    /// ranks it against a few steps of other lengths, each in a random subset of the actions.
     pub fn improve_policy(&self, model: &mut GlobalModel, state: &mut StepState, generator: &mut Generator) {
-        let MergeInput { probes, contributions, step_scale, position, .. } = self.input;
-        let settings = &probes.settings;
+        let (MergeInput { probes, step_scale, check, .. }, action_count) = (self.input, model.count_actions());
+        let check =
+            check.filter(|_| step_scale < SEARCH_STEP_SCALE && !probes.settings.is_ablated(Ablation::StepSearch));
+        let mut variants = vec![vec![step_scale; action_count]];
+        if check.is_some() {
+            variants.extend(SEARCH_LENGTHS.map(|length| {
+                let mut scales: Vec<f32> =
+                    (0..action_count).map(|_| length * f32::from(generator.random_bool(0.5))).collect();
+                scales[generator.random_range(0..action_count)] = length;
+                scales
+            }));
+        }
+        let seed = generator.random();
+        let take_step =
+            |scales: &Vec<f32>| self.take_step(model, state.clone(), scales, &mut Generator::from_seed(seed));
+        let mut results: Vec<(Mlp, StepState)> = variants.par_iter().map(take_step).collect();
+        let policies: Vec<&Mlp> = results.iter().map(|(policy, _)| policy).collect();
+        let best = check.map_or(0, |check| find_best_policy(&policies, model, check));
+        (model.network, *state) = results.swap_remove(best);
+    }
+
+    fn take_step(
+        &self,
+        model: &GlobalModel,
+        mut state: StepState,
+        step_scales: &[f32],
+        generator: &mut Generator,
+    ) -> (Mlp, StepState) {
+        let MergeInput { probes, contributions, position, .. } = self.input;
         let step = Step {
             observations: &probes.observations,
             actions: &probes.actions,
             consensus: &self.consensus,
             action_limits: &model.get_action_limits(&model.header.coordinates.action),
-            required_support: settings.x("required", 0.03) * (contributions.len() as f32).sqrt(),
-            step_scale,
+            site_count: contributions.len(),
+            step_scales,
             position,
-            settings,
+            settings: &probes.settings,
         };
-        let learning_rate = scale_learning_rate(settings.x("policy_rate", 2e-3), model.network.architecture());
-        step.improve_policy(
-            &mut model.network,
-            state,
-            Fit {
-                is_preconditioned: settings.x("soap_policy", 0.0) > 0.0,
-                ..Fit::new(settings.policy_step_count, learning_rate)
-            },
-            generator,
-        );
+        let mut policy = model.network.clone();
+        step.improve_policy(&mut policy, &mut state, probes.settings.policy_step_count, &|| false, generator);
+        (policy, state)
     }
 }
 
-fn create_members<'a>(input: MergeInput<'a>, records: &BTreeMap<String, SiteRecord>) -> (Vec<Member<'a>>, Vec<f32>) {
-    let (probes, contributions) = (input.probes, input.contributions);
+fn combine_critics(
+    input: MergeInput,
+    records: &mut BTreeMap<String, SiteRecord>,
+    evidence: &mut [SiteEvidence],
+) -> Vec<Consensus> {
+    let MergeInput { probes, contributions, .. } = input;
     let (settings, action_count) = (&probes.settings, probes.actions.column_count());
-    // Distances count from the sites that cover a probe well. A quantile, so that a few false claims do not set it.
-    let trusted: Vec<_> =
-        contributions.iter().filter(|site| !records.get(site.site).is_some_and(SiteRecord::is_flagged)).collect();
-    let get_near_distance = |probe| {
-        compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), settings.x("near", 0.03))
-    };
-    let near_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_near_distance).collect();
-    let power = settings.x("state_power", 8.0);
-    let create_member = |contribution: &Contribution<'a>| {
-        let distances = contribution.scores.state_distances.iter().zip(&near_distances);
-        let record = records.get(contribution.site);
-        Member {
-            estimates: &contribution.scores.estimates,
-            state_weights: distances.map(|(own, near)| ((0.5 + near) / (0.5 + own)).min(1.0).powf(power)).collect(),
-            precisions: vec![1.0; action_count],
-            trust: record.map_or(1.0, SiteRecord::get_trust) / (1.0 + contribution.staleness as f32).sqrt(),
-            slope_factor: 1.0,
-        }
-    };
-    let mut members: Vec<Member> = contributions.par_iter().map(create_member).collect();
-    // The twins' disagreement estimates a site's error. No site gets more than twice the median's precision.
-    let (cross, sharpness) = (settings.x("cross", 0.3), settings.x("sharpness", 1.0));
-    for action in 0..action_count {
-        let measure_variance = |member: &Member| {
-            let estimates = member.estimates.iter().skip(action).step_by(action_count).enumerate();
-            compute_weighted_mean(estimates.map(|(probe, estimate)| {
-                (
-                    (estimate.slopes[0] - estimate.slopes[1]).powi(2),
-                    member.compute_support(probe, action, cross, sharpness),
-                )
-            }))
-        };
-        let variances: Vec<f32> = members.par_iter().map(measure_variance).collect();
-        let typical = settings.x("precision_floor", 1.0) * compute_median(variances.iter().copied()) + 1e-30;
-        for (member, variance) in members.iter_mut().zip(variances) {
-            member.precisions[action] = typical / (typical + variance);
-        }
+    let get_trust = |site: &Contribution| records.get(site.site).map_or(1.0, SiteRecord::get_trust);
+    let trusted: Vec<&Contribution> = contributions.iter().filter(|site| get_trust(site) > 0.0).collect();
+    let get_distance =
+        |probe| compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), NEAREST_QUANTILE);
+    let fleet_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_distance).collect();
+
+    let power =
+        if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { settings.x("state_power", STATE_WEIGHT_POWER) };
+    let members = contributions.par_iter().map(|site| {
+        let distances = site.scores.state_distances.iter().zip(&fleet_distances);
+        let state_weights: Vec<f32> =
+            distances.map(|(own, fleet)| ((0.5 + fleet) / (0.5 + own)).min(1.0).powf(power)).collect();
+        let trust = get_trust(site) / (1.0 + site.staleness as f32).sqrt();
+        Member::new(&site.scores.estimates, &state_weights, trust, settings)
+    });
+    let mut members: Vec<Member> = members.collect();
+    if !settings.is_ablated(Ablation::PrecisionWeights) {
+        (0..action_count).for_each(|action| estimate_precisions(&mut members, action));
     }
-    (members, near_distances)
+
+    let combine = |index: usize| {
+        let consensus = Consensus::new(&members, index, fleet_distances[index / action_count], settings);
+        let slopes = || members.iter().flat_map(|member| member.estimates[index].slopes);
+        let lower_bound = match settings.method {
+            // The least advantage of a step up comes from the least slope, and of a step down from the greatest.
+            Method::EnsembleMin => {
+                slopes().fold(f32::MAX, f32::min).max(0.0) + slopes().fold(f32::MIN, f32::max).min(0.0)
+            }
+            Method::EnsembleMean => compute_mean(slopes()),
+            _ => consensus.lower_bound,
+        };
+        Consensus { lower_bound, ..consensus }
+    };
+    let consensus: Vec<Consensus> = (0..probes.actions.as_slice().len()).into_par_iter().map(combine).collect();
+    if settings.method == Method::Ensemble && !settings.is_ablated(Ablation::Trust) {
+        update_trust(&members, &consensus, records, evidence);
+    }
+    consensus
+}
+
+/// The twins' disagreement estimates a site's error. No site gets more than twice the median's precision, so little
+/// is gained by uploading one critic twice.
+fn estimate_precisions(members: &mut [Member], action: usize) {
+    let measure_variance = |member: &Member| {
+        let pairs = member.estimates.iter().zip(&member.supports).skip(action).step_by(member.precisions.len());
+        compute_weighted_mean(
+            pairs.map(|(estimate, &support)| ((estimate.slopes[0] - estimate.slopes[1]).powi(2), support)),
+        )
+    };
+    let variances: Vec<f32> = members.par_iter().map(measure_variance).collect();
+    let typical = compute_median(variances.iter().copied()) + f32::MIN_POSITIVE;
+    members
+        .iter_mut()
+        .zip(variances)
+        .for_each(|(member, variance)| member.precisions[action] = typical / (typical + variance));
 }

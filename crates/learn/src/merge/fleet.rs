@@ -10,12 +10,14 @@ use crate::estimate::MAX_INPUT;
 use crate::mixture::{Component, Mixture};
 use crate::random::Generator;
 use crate::scaling::{Coordinates, Scaling};
-use crate::site::complete_roles;
 use crate::statistics::{compute_median, compute_quantile};
 use crate::upload::Summary;
 
 /// Bounds the size of the merge state.
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
+
+/// The share of probes that come from logged states.
+const LOGGED_SHARE: f32 = 0.1;
 
 pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], model: &mut GlobalModel) {
     let summaries = contributions.iter().zip(evidence).filter(|(_, evidence)| !evidence.flagged);
@@ -34,15 +36,11 @@ pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], 
     }
     // A site that never explores measures no influence, so an upper quantile decides.
     let get_influence = |index| compute_quantile(summaries.iter().map(|summary| summary.influences[index]), 0.7);
-    let influences: Vec<f32> = (0..header.roles.len()).map(get_influence).collect();
-    if header.roles.contains(&None) && std::env::var("DEBUG_ROLES").is_ok() {
-        eprintln!("influences {influences:.4?}");
-    }
-    header.roles = complete_roles(&header.roles, &influences).into_iter().map(Some).collect();
+    header.influences.get_or_insert_with(|| (0..summaries[0].influences.len()).map(get_influence).collect());
     header.coverage = Coverage::merge(summaries.iter().map(|summary| &summary.coverage).chain(&header.coverage));
 }
 
-/// Adds the typical variance within a site to the variance between sites, using medians against outliers.
+/// Adds the typical variance within a site to the variance between sites, using quantiles against outliers.
 fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scaling) -> Scaling {
     let scalings = || summaries.iter().map(|summary| get_scaling(summary));
     let pool_column = |column: usize| {
@@ -63,21 +61,18 @@ pub fn pool_states(
     model: &GlobalModel,
     generator: &mut Generator,
 ) -> Mixture {
-    let settings = &input.probes.settings;
     let (mut components, mut weights): (Vec<Component>, Vec<f32>) = Default::default();
     for (contribution, evidence) in input.contributions.iter().zip(evidence) {
         let summary = &contribution.scores.summary;
         let conversion = summary.coordinates.observation.get_conversion(&model.header.coordinates.observation);
-        let logged_share = settings.x("logged_share", 0.1);
-        for (mixture, share) in [(&summary.logged_states, logged_share), (&summary.visited_states, 1.0 - logged_share)]
+
+        for (mixture, share) in [(&summary.logged_states, LOGGED_SHARE), (&summary.visited_states, 1.0 - LOGGED_SHARE)]
         {
             let mixture = mixture.clone().normalize_states(&conversion);
             // The square root favors rare states, where a policy can lose the most.
             let total: f32 = mixture.components.iter().map(|component| component.weight.sqrt()).sum();
             for component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT)) {
-                weights.push(
-                    share * evidence.weight.powf(settings.x("pool_power", 0.5)) * component.weight.sqrt() / total,
-                );
+                weights.push(share * (evidence.weight * component.weight).sqrt() / total);
                 components.push(component);
             }
         }

@@ -58,7 +58,7 @@ pub struct MergeInput<'a> {
     /// Shortens the step after refusals; from 0 to 1.
     pub step_scale: f32,
     pub position: RoundPosition,
-    /// Ranks a few starting policies, once. Nothing is trained on it, and the gate is the caller's.
+    /// Ranks a few starting policies, and a few steps after a refusal. Nothing is trained on it, and the gate is the caller's.
     pub check: Option<ReferenceCheck<'a>>,
 }
 
@@ -89,7 +89,11 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
     }
     for Contribution { site, scores, .. } in contributions {
         if (scores.estimates.len(), scores.state_distances.len(), scores.summary.influences.len())
-            != (probes.actions.as_slice().len(), probes.actions.row_count(), probes.parent.count_observations())
+            != (
+                probes.actions.as_slice().len(),
+                probes.actions.row_count(),
+                probes.parent.count_observations() * probes.parent.count_actions(),
+            )
         {
             return Err(Error::Malformed(format!("the scores of site {site:?} are for other probes")));
         }
@@ -111,11 +115,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         Method::Fedavg | Method::Fedora if input.position.is_warmup() => {}
         Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
-            let flags: Vec<bool> = evidence.iter().map(|evidence| evidence.flagged).collect();
-            let mut ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
-            if evidence.iter().zip(flags).any(|(evidence, was_flagged)| evidence.flagged && !was_flagged) {
-                ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
-            }
+            let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
             if !input.position.is_warmup() {
                 ensemble.improve_policy(&mut model, &mut state.step, generator);
             }

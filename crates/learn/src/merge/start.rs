@@ -7,8 +7,7 @@ use super::{MergeInput, ReferenceCheck};
 use crate::GlobalModel;
 use crate::random::Generator;
 use crate::statistics::compute_median;
-use crate::step::scale_learning_rate;
-use crate::training::Fit;
+use crate::training::{Fit, scale_learning_rate};
 
 /// The number of local policies that the reference check ranks in one merge.
 pub const CANDIDATE_COUNT: usize = 6;

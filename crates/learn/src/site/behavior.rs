@@ -2,54 +2,128 @@
 
 use pessimist_nn::{Matrix, Mlp};
 
-use super::transitions::{Columns, Transitions};
+use super::transitions::{Columns, Successor, Transitions};
+use crate::Settings;
 use crate::estimate::{create_behavior_architecture, read_behavior_deviation};
 use crate::random::Generator;
-use crate::step::scale_learning_rate;
-use crate::training::{Fit, create_architecture, create_network};
+use crate::statistics::compute_mean;
+use crate::step::{compute_action_error, compute_actions};
+use crate::training::{Fit, create_architecture, create_network, scale_learning_rate};
+
+const CLONING_PASS_COUNT: usize = 12;
 
 /// Fits the mean and the standard deviation of each logged action, which define where the site has support.
 ///
-/// If the task has disturbances, the model sees only those. Controlled observations echo earlier actions, so a model
-/// that saw them would call any slow drift of the policy supported.
-pub fn fit_behavior(transitions: &Transitions, columns: &Columns, generator: &mut Generator) -> Mlp {
-    let visible = if columns.disturbances.is_empty() { &columns.controlled } else { &columns.disturbances };
-    let architecture = create_behavior_architecture(columns.observation_count, columns.action_count);
-    let input_layer = architecture.layers().next().expect("a network has a layer");
-    let mut network = create_network(architecture, generator);
+/// An action's model does not see its `echoes`, or it would call any slow drift of the policy supported. So each
+/// action gets its own network, and the result holds them side by side.
+pub fn fit_behavior(transitions: &Transitions, columns: &Columns, echoes: &[bool], generator: &mut Generator) -> Mlp {
+    let Columns { observation_count, action_count, .. } = *columns;
+    let architecture = create_behavior_architecture(observation_count, action_count);
+    let mut parameters = vec![0.0; architecture.count_parameters()];
+    for action in 0..action_count {
+        let visible: Vec<usize> =
+            (0..observation_count).filter(|index| !echoes[index * action_count + action]).collect();
+        let part = fit_action(transitions, columns, action, &visible, generator);
+        for (depth, (source, target)) in part.architecture().layers().zip(architecture.layers()).enumerate() {
+            let is_output = depth == architecture.hidden_widths.len();
+            let first_input = if depth == 0 { 0 } else { action * source.input_width };
+            for (unit, weights) in part.parameters()[source.weight_range()].chunks_exact(source.input_width).enumerate()
+            {
+                let row = if is_output { unit * action_count + action } else { action * source.output_width + unit };
+                let start = target.weight_range().start + row * target.input_width + first_input;
+                parameters[start..][..weights.len()].copy_from_slice(weights);
+                parameters[target.bias_range().start + row] = part.parameters()[source.bias_range().start + unit];
+            }
+        }
+    }
+    Mlp::from_parameters(architecture, parameters).expect("the length comes from the architecture")
+}
+
+/// Maximizes the likelihood of one action, given the `visible` observations. The others get zero weights.
+fn fit_action(
+    transitions: &Transitions,
+    columns: &Columns,
+    action: usize,
+    visible: &[usize],
+    generator: &mut Generator,
+) -> Mlp {
+    let mut network = create_network(create_behavior_architecture(columns.observation_count, 1), generator);
+    let input_layer = network.architecture().layers().next().expect("a network has a layer");
     for row in network.parameters_mut()[input_layer.weight_range()].chunks_exact_mut(input_layer.input_width) {
         row.iter_mut().enumerate().filter(|(input, _)| !visible.contains(input)).for_each(|(_, weight)| *weight = 0.0);
     }
-
     let observations = transitions.get_observations(columns.observation_count, visible);
-    let fit = Fit::new(get_step_count(transitions), 8e-3);
+    let actions: Vec<f32> =
+        transitions.inputs.rows().map(|input| input[columns.get_actions().start + action]).collect();
+    let fit = Fit::new(get_step_count(transitions), 1e-2);
     fit.train_network(&mut network, &observations, generator, |row, output, gradient| {
-        for (index, action) in transitions.inputs.row(row)[columns.get_actions()].iter().enumerate() {
-            let score = (output[index] - action) / read_behavior_deviation(output, index);
-            gradient[index] = score.clamp(-5.0, 5.0);
-            gradient[columns.action_count + index] = 0.2 * (1.0 - score * score).max(-25.0);
-        }
+        let score = (output[0] - actions[row]) / read_behavior_deviation(output, 0);
+        (gradient[0], gradient[1]) = (score.clamp(-5.0, 5.0), 0.2 * (1.0 - score * score).max(-25.0));
     });
     network
 }
 
-/// Fits a policy to the logged actions, with at most `max_step_count` gradient steps.
+/// Fits a policy to the logged actions.
+///
+/// An operator's deviations from its rule persist and move the state, so a plain regression weakens or reverses the
+/// rule's feedback. Each pass therefore removes from the targets the part of the deviation that the previous row
+/// predicts (Cochrane and Orcutt, 1949).
 pub fn clone_policy(
     transitions: &Transitions,
     columns: &Columns,
-    widths: &[usize],
-    max_step_count: usize,
+    action_limits: &[[f32; 2]],
+    settings: &Settings,
     generator: &mut Generator,
 ) -> Mlp {
     let Columns { observation_count, action_count, .. } = *columns;
-    let mut network = create_network(create_architecture(observation_count, widths, action_count), generator);
+    let mut network =
+        create_network(create_architecture(observation_count, &settings.policy_widths, action_count), generator);
     let observations = transitions.get_observations(observation_count, &Vec::from_iter(0..observation_count));
     let get_action = |row, index| transitions.inputs[(row, columns.get_actions().start + index)];
     let actions = Matrix::from_fn(transitions.count_rows(), action_count, get_action);
-    let fit =
-        Fit::new(get_step_count(transitions).min(max_step_count), scale_learning_rate(8e-3, network.architecture()));
-    fit.fit_targets(&mut network, &observations, &actions, generator);
+    let step_count = (2 * get_step_count(transitions).min(2 * settings.policy_step_count)).div_ceil(CLONING_PASS_COUNT);
+    let mut targets = actions.clone();
+    for pass in 0..CLONING_PASS_COUNT {
+        if pass > 0 {
+            let predictions = compute_actions(&network, &observations, action_limits);
+            targets = remove_persistent_deviations(&actions, &predictions, transitions, action_limits);
+        }
+        let learning_rate =
+            scale_learning_rate(1e-2 * (1.0 - pass as f32 / CLONING_PASS_COUNT as f32), network.architecture());
+        Fit::new(step_count, learning_rate).train_network(
+            &mut network,
+            &observations,
+            generator,
+            |row, output, gradient| {
+                for (index, &target) in targets.row(row).iter().enumerate() {
+                    gradient[index] = compute_action_error(output[index], target, action_limits[index]);
+                }
+            },
+        );
+    }
     network
+}
+
+/// Subtracts from `actions` the autoregressive forecast of their deviations from `predictions`.
+fn remove_persistent_deviations(
+    actions: &Matrix,
+    predictions: &Matrix,
+    transitions: &Transitions,
+    action_limits: &[[f32; 2]],
+) -> Matrix {
+    let mut targets = actions.clone();
+    let list_rows = || (1..actions.row_count()).filter(|row| transitions.successors[row - 1] == Successor::NextRow);
+    for (action, &[min, max]) in action_limits.iter().enumerate() {
+        let get_deviation = |row| actions[(row, action)] - predictions[(row, action)];
+        let covariance = compute_mean(list_rows().map(|row| get_deviation(row) * get_deviation(row - 1)));
+        let variance = compute_mean(list_rows().map(|row| get_deviation(row - 1).powi(2))) + 1e-12;
+        let persistence = (covariance / variance).clamp(0.0, 0.95);
+        // An action at a limit does not show its deviation.
+        for row in list_rows().filter(|&row| min < actions[(row, action)] && actions[(row, action)] < max) {
+            targets[(row, action)] = (actions[(row, action)] - persistence * get_deviation(row - 1)).clamp(min, max);
+        }
+    }
+    targets
 }
 
 /// A small log gets fewer steps, against overfitting.

@@ -9,16 +9,23 @@
 use pessimist_nn::{Matrix, Mlp};
 use serde::{Deserialize, Serialize};
 
-use super::rollout::take_columns;
-use super::targets::{Targets, count_value_columns};
+use super::rollout::{Simulator, Step, take_columns};
+use super::targets::{Bootstrap, Targets, compute_targets, count_value_columns};
 use super::transitions::Columns;
-use crate::Settings;
 use crate::estimate::create_critic_architecture;
-use crate::random::Generator;
+use crate::random::{Generator, sample_normal};
 use crate::scaling::Scaling;
-use crate::statistics::{compute_mean, compute_root_mean_square};
-use crate::step::scale_learning_rate;
-use crate::training::{Fit, ScaledNetwork, create_architecture};
+use crate::statistics::{compute_mean, compute_norm, compute_root_mean_square};
+use crate::training::{Fit, ScaledNetwork, create_architecture, scale_learning_rate};
+use crate::{Ablation, Settings};
+
+/// The noise on the advantage stream's inputs, in standard deviations. It keeps the critic smooth just outside this
+/// site's states, where the probes from other sites lie.
+const INPUT_JITTER: f32 = 0.04;
+/// Slope errors beyond this many typical slopes count linearly.
+const HUBER_LIMIT: f32 = 5.0;
+/// State derivatives are clipped at this multiple of the last round's mean norm.
+const CLIP_FACTOR: f32 = 10.0;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Critic {
@@ -27,7 +34,7 @@ pub struct Critic {
     /// The slopes, then the curvatures.
     advantage: ScaledNetwork,
     /// The mean norm of the last targets' state derivatives.
-    typical_norm: Option<f32>,
+    typical_norm: f32,
 }
 
 impl Critic {
@@ -35,73 +42,74 @@ impl Critic {
         let value = create_architecture(columns.count_state_columns(), &[64, 64], count_value_columns(columns));
         let advantage = create_critic_architecture(columns.observation_count, columns.action_count, settings);
         let (value, advantage) = (ScaledNetwork::new(value, generator), ScaledNetwork::new(advantage, generator));
-        Self { value, advantage, typical_norm: None }
-    }
-
-    pub fn get_value_network(&self) -> Mlp {
-        self.value.get_raw_network()
+        Self { value, advantage, typical_norm: f32::INFINITY }
     }
 
     pub fn get_advantage_network(&self) -> Mlp {
         self.advantage.get_raw_network()
     }
 
-    /// Returns the limit for the state derivatives of the next targets.
-    pub fn get_max_norm(&self, discount: f32, settings: &Settings) -> f32 {
-        let ceiling = settings.x("hard_clip", 2.0) / (1.0 - discount);
-        self.typical_norm.map_or(ceiling, |norm| ceiling.min(settings.x("clip", 10.0) * norm))
+    /// Learns from one batch of rollouts, and returns their targets. `max_norm` bounds the state derivatives.
+    pub fn fit_rollouts(
+        &mut self,
+        simulator: &Simulator,
+        steps: &[Step],
+        max_norm: f32,
+        fit: Fit,
+        generator: &mut Generator,
+    ) -> Targets {
+        let (bootstrap, max_norm) = (Bootstrap::choose(simulator), max_norm.min(CLIP_FACTOR * self.typical_norm));
+        let targets = compute_targets(simulator, steps, &self.value.get_raw_network(), bootstrap, max_norm);
+        self.typical_norm = compute_mean(targets.values.rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
+        self.fit_values(&targets, bootstrap, fit, generator);
+        self.fit_slopes(&targets, simulator, fit, generator);
+        targets
     }
 
-    pub fn fit_targets(
-        &mut self,
-        targets: &Targets,
-        columns: &Columns,
-        fit: Fit,
-        settings: &Settings,
-        generator: &mut Generator,
-    ) {
-        let norms = targets.values.rows().map(|row| row[1..].iter().map(|value| value * value).sum::<f32>().sqrt());
-        self.typical_norm = Some(compute_mean(norms) + 1e-6);
-        let huber = settings.x("critic_huber", 5.0);
-
+    fn fit_values(&mut self, targets: &Targets, bootstrap: Bootstrap, fit: Fit, generator: &mut Generator) {
         let mut scaling = Scaling::fit(targets.values.as_slice(), &self.value.output_scaling);
         scaling.deviation.iter_mut().for_each(|deviation| *deviation += 1e-6);
         let values = scaling.normalize_matrix(&targets.values);
         self.value.set_output_scaling(scaling);
-        let value_fit = Fit { step_count: fit.step_count.div_ceil(2), ..fit };
-        let derivative_weight = 1.0 - settings.x("from_value", 0.0);
-        let value_fit =
-            Fit { step_count: (value_fit.step_count as f32 * settings.x("value_steps", 1.0)) as usize, ..value_fit };
-        value_fit.train_network(&mut self.value.network, &targets.states, generator, |row, output, gradient| {
-            for (column, (gradient, target)) in gradient.iter_mut().zip(values.row(row)).enumerate() {
-                *gradient = (output[column] - target) * if column == 0 { 1.0 } else { derivative_weight };
-            }
-        });
-
-        let action_count = columns.action_count;
-        let measure_columns = |matrix: &Matrix| -> Vec<f32> {
-            (0..action_count).map(|at| compute_root_mean_square(matrix.rows().map(|row| row[at])) + 1e-6).collect()
+        // A value that is differentiated has to be accurate, so it gets more steps and the whole network.
+        let (step_count, column_count) = match bootstrap {
+            Bootstrap::PredictedDerivative => (fit.step_count.div_ceil(2), values.column_count()),
+            Bootstrap::DifferentiatedValue => (fit.step_count * 3 / 2, 1),
         };
-        let noise_units = measure_columns(&targets.noise);
-        let slope_units: Vec<f32> = (0..action_count)
-            .map(|at| 1.5 * compute_mean(targets.slopes.rows().map(|row| row[at].abs())) + 1e-6)
-            .collect();
-        let curvature_units = slope_units.iter().zip(&noise_units).map(|(slope, noise)| slope / noise.max(1e-3));
+        Fit { step_count, ..fit }.fit_targets(
+            &mut self.value.network,
+            &targets.states,
+            &take_columns(&values, column_count),
+            generator,
+        );
+    }
+
+    /// Regresses each slope target on the state and on the exploration noise, whose coefficient is the curvature.
+    fn fit_slopes(&mut self, targets: &Targets, simulator: &Simulator, fit: Fit, generator: &mut Generator) {
+        let Columns { observation_count, action_count, .. } = *simulator.columns;
+        let get_column = |matrix: &Matrix, action| matrix.rows().map(|row| row[action]).collect::<Vec<f32>>();
+        let measure_slopes =
+            |action| 1.5 * compute_mean(get_column(&targets.slopes, action).into_iter().map(f32::abs)) + 1e-6;
+        let measure_noise = |action| compute_root_mean_square(get_column(&targets.noise, action)).max(1e-3);
+        let (slope_units, noise_units): (Vec<f32>, Vec<f32>) =
+            (0..action_count).map(|at| (measure_slopes(at), measure_noise(at))).unzip();
+        let curvature_units = slope_units.iter().zip(&noise_units).map(|(slope, noise)| slope / noise);
         let deviation = slope_units.iter().copied().chain(curvature_units).collect();
         self.advantage.set_output_scaling(Scaling { mean: vec![0.0; 2 * action_count], deviation });
-        let mut observations = take_columns(&targets.states, columns.observation_count);
-        let jitter = settings.x("critic_jitter", 0.2);
-        if jitter > 0.0 {
-            observations.as_mut_slice().iter_mut().for_each(|x| *x += jitter * crate::random::sample_normal(generator));
+
+        let mut observations = take_columns(&targets.states, observation_count);
+        if !simulator.settings.is_ablated(Ablation::CriticJitter) {
+            let jitter = simulator.settings.x("critic_jitter", INPUT_JITTER);
+            observations.as_mut_slice().iter_mut().for_each(|value| *value += jitter * sample_normal(generator));
         }
-        let fit = Fit { is_preconditioned: settings.x("soap_critic", 0.0) > 0.0, ..fit };
         let fit =
             Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };
         fit.train_network(&mut self.advantage.network, &observations, generator, |row, output, gradient| {
             for action in 0..action_count {
-                let offset = targets.noise[(row, action)] / noise_units[action].max(1e-3);
+                let offset = targets.noise[(row, action)] / noise_units[action];
                 let slope = output[action] - output[action_count + action] * offset;
-                let error = (slope - targets.slopes[(row, action)] / slope_units[action]).clamp(-huber, huber);
+                let error =
+                    (slope - targets.slopes[(row, action)] / slope_units[action]).clamp(-HUBER_LIMIT, HUBER_LIMIT);
                 (gradient[action], gradient[action_count + action]) = (error, -error * offset);
             }
         });

@@ -9,13 +9,20 @@ use pessimist_nn::{Architecture, Matrix, Mlp};
 use serde::{Deserialize, Serialize};
 
 use super::transitions::{Columns, Successor, Transitions};
-use crate::Settings;
 use crate::random::Generator;
 use crate::scaling::Scaling;
 use crate::statistics::{compute_mean, compute_root_mean_square};
 use crate::training::{Fit, create_architecture, create_network, predict_rows};
+use crate::{Ablation, Settings};
 
 const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
+const RIDGE: f64 = 1e-3;
+/// Whitening amplifies no direction of the inputs more than one with this variance.
+const WHITENING_FLOOR: f64 = 0.005;
+/// Errors beyond this many standard deviations count linearly. Cliffs are rare, so a low limit would hide them.
+const HUBER_LIMIT: f32 = 5.0;
+/// The weight of the termination loss, whose positive examples are rare.
+const TERMINAL_WEIGHT: f32 = 3.0;
 
 /// The terms that the twins share.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,18 +50,24 @@ impl Trend {
         let mut baseline = create_network(create_architecture(columns.observation_count, &[64, 64], 1), generator);
         *baseline.parameters_mut().last_mut().expect("the output has a bias") = mean_reward;
         let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
-        if !columns.disturbances.is_empty() && settings.x("baseline", 1.0) > 0.0 {
+        if !columns.disturbances.is_empty() && !settings.is_ablated(Ablation::RewardBaseline) {
             let fit = Fit::new((transitions.count_rows() / 32).clamp(100, 1500), 5e-3);
             fit.train_network(&mut baseline, &disturbances, generator, |row, output, gradient| {
                 gradient[0] = (output[0] - transitions.outcomes[(row, reward_column)]).clamp(-0.5, 0.5);
             });
         }
-        let linear =
-            fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice(), settings.x("ridge", 1e-3));
+        let linear = fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice());
         Self {
             baseline,
             linear,
-            whitening: fit_whitening(&transitions.inputs, settings.x("whiten", 0.005), settings.x("whiten_power", 0.5)),
+            whitening: fit_whitening(
+                &transitions.inputs,
+                if settings.is_ablated(Ablation::Whitening) {
+                    1e6
+                } else {
+                    settings.x("whiten", WHITENING_FLOOR as f32).into()
+                },
+            ),
         }
     }
 
@@ -97,19 +110,19 @@ impl Trend {
 
 /// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
 /// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
-fn fit_whitening(inputs: &Matrix, floor: f32, power: f32) -> Mlp {
+fn fit_whitening(inputs: &Matrix, floor: f64) -> Mlp {
     let (width, stride) = (inputs.column_count(), inputs.row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
     let samples =
         DMatrix::from_fn(inputs.row_count() / stride, width, |row, column| f64::from(inputs[(row * stride, column)]));
     let mut spectrum = (samples.transpose() * &samples / samples.nrows() as f64).symmetric_eigen();
-    let floor = f64::from(floor);
-    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).powf(power.into()));
+
+    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).sqrt());
     let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
     Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
 }
 
 /// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.
-fn fit_linear_model(transitions: &Transitions, baselines: &[f32], ridge: f32) -> Mlp {
+fn fit_linear_model(transitions: &Transitions, baselines: &[f32]) -> Mlp {
     let (input_width, output_width) = (transitions.inputs.column_count(), transitions.outcomes.column_count());
     let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
     let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
@@ -120,7 +133,7 @@ fn fit_linear_model(transitions: &Transitions, baselines: &[f32], ridge: f32) ->
         let baseline = if column + 1 == output_width { baselines[rows[index]] } else { 0.0 };
         f64::from(transitions.outcomes[(rows[index], column)] - baseline)
     });
-    let penalty = DMatrix::identity(input_width + 1, input_width + 1) * (f64::from(ridge) * rows.len() as f64 + 1.0);
+    let penalty = DMatrix::identity(input_width + 1, input_width + 1) * (RIDGE * rows.len() as f64 + 1.0);
     let factorization =
         (inputs.transpose() * &inputs + penalty).cholesky().expect("a ridge system is positive definite");
     let solution = factorization.solve(&(inputs.transpose() * outcomes));
@@ -148,23 +161,21 @@ pub fn train_residual_network(
     transitions: &Transitions,
     residuals: &Residuals,
     fit: Fit,
-    settings: &Settings,
     generator: &mut Generator,
 ) {
     let reward_column = residuals.values.column_count() - 1;
-    let reward_weight = settings.x("reward_weight", 0.5) * reward_column.max(2) as f32;
-    let huber = settings.x("huber", 5.0);
-    let terminal_weight = settings.x("terminal_weight", 3.0);
+    // The reward gets a third of the loss however many observations there are.
+    let reward_weight = 0.5 * reward_column.max(2) as f32;
     let has_terminals = transitions.get_terminal_rate() > 0.0;
     fit.train_network(network, &residuals.features, generator, |row, output, gradient| {
         for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.row(row)) {
-            *gradient = (output - target).clamp(-huber, huber);
+            *gradient = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }
         gradient[reward_column] *= reward_weight;
         if has_terminals {
             let is_terminal = transitions.successors[row] == Successor::Terminal;
             let probability = compute_terminal_probability(output[reward_column + 1]);
-            gradient[reward_column + 1] = terminal_weight * (probability - f32::from(is_terminal));
+            gradient[reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
             if is_terminal {
                 gradient[..reward_column].fill(0.0);
             }

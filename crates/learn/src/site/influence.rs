@@ -4,6 +4,8 @@
 //! that change depends on the part of the action that the past does not explain. An observation that this part helps
 //! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
 
+use std::collections::HashSet;
+
 use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role, Task};
 use rand::seq::IndexedRandom;
@@ -16,31 +18,52 @@ use crate::training::{Fit, create_architecture, create_network, predict_rows};
 const DELAYS: [usize; 3] = [1, 4, 16];
 const MAX_ROW_COUNT: usize = 60_000;
 /// An observation is controlled if unexpected actions explain more than this share of its changes.
-const INFLUENCE_THRESHOLD: f32 = 0.004;
+const INFLUENCE_THRESHOLD: f32 = 0.002;
+/// Where a schedule and the logged action jump together, the errors on both correlate without any influence. So a
+/// scheduled observation's influence counts only above this.
+const SCHEDULE_MARGIN: f32 = 0.05;
 
 /// Returns the roles of `task`'s observations. Those that it does not declare are inferred from `log`.
 pub fn infer_roles(task: &Task, log: &Log) -> Vec<Role> {
     let roles: Vec<Option<Role>> = task.observations.iter().map(|observation| observation.role).collect();
-    complete_roles(&roles, &measure_influences(&roles, log, &mut create_generator(0, "roles", 0)))
+    complete_roles(&roles, &measure_influences(log, &mut create_generator(0, "roles", 0)))
 }
 
-/// Fills in the missing `roles` from each observation's `influences`.
+/// Fills in the missing `roles` from the `influences` of [`measure_influences`].
 pub fn complete_roles(roles: &[Option<Role>], influences: &[f32]) -> Vec<Role> {
-    let infer_role = |influence| if influence > INFLUENCE_THRESHOLD { Role::Controlled } else { Role::Disturbance };
-    roles.iter().zip(influences).map(|(role, &influence)| role.unwrap_or(infer_role(influence))).collect()
+    let infer_role = |row: &[f32]| if row.iter().any(is_significant) { Role::Controlled } else { Role::Disturbance };
+    roles
+        .iter()
+        .zip(influences.chunks(influences.len() / roles.len()))
+        .map(|(role, row)| role.unwrap_or(infer_role(row)))
+        .collect()
 }
 
-/// Returns, for each observation, the share of its changes that unexpected actions explain. A log that is too small
-/// for the test gives 1, since treating a disturbance as controlled costs only accuracy. If no role is missing from
-/// `roles`, nothing is measured.
-pub fn measure_influences(roles: &[Option<Role>], log: &Log, generator: &mut Generator) -> Vec<f32> {
+/// Returns, row-major `[observations, actions]`, whether the observation echoes the action's earlier values. Without
+/// disturbances none counts as an echo, since the behavior model would have nothing left to see.
+pub fn find_echoes(roles: &[Role], influences: &[f32]) -> Vec<bool> {
+    let (has_disturbances, action_count) = (roles.contains(&Role::Disturbance), influences.len() / roles.len());
+    let is_echo = |(index, influence)| {
+        has_disturbances && roles[index / action_count] == Role::Controlled && is_significant(influence)
+    };
+    influences.iter().enumerate().map(is_echo).collect()
+}
+
+fn is_significant(influence: &f32) -> bool {
+    *influence > INFLUENCE_THRESHOLD
+}
+
+/// Returns, row-major `[observations, actions]`, the share of the observation's changes that the action's unexpected
+/// part explains. A log that is too small for the test gives 1, since treating a disturbance as controlled costs only
+/// accuracy.
+pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
     let (observation_count, action_count) = (log.observation_count, log.action_count);
     let rows = log.segments.iter().flat_map(|segment| {
         (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
     });
     let mut rows: Vec<(usize, usize)> = rows.collect::<Vec<_>>().sample(generator, MAX_ROW_COUNT).copied().collect();
-    if rows.len() < 500 || !roles.contains(&None) {
-        return vec![1.0; observation_count];
+    if rows.len() < 500 {
+        return vec![1.0; observation_count * action_count];
     }
     rows.sort_unstable();
     let (inputs, targets) = build_examples(log, &rows);
@@ -68,21 +91,36 @@ pub fn measure_influences(roles: &[Option<Role>], log: &Log, generator: &mut Gen
 
     // The variance floor keeps approximation errors of exactly predictable observations, such as clocks, from counting.
     let held_out_count = rows.len() - training_count;
-    let (mut gains, mut variances) = (vec![0.0; change_count], vec![0.1 * held_out_count as f32; change_count]);
+    let (mut gains, mut variances) =
+        (Matrix::zeros(change_count, action_count), vec![0.05 * held_out_count as f32; change_count]);
     let held_out = Matrix::from_fn(held_out_count, inputs.column_count(), |row, at| inputs[(training_count + row, at)]);
     for (output, target) in predict_rows(&network, &held_out).rows().zip(targets.rows().skip(training_count)) {
         let errors: Vec<f32> = output.iter().zip(target).map(|(output, target)| output - target).collect();
         for (change, coefficients) in output[target_count..].chunks_exact(action_count).enumerate() {
             let error = errors[action_count + change];
-            gains[change] += error.powi(2) - (error - explain_change(&errors, coefficients)).powi(2);
+            let residual = error - explain_change(&errors, coefficients);
+            for ((gain, coefficient), action_error) in gains.row_mut(change).iter_mut().zip(coefficients).zip(&errors) {
+                *gain += (residual + coefficient * action_error).powi(2) - residual.powi(2);
+            }
             variances[change] += error.powi(2);
         }
     }
-    let get_influence = |observation| {
-        let changes = (observation..change_count).step_by(observation_count);
-        changes.map(|change| gains[change] / variances[change]).fold(0.0, f32::max)
+    let margins: Vec<f32> =
+        (0..observation_count).map(|index| SCHEDULE_MARGIN * f32::from(is_scheduled(log, &rows, index))).collect();
+    let get_influence = |index: usize| {
+        let changes = (index / action_count..change_count).step_by(observation_count);
+        let shares = changes.map(|change| gains[(change, index % action_count)] / variances[change]);
+        shares.map(|share| share - margins[index / action_count]).fold(0.0, f32::max)
     };
-    (0..observation_count).map(get_influence).collect()
+    (0..observation_count * action_count).map(get_influence).collect()
+}
+
+/// Returns whether `observation` repeats its values with few distinct successors, like a clock, a flag or a tariff.
+fn is_scheduled(log: &Log, rows: &[(usize, usize)], observation: usize) -> bool {
+    let get_bits = |row| log.get_observation(row)[observation].to_bits();
+    let pairs: HashSet<_> = rows.iter().map(|&(row, _)| (get_bits(row), get_bits(row + 1))).collect();
+    let values: HashSet<_> = pairs.iter().map(|&(value, _)| value).collect();
+    4 * pairs.len() <= rows.len() && 2 * pairs.len() <= 5 * values.len()
 }
 
 /// `rows` holds each example's row and the last row of its segment.

@@ -5,10 +5,13 @@ mod critic;
 mod dynamics;
 mod influence;
 mod night;
+mod preparation;
 mod rollout;
 mod sample;
 mod saturation;
 mod targets;
+#[cfg(test)]
+mod tests;
 mod transitions;
 
 pub(crate) use influence::complete_roles;
@@ -63,7 +66,7 @@ impl SiteLearner {
     /// Evaluates the policy of `model` on this site's log, and returns the tensors of an upload.
     ///
     /// Once `should_stop` returns true, the round ends early with a valid upload. The first round also prepares the
-    /// run, which takes about as long as three rounds and does not stop early.
+    /// run, which takes about as long as four rounds and does not stop early.
     pub fn train_round(
         &mut self,
         model: &GlobalModel,
@@ -77,8 +80,8 @@ impl SiteLearner {
         let purpose = format!("site/{}", self.site.id);
         let generator = &mut create_generator(self.site.settings.seed, &purpose, position.index_in_run as u64);
         let mut night = match self.night.take() {
-            Some(night) if night.matches_model(model) => night,
-            outdated => Night::prepare(&self.site, model, outdated.map(Night::into_influences), generator),
+            Some(night) if night.state.preparation.matches_model(model) => night,
+            _ => Night::prepare(&self.site, model, generator),
         };
         let tensors = night.train_round(&self.site, model, position, should_stop, generator);
         // A diverged night is dropped, so that the next round starts again from the log.
@@ -90,7 +93,7 @@ impl SiteLearner {
     }
 
     pub fn save_state(&self) -> Vec<u8> {
-        encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(Night::get_state)))
+        encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(|night| &night.state)))
     }
 
     /// Continues exactly where [`Self::save_state`] was called. Refuses the state of another log, task or settings.

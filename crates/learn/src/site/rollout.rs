@@ -10,12 +10,18 @@ use rand::seq::IndexedRandom;
 use super::dynamics::{Residuals, compute_terminal_probability};
 use super::saturation::Saturation;
 use super::transitions::{Columns, Successor, Transitions};
-use crate::Settings;
 use crate::estimate::{MAX_INPUT, read_behavior_deviation};
 use crate::random::{Generator, sample_normal};
+use crate::{Ablation, Settings};
 
 /// The correlation of consecutive exploration noise. Correlated noise moves slow states too.
 const NOISE_CORRELATION: f32 = 0.95;
+
+/// A step loses `BARRIER * excess^2 / 2` reward deviations for leaving the fleet's logged range, since a failure that
+/// no log shows may lie there.
+const BARRIER: f32 = 20.0;
+/// A rollout restarts this many standard deviations outside that range.
+const MAX_EXCESS: f32 = 0.3;
 
 /// What determined an effective action.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,9 +63,11 @@ pub struct Simulator<'a> {
     pub action_limits: &'a [[f32; 2]],
     pub observation_limits: &'a [[f32; 2]],
     pub saturations: &'a [Saturation],
+    /// The share of each end of `observation_limits` that the barrier covers too.
+    pub range_margin: f32,
     pub discount: f32,
     pub noise_scale: f32,
-    pub terminal_penalty: f32,
+
     pub settings: &'a Settings,
 }
 
@@ -81,8 +89,8 @@ impl Simulator<'_> {
         let mut tapes: [Tape; 3] = Default::default();
         let mut steps = Vec::with_capacity(self.settings.rollout_length);
         let mut logged_inputs = Matrix::zeros(count, columns.count_input_columns());
-        let correlation = self.settings.x("correlation", NOISE_CORRELATION);
-        let innovation = (1.0 - correlation * correlation).sqrt();
+        let innovation = (1.0 - NOISE_CORRELATION.powi(2)).sqrt();
+        let now = self.transitions.inputs[(self.transitions.count_rows() - 1, columns.get_recency())];
         while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
             for (input, &row) in logged_inputs.rows_mut().zip(&rows) {
                 input.copy_from_slice(self.transitions.inputs.row(row));
@@ -90,13 +98,11 @@ impl Simulator<'_> {
             let mut inputs = logged_inputs.clone();
             inputs.rows_mut().zip(states.rows()).for_each(|(input, state)| input[..state_width].copy_from_slice(state));
             for value in noise.as_mut_slice() {
-                *value = correlation * *value + innovation * sample_normal(generator);
+                *value = NOISE_CORRELATION * *value + innovation * sample_normal(generator);
             }
-            let now = self.transitions.inputs[(self.transitions.count_rows() - 1, columns.get_recency())];
             inputs.rows_mut().for_each(|input| input[columns.get_recency()] = now);
             let mut step = Step { inputs, noise: noise.clone(), ..Step::default() };
-            let burst = self.settings.x("burst", 1.0);
-            step.noise.rows_mut().step_by(8).flatten().for_each(|noise| *noise *= burst);
+
             self.choose_commands(&mut step, &mut tapes);
             self.apply_commands(&mut step);
             self.advance_states(&mut step, &logged_inputs, &rows, &mut tapes, generator);
@@ -152,13 +158,24 @@ impl Simulator<'_> {
             for (index, saturation) in self.saturations.iter().enumerate() {
                 let (column, [min, max]) =
                     (self.columns.get_actions().start + saturation.action, self.action_limits[saturation.action]);
-                let limits = self.observation_limits[saturation.observation];
-                let effective = saturation.limit_action(input, input[column], limits).clamp(min, max);
+
+                let effective = saturation.limit_action(input, input[column]).clamp(min, max);
                 if effective != input[column] {
                     (input[column], sources[saturation.action]) = (effective, Source::Saturation(index));
                 }
             }
         }
+    }
+
+    /// Returns how far `value` lies outside the range of `observation` that the fleet has logged.
+    pub fn compute_excess(&self, observation: usize, value: f32) -> f32 {
+        let [low, high] = self.observation_limits[observation];
+        let margin = self.range_margin * (high - low);
+        (value - value.clamp(low + margin, high - margin)).clamp(-1.0, 1.0)
+    }
+
+    pub fn get_barrier(&self) -> f32 {
+        if self.settings.is_ablated(Ablation::Barrier) { 0.0 } else { self.settings.x("barrier", BARRIER) }
     }
 
     fn advance_states(
@@ -171,6 +188,7 @@ impl Simulator<'_> {
     ) {
         let Step { inputs, next_states, rewards, restarts, .. } = step;
         let (columns, reward_column) = (self.columns, self.columns.controlled.len());
+        let barrier = self.get_barrier();
         let predictions = self.network.predict(inputs, tape);
         let logged_predictions = self.network.predict(logged_inputs, logged_tape);
         let trends = self.linear.predict(inputs, linear_tape);
@@ -185,19 +203,21 @@ impl Simulator<'_> {
                 let logged_error = error_weight * (logged_residual[column] - logged_prediction[column]);
                 trend[column] + self.residuals.deviations[column] * (prediction[column] + logged_error)
             };
-            let mut has_left_data = false;
+            let (mut has_left_data, mut penalty) = (false, 0.0);
             for (column, &observation) in columns.controlled.iter().enumerate() {
                 let value = state[observation] + get_outcome(column);
-                let [low, high] = self.observation_limits[observation];
+                let (excess, [low, high]) =
+                    (self.compute_excess(observation, value), self.observation_limits[observation]);
+                penalty += 0.5 * barrier * excess * excess;
                 state[observation] = value.clamp(-MAX_INPUT, MAX_INPUT);
-                has_left_data |= value.abs() > MAX_INPUT || !(low - 0.2..high + 0.2).contains(&value);
+                has_left_data |= value.abs() > MAX_INPUT || !(low - MAX_EXCESS..high + MAX_EXCESS).contains(&value);
             }
             let changes = input[columns.get_disturbance_changes()].iter().zip(&self.transitions.change_deviations);
             for (&observation, (change, deviation)) in columns.disturbances.iter().zip(changes) {
                 state[observation] += change * deviation;
             }
             columns.update_memory(&mut state[columns.get_memory()], input);
-            rewards.push(get_outcome(reward_column) + self.residuals.baselines[row]);
+            rewards.push(get_outcome(reward_column) + self.residuals.baselines[row] - penalty);
             let is_terminal = generator.random::<f32>() < compute_terminal_probability(prediction[reward_column + 1]);
             restarts.push(is_terminal || has_left_data || successor != Successor::NextRow);
         }

@@ -4,26 +4,29 @@
 //! discharge forever. So the models see the effective action: the nearest one that keeps the observation in range.
 
 use nalgebra::{Matrix3, Vector3};
-use serde::{Deserialize, Serialize};
 
 use super::transitions::{Columns, Successor, Transitions};
 
 /// The share of an observation's changes that its own value and one action must explain.
 const MIN_EXPLAINED_SHARE: f64 = 0.8;
+/// A logged extreme is a physical bound if this many rows hold exactly that value.
+const MIN_BOUND_ROW_COUNT: usize = 10;
 
 /// `next observation = retention * observation + gain * action + drift`, in the site's coordinates.
-#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saturation {
     pub observation: usize,
     pub action: usize,
     retention: f32,
     gain: f32,
     drift: f32,
+    /// The observation's least and greatest possible value.
+    bounds: [f32; 2],
 }
 
 impl Saturation {
-    /// Returns the nearest action to `action` that keeps the next observation within `[low, high]`.
-    pub fn limit_action(&self, observations: &[f32], action: f32, [low, high]: [f32; 2]) -> f32 {
+    /// Returns the nearest action to `action` that keeps the next observation within its bounds.
+    pub fn limit_action(&self, observations: &[f32], action: f32) -> f32 {
+        let [low, high] = self.bounds;
         let next = self.retention * observations[self.observation] + self.gain * action + self.drift;
         action + (next.min(high).max(low) - next) / self.gain
     }
@@ -34,25 +37,29 @@ impl Saturation {
     }
 }
 
-/// Returns each observation's least and greatest logged value.
-fn measure_ranges(transitions: &Transitions, observation_count: usize) -> Vec<[f32; 2]> {
-    let mut ranges = vec![[f32::MAX, f32::MIN]; observation_count];
-    for row in transitions.inputs.rows() {
-        ranges.iter_mut().zip(row).for_each(|(range, &value)| *range = [range[0].min(value), range[1].max(value)]);
-    }
-    ranges
+/// Returns the bounds of `observation`: a logged extreme that many rows share, or else the task's `limits`.
+fn find_bounds(transitions: &Transitions, observation: usize, limits: [f32; 2]) -> [f32; 2] {
+    let values: Vec<f32> = transitions.inputs.rows().map(|row| row[observation]).collect();
+    let extremes = [values.iter().copied().fold(f32::MAX, f32::min), values.iter().copied().fold(f32::MIN, f32::max)];
+    let is_bound = |extreme: f32| values.iter().filter(|&&value| value == extreme).count() >= MIN_BOUND_ROW_COUNT;
+    [0, 1].map(|side| if is_bound(extremes[side]) { extremes[side] } else { limits[side] })
 }
 
 /// Finds the directly driven observations, and replaces the actions in `transitions` by the effective ones.
-pub fn apply_saturations(transitions: &mut Transitions, columns: &Columns) -> Vec<Saturation> {
-    let ranges = measure_ranges(transitions, columns.observation_count);
-    let pairs = (0..columns.controlled.len()).flat_map(|at| (0..columns.action_count).map(move |action| (at, action)));
-    let saturations: Vec<Saturation> =
-        pairs.filter_map(|(outcome, action)| fit_saturation(transitions, columns, &ranges, outcome, action)).collect();
+/// `limits` holds the task's range for each observation.
+pub fn apply_saturations(transitions: &mut Transitions, columns: &Columns, limits: &[[f32; 2]]) -> Vec<Saturation> {
+    let mut saturations = Vec::new();
+    for (outcome, &observation) in columns.controlled.iter().enumerate() {
+        let bounds = find_bounds(transitions, observation, limits[observation]);
+        saturations.extend(
+            (0..columns.action_count)
+                .filter_map(|action| fit_saturation(transitions, columns, bounds, outcome, action)),
+        );
+    }
     for input in transitions.inputs.rows_mut() {
         for saturation in &saturations {
             let column = columns.get_actions().start + saturation.action;
-            input[column] = saturation.limit_action(input, input[column], ranges[saturation.observation]);
+            input[column] = saturation.limit_action(input, input[column]);
         }
     }
     saturations
@@ -61,12 +68,12 @@ pub fn apply_saturations(transitions: &mut Transitions, columns: &Columns) -> Ve
 fn fit_saturation(
     transitions: &Transitions,
     columns: &Columns,
-    ranges: &[[f32; 2]],
+    bounds: [f32; 2],
     outcome: usize,
     action: usize,
 ) -> Option<Saturation> {
     let observation = columns.controlled[outcome];
-    let ([low, high], stride) = (ranges[observation], transitions.count_rows().div_ceil(8192));
+    let ([low, high], stride) = (bounds, transitions.count_rows().div_ceil(8192));
     let (mut gram, mut products, mut squares) = (Matrix3::<f64>::zeros(), Vector3::zeros(), 0.0);
     for row in (0..transitions.count_rows()).step_by(stride) {
         let (input, change) = (transitions.inputs.row(row), transitions.outcomes[(row, outcome)]);
@@ -83,5 +90,5 @@ fn fit_saturation(
     let variance = squares - products.z.powi(2) / gram.m33;
     let [retention, gain, drift] = [1.0 + solution.x, solution.y, solution.z].map(|value| value as f32);
     let is_direct = gram.m33 >= 100.0 && unexplained < (1.0 - MIN_EXPLAINED_SHARE) * variance && gain.abs() > 1e-4;
-    is_direct.then_some(Saturation { observation, action, retention, gain, drift })
+    is_direct.then_some(Saturation { observation, action, retention, gain, drift, bounds })
 }

@@ -4,11 +4,17 @@
 //! The weather moves a return far more than an action does, so the action's effect is hard to regress from returns.
 //! A derivative holds the weather fixed and measures that effect directly.
 
-use pessimist_nn::{Matrix, Mlp, Tape};
+use pessimist_nn::{Matrix, Mlp, Precision, Tape};
 
 use super::dynamics::compute_terminal_probability;
 use super::rollout::{Simulator, Source, Step, take_columns};
 use super::transitions::Columns;
+use crate::statistics::compute_norm;
+
+/// The weight of the rollout against the value network in each step of a return.
+const VALUE_LAMBDA: f32 = 0.96;
+/// The same for the derivatives, under [`Bootstrap::DifferentiatedValue`].
+const DERIVATIVE_LAMBDA: f32 = 0.9;
 
 /// One row per visited state.
 pub struct Targets {
@@ -24,9 +30,48 @@ pub fn count_value_columns(columns: &Columns) -> usize {
     1 + columns.controlled.len() + columns.get_memory().len()
 }
 
+/// Where the derivative of the rest of a return comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bootstrap {
+    /// The whole rollout, then the value network's own outputs for the derivatives.
+    PredictedDerivative,
+    /// About ten steps of the rollout, then the gradient of the value network's first output.
+    DifferentiatedValue,
+}
+
+impl Bootstrap {
+    /// Disturbances dominate a value, which makes its gradient inaccurate. Without them the gradient is the better
+    /// choice, since it does not explode under unstable dynamics, and it alone feels the jump at a terminal state.
+    pub fn choose(simulator: &Simulator) -> Self {
+        let is_smooth = !simulator.columns.disturbances.is_empty() && simulator.transitions.get_terminal_rate() == 0.0;
+        if is_smooth { Self::PredictedDerivative } else { Self::DifferentiatedValue }
+    }
+
+    fn predict_values(self, value_network: &Mlp, states: &Matrix, columns: &Columns, tape: &mut Tape) -> Matrix {
+        let mut values = value_network.forward(states, tape).clone();
+        if self == Self::DifferentiatedValue {
+            let selector =
+                Matrix::from_fn(values.row_count(), values.column_count(), |_, column| f32::from(column == 0));
+            let mut gradients = Matrix::default();
+            value_network.backward(tape, &selector, None, Some(&mut gradients));
+            for (value, gradient) in values.rows_mut().zip(gradients.rows()) {
+                let sources = columns.controlled.iter().copied().chain(columns.get_memory());
+                value[1..].iter_mut().zip(sources).for_each(|(derivative, column)| *derivative = gradient[column]);
+            }
+        }
+        values
+    }
+}
+
 /// `value_network` predicts [`Targets::values`], and ends each rollout. A rollout's state derivatives are clipped to
 /// the norm `max_norm`, since they grow exponentially where the dynamics are unstable.
-pub fn compute_targets(simulator: &Simulator, steps: &[Step], value_network: &Mlp, max_norm: f32) -> Targets {
+pub fn compute_targets(
+    simulator: &Simulator,
+    steps: &[Step],
+    value_network: &Mlp,
+    bootstrap: Bootstrap,
+    max_norm: f32,
+) -> Targets {
     let (columns, count) = (simulator.columns, steps[0].rewards.len());
     let create_matrix = |width| Matrix::zeros(steps.len() * count, width);
     let mut targets = Targets {
@@ -35,40 +80,26 @@ pub fn compute_targets(simulator: &Simulator, steps: &[Step], value_network: &Ml
         slopes: create_matrix(columns.action_count),
         noise: create_matrix(columns.action_count),
     };
-    let lambda = simulator.settings.x("lambda", 1.0);
-    let mut tape = Tape::default();
-    let (from_value, value_lambda) =
-        (simulator.settings.x("from_value", 0.0), simulator.settings.x("value_lambda", 0.99));
+    let lambda = if bootstrap == Bootstrap::PredictedDerivative {
+        1.0
+    } else {
+        simulator.settings.x("rough_lambda", DERIVATIVE_LAMBDA)
+    };
+    let mut tape = Tape::new(Precision::Bf16);
     let mut later_values: Option<Matrix> = None;
     for (time, step) in steps.iter().enumerate().rev() {
-        let mut next_values = value_network.forward(&step.next_states, &mut tape).clone();
-        if from_value > 0.0 {
-            let mut gradients = Matrix::default();
-            value_network.backward(
-                &mut tape,
-                &Matrix::from_fn(count, next_values.column_count(), |_, c| f32::from(c == 0)),
-                None,
-                Some(&mut gradients),
-            );
-            for (next, gradient) in next_values.rows_mut().zip(gradients.rows()) {
-                for (next, column) in
-                    next[1..].iter_mut().zip(columns.controlled.iter().copied().chain(columns.get_memory()))
-                {
-                    *next += from_value * (gradient[column] - *next);
-                }
-            }
-        }
+        let mut next_values = bootstrap.predict_values(value_network, &step.next_states, columns, &mut tape);
         let later_rows = later_values.iter().flat_map(Matrix::rows);
         for ((next, later), &restarts) in next_values.rows_mut().zip(later_rows).zip(&step.restarts) {
             if !restarts {
-                next[0] += value_lambda * (later[0] - next[0]);
+                next[0] += VALUE_LAMBDA * (later[0] - next[0]);
                 next[1..].iter_mut().zip(&later[1..]).for_each(|(next, later)| *next += lambda * (later - *next));
             }
         }
-        let (mut values, mut slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
-        backpropagate_actions(simulator, step, &mut slopes, &mut values, &mut tape);
+        let (mut values, slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
+        backpropagate_actions(simulator, step, &slopes, &mut values, &mut tape);
         for row in values.rows_mut() {
-            let norm = row[1..].iter().map(|value| value * value).sum::<f32>().sqrt();
+            let norm = compute_norm(&row[1..]);
             if norm > max_norm {
                 row[1..].iter_mut().for_each(|value| *value *= max_norm / norm);
             }
@@ -93,21 +124,25 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     let (columns, count) = (simulator.columns, step.rewards.len());
     let reward_column = columns.controlled.len();
     let predictions = simulator.network.forward(&step.inputs, tape);
+    let barrier = simulator.get_barrier();
     let mut outcome_gradient = Matrix::zeros(count, reward_column + 1);
     let mut network_gradient = Matrix::zeros(count, reward_column + 2);
     for (index, value) in values.rows_mut().enumerate() {
         let terminal_probability = compute_terminal_probability(predictions[(index, reward_column + 1)]);
         let retention = simulator.discount * (1.0 - terminal_probability);
         value.iter_mut().for_each(|value| *value *= retention);
+        for (derivative, &observation) in value[1..].iter_mut().zip(&columns.controlled) {
+            *derivative -= barrier * simulator.compute_excess(observation, step.next_states[(index, observation)]);
+        }
         let (outcome, network) = (outcome_gradient.row_mut(index), network_gradient.row_mut(index));
         outcome[..reward_column].copy_from_slice(&value[1..=reward_column]);
         outcome[reward_column] = 1.0;
         for ((network, outcome), deviation) in network.iter_mut().zip(&*outcome).zip(&simulator.residuals.deviations) {
             *network = outcome * deviation;
         }
-        let penalty = simulator.terminal_penalty * terminal_probability;
-        network[reward_column + 1] = -terminal_probability * value[0] - penalty * (1.0 - terminal_probability);
-        value[0] += step.rewards[index] - penalty;
+
+        network[reward_column + 1] = -terminal_probability * value[0];
+        value[0] += step.rewards[index];
     }
     let (mut input_gradient, mut linear_gradient) = (Matrix::default(), Matrix::default());
     simulator.network.backward(tape, &network_gradient, None, Some(&mut input_gradient));
@@ -128,14 +163,8 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     (values, slopes)
 }
 
-/// Adds to `values` the effect that the state has through the actions: by the policy, or by a saturation.
-fn backpropagate_actions(
-    simulator: &Simulator,
-    step: &Step,
-    slopes: &mut Matrix,
-    values: &mut Matrix,
-    tape: &mut Tape,
-) {
+/// Adds to `values` the effect that the state has through the actions: by the policy, the support limit or a saturation.
+fn backpropagate_actions(simulator: &Simulator, step: &Step, slopes: &Matrix, values: &mut Matrix, tape: &mut Tape) {
     let columns = simulator.columns;
     let observations = take_columns(&step.inputs, columns.observation_count);
     let get_gradient = |source: Source, width| {
@@ -148,14 +177,13 @@ fn backpropagate_actions(
     let (mut gradients, mut behavior_gradients) = (Matrix::default(), Matrix::default());
     simulator.policy.forward(&observations, tape);
     simulator.policy.backward(tape, &get_gradient(Source::Policy, columns.action_count), None, Some(&mut gradients));
-    // With disturbances, the behavior model does not see the controlled observations.
-    if columns.disturbances.is_empty() {
+    if step.sources.contains(&Source::Behavior) {
         let gradient = get_gradient(Source::Behavior, 2 * columns.action_count);
         simulator.behavior.forward(&observations, tape);
         simulator.behavior.backward(tape, &gradient, None, Some(&mut behavior_gradients));
         gradients.as_mut_slice().iter_mut().zip(behavior_gradients.as_slice()).for_each(|(sum, term)| *sum += term);
     }
-    let outward = simulator.settings.x("outward", 1.0);
+
     for (index, &source) in step.sources.iter().enumerate() {
         let Source::Saturation(saturation) = source else { continue };
         let saturation = &simulator.saturations[saturation];
@@ -164,11 +192,8 @@ fn backpropagate_actions(
         // exact derivative would hide that an empty tank is worth filling until the policy has learned to keep it full.
         let is_binding =
             slopes[at] * (step.commands[at] - step.inputs[(row, columns.get_actions().start + action)]) > 0.0;
-        if is_binding || simulator.settings.x("kkt", 1.0) == 0.0 {
-            gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
-        }
         if is_binding {
-            slopes[at] *= outward;
+            gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
         }
     }
     for (value, gradient) in values.rows_mut().zip(gradients.rows()) {

@@ -8,9 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::scaling::{Coordinates, Scaling};
 use crate::statistics::compute_root_mean_square;
+use crate::{Ablation, Settings};
 
-/// The columns of a model input: `[observations, memory, actions, next change of each disturbance]`. The first two
-/// groups are the state.
+/// Each controlled observation has a moving average at each of these rates. A rate of 1 gives its previous value.
+const OBSERVATION_RATES: [f32; 2] = [1.0, 0.15];
+/// The same for each action, whose effect may reach no sensor for many steps.
+const ACTION_RATES: [f32; 2] = [0.3, 0.08];
+
+/// The columns of a model input: `[observations, memory, actions, next change of each disturbance, recency]`. The
+/// first two groups are the state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Columns {
     pub observation_count: usize,
@@ -20,36 +26,25 @@ pub struct Columns {
     /// The source column and the rate of each exponential moving average. The averages stand in for state that no
     /// sensor shows, such as the temperature of water that is still in a pipe.
     pub memory: Vec<(usize, f32)>,
-    pub recency: f32,
+    has_recency: bool,
 }
 
 impl Columns {
-    pub fn new(roles: &[Role], action_count: usize, settings: &crate::Settings) -> Self {
+    pub fn new(roles: &[Role], action_count: usize, settings: &Settings) -> Self {
         let (controlled, disturbances): (Vec<usize>, _) =
-            (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
-        let get_rates = |names: [(&str, f32); 3]| -> Vec<f32> {
-            names.iter().map(|(name, x)| settings.x(name, *x)).filter(|&rate| rate > 0.0).collect()
-        };
-        let (observation_rates, action_rates) = (
-            get_rates([("mo1", 1.0), ("mo2", 0.15), ("mo3", 0.0)]),
-            get_rates([("ma1", 0.0), ("ma2", 0.0), ("ma3", 0.0)]),
-        );
-        let first_action = roles.len() + observation_rates.len() * controlled.len() + action_rates.len() * action_count;
+            (0..roles.len()).partition(|&at| roles[at] == Role::Controlled);
         let mut memory = Vec::new();
-        for rate in observation_rates {
-            memory.extend(controlled.iter().map(|&source| (source, rate)));
+        if !settings.is_ablated(Ablation::Memory) {
+            memory.extend(
+                OBSERVATION_RATES.iter().flat_map(|&rate| controlled.iter().map(move |&source| (source, rate))),
+            );
+            let first_action = roles.len() + memory.len() + ACTION_RATES.len() * action_count;
+            memory.extend(
+                ACTION_RATES.iter().flat_map(|&rate| (0..action_count).map(move |at| (first_action + at, rate))),
+            );
         }
-        for rate in action_rates {
-            memory.extend((first_action..first_action + action_count).map(|source| (source, rate)));
-        }
-        Self {
-            observation_count: roles.len(),
-            action_count,
-            controlled,
-            disturbances,
-            memory,
-            recency: settings.x("recency", 1.0),
-        }
+        let has_recency = !settings.is_ablated(Ablation::Recency);
+        Self { observation_count: roles.len(), action_count, controlled, disturbances, memory, has_recency }
     }
 
     pub fn get_memory(&self) -> Range<usize> {
@@ -72,6 +67,7 @@ impl Columns {
         self.get_recency() + 1
     }
 
+    /// Recency grows with a row's time. Rollouts set it to the newest row's, so they see today's plant and prices.
     pub fn get_recency(&self) -> usize {
         self.get_disturbance_changes().end
     }
@@ -145,7 +141,9 @@ impl Transitions {
             }
         }
         for (row, input) in inputs.rows_mut().enumerate() {
-            input[columns.get_recency()] = columns.recency * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
+            // The power gives the newest rows the finest resolution, and the offset centers the column.
+            input[columns.get_recency()] =
+                f32::from(columns.has_recency) * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
         }
         let mut change_deviations = Vec::new();
         for column in columns.get_disturbance_changes() {

@@ -1,0 +1,5 @@
+//! Tests of the public API.
+
+mod fixture;
+mod formats;
+mod learning;
