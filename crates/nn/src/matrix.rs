@@ -75,8 +75,13 @@ impl Matrix {
     /// minibatch of a large matrix this is faster than copying row by row, because the cache misses overlap.
     pub fn gather_rows(&mut self, source: &Self, indices: &[usize], column_count: usize) {
         self.resize(indices.len(), column_count);
-        indices.iter().for_each(|&index| prefetch_values(&source.row(index)[..column_count]));
+        source.prefetch_rows(indices);
         self.rows_mut().zip(indices).for_each(|(row, &index)| row.copy_from_slice(&source.row(index)[..column_count]));
+    }
+
+    /// Starts loading the rows `indices` into the cache without waiting for them.
+    pub fn prefetch_rows(&self, indices: &[usize]) {
+        indices.iter().for_each(|&index| prefetch_values(self.row(index)));
     }
 
     pub(crate) fn row_range(&self, rows: Range<usize>) -> &[f32] {

@@ -71,6 +71,7 @@ pub fn get_kernels() -> &'static Kernels {
 pub struct Kernels {
     pub panel_width: usize,
     pub load_panel: fn(samples: &[f32], panel: &mut [f32]),
+    pub store_panel: fn(panel: &[f32], samples: &mut [f32]),
     pub multiply: fn(Product),
     pub add_weight_gradient: fn(deltas: PanelRows, inputs: PanelRows, sums: &mut [f32]),
     pub add_row_sums: fn(rows: PanelRows, factors: Option<PanelRows>, sums: &mut [f32]),
@@ -99,6 +100,7 @@ impl Kernels {
         Self {
             panel_width: N * V::LANE_COUNT,
             load_panel: transpose::load_panel::<V, N>,
+            store_panel: transpose::store_panel::<V, N>,
             multiply: product::multiply::<V, N>,
             add_weight_gradient: weight_gradient::add_weight_gradient::<V, N, GRADIENT_ROWS>,
             add_row_sums: weight_gradient::add_row_sums::<V, N>,

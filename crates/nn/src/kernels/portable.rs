@@ -85,6 +85,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4] {
+        Self::load_columns(bytemuck::cast_slice(&rows), 4)
+    }
+
+    #[inline(always)]
     fn load_columns(matrix: &[f32], stride: usize) -> [Self; 4] {
         from_fn(|column| Self(from_fn(|row| matrix[row * stride + column])))
     }

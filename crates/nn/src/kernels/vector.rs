@@ -37,6 +37,9 @@ pub trait Vector: Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = S
     /// Returns the sum of the lanes of each vector.
     fn sum_lanes(vectors: [Self; 4]) -> [f32; 4];
 
+    /// Transposes the 4 x 4 block that `rows` form in each group of four lanes.
+    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4];
+
     /// Returns the first four columns of a row-major matrix with `LANE_COUNT` rows that start `stride` values apart.
     fn load_columns(matrix: &[f32], stride: usize) -> [Self; 4];
 }

@@ -128,11 +128,6 @@ macro_rules! transpose_blocks {
 
 impl Avx2 {
     #[inline(always)]
-    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4] {
-        transpose_blocks!(rows, _mm256_unpacklo_ps, _mm256_unpackhi_ps, _mm256_shuffle_ps)
-    }
-
-    #[inline(always)]
     fn add_halves(self) -> [f32; 4] {
         cast(simd!(_mm_add_ps(_mm256_castps256_ps128(self.0), _mm256_extractf128_ps::<1>(self.0))))
     }
@@ -187,6 +182,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4] {
+        transpose_blocks!(rows, _mm256_unpacklo_ps, _mm256_unpackhi_ps, _mm256_shuffle_ps)
+    }
+
+    #[inline(always)]
     fn load_columns(matrix: &[f32], stride: usize) -> [Self; 4] {
         let prefixes = RowPrefixes::<8>::new(matrix, stride);
         let mut rows = [Self::zeroed(); 4];
@@ -194,13 +194,6 @@ impl Vector for Avx2 {
             row.0 = simd!(_mm256_set_m128(prefixes.load(index + 4), prefixes.load(index)));
         }
         Self::transpose_blocks(rows)
-    }
-}
-
-impl<const BF16: bool> Avx512<BF16> {
-    #[inline(always)]
-    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4] {
-        transpose_blocks!(rows, _mm512_unpacklo_ps, _mm512_unpackhi_ps, _mm512_shuffle_ps)
     }
 }
 
@@ -254,6 +247,11 @@ impl<const BF16: bool> Vector for Avx512<BF16> {
         let [a, b, c, d] = Self::transpose_blocks(vectors);
         let [low, high]: [Avx2; 2] = cast((a + b) + (c + d));
         (low + high).add_halves()
+    }
+
+    #[inline(always)]
+    fn transpose_blocks(rows: [Self; 4]) -> [Self; 4] {
+        transpose_blocks!(rows, _mm512_unpacklo_ps, _mm512_unpackhi_ps, _mm512_shuffle_ps)
     }
 
     #[inline(always)]

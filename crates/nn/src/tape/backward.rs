@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Tape;
 use super::bf16::Direction;
-use super::layout::{LayerLayout, split_panel, store_panel};
+use super::layout::{LayerLayout, split_panel};
 use crate::kernels::{Epilogue, NormalizationGradient, PanelRows, Product};
 use crate::{Activation, Architecture, Matrix};
 
@@ -114,7 +114,7 @@ impl Tape {
             }
         }
         if let Some(input_gradient) = input_gradient {
-            store_panel(&deltas[self.layouts[0].input.clone()], kernels.panel_width, input_gradient);
+            (kernels.store_panel)(&deltas[self.layouts[0].input.clone()], input_gradient);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Tape;
 use super::bf16::Direction;
-use super::layout::{compute_layouts, split_panel, store_panel};
+use super::layout::{compute_layouts, split_panel};
 use crate::kernels::{Epilogue, Normalization, Product};
 use crate::{Activation, Architecture, Matrix};
 
@@ -58,7 +58,7 @@ impl Tape {
                     Activation::Silu => (self.kernels.apply_silu)(values, is_recorded.then_some(derivatives)),
                 }
             }
-            store_panel(&panel[output_range.clone()], panel_width, self.output.row_range_mut(rows));
+            (self.kernels.store_panel)(&panel[output_range.clone()], self.output.row_range_mut(rows));
         }
         &self.output
     }

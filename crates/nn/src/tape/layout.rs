@@ -86,14 +86,3 @@ pub fn split_panel<'a>(
     let (head, tail) = panel.split_at_mut(second.start);
     (&mut head[first.clone()], &mut tail[..second.len()])
 }
-
-/// Transposes `panel` into row-major `samples`, which may be fewer than the panel's lanes.
-pub fn store_panel(panel: &[f32], panel_width: usize, samples: &mut [f32]) {
-    let feature_count = panel.len() / panel_width;
-    if feature_count == 1 {
-        return samples.copy_from_slice(&panel[..samples.len()]);
-    }
-    for (feature, row) in panel.chunks_exact(panel_width).enumerate() {
-        samples.chunks_exact_mut(feature_count).zip(row).for_each(|(sample, &lane)| sample[feature] = lane);
-    }
-}

@@ -67,6 +67,11 @@ impl Tape {
         &self.output
     }
 
+    /// Returns [`Self::output`] without a copy.
+    pub fn into_output(self) -> Matrix {
+        self.output
+    }
+
     fn get_panel_length(&self) -> usize {
         self.get_last_layout().derivative.end
     }
