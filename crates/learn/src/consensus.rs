@@ -9,7 +9,7 @@ const CROSS_ACTION_WEIGHT: f32 = 0.3;
 /// A slope counts as at most this many robust standard deviations from the median.
 const OUTLIER_LIMIT: f32 = 3.0;
 /// The state distance at which the critics have half of their say.
-const UNFAMILIAR_DISTANCE: f32 = 4.0;
+const UNFAMILIAR_DISTANCE: f32 = 6.0;
 
 /// One site's twin critics as part of an ensemble.
 pub struct Member<'a> {

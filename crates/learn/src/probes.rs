@@ -12,7 +12,7 @@ use crate::step::{apply_limits, compute_actions};
 use crate::{Ablation, Error, GlobalModel, MergeState, Settings};
 
 /// The share of probes whose controlled observations are moved away from the policy's distribution.
-const WIDE_SHARE: f32 = 0.45;
+const WIDE_SHARE: f32 = 0.35;
 /// They move by up to this multiple of the difference between two draws from one component.
 const MAX_WIDE_FACTOR: f32 = 5.0;
 

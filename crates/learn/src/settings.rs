@@ -91,7 +91,7 @@ pub struct Settings {
     pub dynamics_widths: Vec<usize>,
     /// The most log rows that a site trains on in one run.
     pub max_row_count: usize,
-    /// Gradient steps per round for each dynamics model.
+    /// Gradient steps per round for each dynamics model. A small log gets fewer, against overfitting.
     pub dynamics_step_count: usize,
     /// Rollouts per round for each critic.
     pub rollout_count: usize,
@@ -136,11 +136,11 @@ impl Default for Settings {
             critic_step_count: 300,
             policy_step_count: 2000,
             probe_count: 4096,
-            support_limit: 3.5,
-            step_size: 0.2,
+            support_limit: 3.0,
+            step_size: 0.25,
             pessimism: 0.2,
             value_temperature: 2.0,
-            horizon_factor: 3.0,
+            horizon_factor: 5.0,
             ablations: Vec::new(),
             x: Default::default(),
         }

@@ -11,6 +11,10 @@ use crate::{Ablation, RoundPosition, Settings};
 
 /// The policy returns to the data where fewer sites than this, times the root of the site count, support its action.
 const REQUIRED_SUPPORT: f32 = 0.1;
+/// The return to the data ends this many standard deviations from it, which leaves the policy room for feedback.
+const FALLBACK_TOLERANCE: f32 = 1.5;
+/// The length of a step toward the data, per standard deviation beyond the tolerance.
+const FALLBACK_RATE: f32 = 0.5;
 /// The share of the last step that the next one repeats.
 const MOMENTUM: f32 = 0.5;
 /// The step size at the end of a run, relative to its start.
@@ -19,6 +23,8 @@ const FINAL_STEP_FACTOR: f32 = 0.1;
 const TARGET_AGREEMENT: f32 = 0.3;
 /// `Settings::step_size` suits a run of this many rounds. A shorter run starts with longer steps.
 const USUAL_ROUND_COUNT: f32 = 40.0;
+/// Bounds the factor that a short run or agreeing steps put on the step size.
+const MAX_GAIN: f32 = 2.0;
 const LEARNING_RATE: f32 = 4e-3;
 
 /// What one step remembers for the next.
@@ -78,11 +84,11 @@ impl Step<'_> {
         let previous_policy = state.previous_policy.replace(policy.clone());
         let previous_actions =
             compute_actions(previous_policy.as_ref().unwrap_or(policy), self.observations, self.action_limits);
-        let first_gain = (USUAL_ROUND_COUNT / self.position.round_count as f32).sqrt().clamp(1.0, 2.0);
+        let first_gain = (USUAL_ROUND_COUNT / self.position.round_count as f32).sqrt().clamp(1.0, MAX_GAIN);
         state.gains.resize(self.action_limits.len(), first_gain);
         let mut targets = self.actions.clone();
         let shift_action = |(action, gain)| self.shift_targets(action, gain, &previous_actions, &mut targets);
-        let weights: Vec<Vec<f32>> = state.gains.iter_mut().enumerate().map(shift_action).collect();
+        let units: Vec<f32> = state.gains.iter_mut().enumerate().map(shift_action).collect();
 
         // A fit also changes the policy between the probes, so a short step gets a low learning rate.
         let length =
@@ -93,68 +99,54 @@ impl Step<'_> {
         fit.train_network(policy, self.observations, generator, |row, output, gradient| {
             for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.row(row)).enumerate() {
                 *gradient =
-                    weights[action][row] * compute_action_error(output[action], target, self.action_limits[action]);
+                    compute_action_error(output[action], target, self.action_limits[action]) / units[action].powi(2);
             }
         });
     }
 
-    /// Shifts one column of `targets` and adapts its `gain`. Returns the weight of each probe in the fit.
-    fn shift_targets(
-        &self,
-        action: usize,
-        gain: &mut f32,
-        previous_actions: &Matrix,
-        targets: &mut Matrix,
-    ) -> Vec<f32> {
+    /// Shifts one column of `targets` and adapts its `gain`. Returns the action's unit: its typical logged deviation.
+    fn shift_targets(&self, action: usize, gain: &mut f32, previous_actions: &Matrix, targets: &mut Matrix) -> f32 {
         let column: Vec<&Consensus> = self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
         let unit = compute_median(column.iter().map(|consensus| consensus.deviation)).max(1e-6);
-        let (directions, weights) = self.compute_directions(&column, unit);
+        let directions = self.compute_directions(&column, unit);
         let pairs = self.actions.rows().zip(previous_actions.rows());
         let previous_moves: Vec<f32> = pairs.map(|(current, previous)| current[action] - previous[action]).collect();
         let agreement = compute_cosine(&directions, &previous_moves);
         if let Some(agreement) = agreement {
-            *gain = (*gain
-                * (self.settings.x("adapt", 0.7) * (agreement - self.settings.x("agreement", TARGET_AGREEMENT))).exp())
-            .clamp(0.1, self.settings.x("max_gain", 2.0));
+            *gain = (*gain * (0.7 * (agreement - TARGET_AGREEMENT)).exp()).clamp(0.1, MAX_GAIN);
         }
         let scale = self.step_scales[action];
         let size = self.settings.step_size * unit * *gain * scale * self.position.get_decay(FINAL_STEP_FACTOR);
-        let has_overshot = agreement.is_some_and(|agreement| agreement < self.settings.x("restart", 0.0));
+        let has_overshot = agreement.is_some_and(|agreement| agreement < 0.0);
         let momentum =
             if scale == 1.0 && !has_overshot && !self.settings.is_ablated(Ablation::Momentum) { MOMENTUM } else { 0.0 };
         let [min, max] = self.action_limits[action];
         for ((target, direction), previous_move) in targets.rows_mut().zip(directions).zip(previous_moves) {
             target[action] = (target[action] + size * direction + momentum * previous_move).clamp(min, max);
         }
-        weights
+        unit
     }
 
     /// Returns one action's direction at each probe: along the lower bound where the logs cover the state and the
     /// action, and toward the logged actions elsewhere.
-    fn compute_directions(&self, column: &[&Consensus], unit: f32) -> (Vec<f32>, Vec<f32>) {
+    fn compute_directions(&self, column: &[&Consensus], unit: f32) -> Vec<f32> {
         let required_support = self.settings.x("required", REQUIRED_SUPPORT) * (self.site_count as f32).sqrt();
         let has_fallback = !self.settings.is_ablated(Ablation::Fallback);
-        let pull = self.settings.x("pull", 1.0);
-        let dead = self.settings.x("dead", 2.0);
+        let pull = self.settings.x("pull", FALLBACK_RATE);
+        let dead = self.settings.x("dead", FALLBACK_TOLERANCE);
         let get_coverage = |consensus: &Consensus| match has_fallback {
             true => consensus.familiarity * (consensus.support / required_support).min(1.0),
             false => 1.0,
         };
         let typical_slope = compute_weighted_mean(column.iter().map(|&at| (at.slope.abs(), get_coverage(at))));
-        // Slopes vary tenfold between states. This local scale shortens the step where the critics disagree or the
-        // return bends, and as the slopes vanish near the optimum.
-        let get_scale = |at: &Consensus| 0.2 * typical_slope + at.spread + unit * at.curvature + f32::MIN_POSITIVE;
-        let typical_scale = compute_median(column.iter().map(|at| get_scale(at)));
-        let (power, far_weight) = (self.settings.x("metric", 0.5), self.settings.x("far_weight", 0.3));
         let get_direction = |&consensus: &&Consensus| {
-            let (coverage, scale) = (get_coverage(consensus), get_scale(consensus));
-            let ascent = (consensus.lower_bound / scale).clamp(-3.0, 3.0);
+            // Slopes vary tenfold between states. This local scale shortens the step where the critics disagree or
+            // the return bends, and as the slopes vanish near the optimum.
+            let scale = 0.2 * typical_slope + consensus.spread + unit * consensus.curvature + f32::MIN_POSITIVE;
+            let (coverage, ascent) = (get_coverage(consensus), (consensus.lower_bound / scale).clamp(-3.0, 3.0));
             let excess = consensus.data_direction - consensus.data_direction.clamp(-dead, dead);
-            // Where the policy cannot follow every probe, those with more at stake decide.
-            let importance = (scale / typical_scale).clamp(0.1, 10.0).powf(power);
-            let weight = consensus.familiarity * importance + (1.0 - consensus.familiarity) * far_weight;
-            (coverage * ascent + pull * (1.0 - coverage) * excess, weight / (unit * unit))
+            coverage * ascent + (1.0 - coverage) * pull * excess
         };
-        column.iter().map(get_direction).unzip()
+        column.iter().map(get_direction).collect()
     }
 }

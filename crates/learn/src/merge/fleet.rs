@@ -45,8 +45,8 @@ fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scal
     let scalings = || summaries.iter().map(|summary| get_scaling(summary));
     let pool_column = |column: usize| {
         let mean = compute_median(scalings().map(|scaling| scaling.mean[column]));
-        let within = compute_quantile(scalings().map(|scaling| scaling.deviation[column]), 0.75);
-        let between = compute_quantile(scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.8);
+        let within = compute_quantile(scalings().map(|scaling| scaling.deviation[column]), 0.7);
+        let between = compute_quantile(scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.7);
         (mean, within.hypot(between))
     };
     let (mean, deviation) = (0..get_scaling(summaries[0]).mean.len()).map(pool_column).unzip();

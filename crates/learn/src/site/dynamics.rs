@@ -18,7 +18,9 @@ use crate::{Ablation, Settings};
 const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 const RIDGE: f64 = 1e-3;
 /// Whitening amplifies no direction of the inputs more than one with this variance.
-const WHITENING_FLOOR: f64 = 0.005;
+const WHITENING_FLOOR: f64 = 0.02;
+/// The floor is at least this divided by the row count, since a small log does not determine the weak directions.
+const SMALL_LOG_FLOOR: f64 = 200.0;
 /// Errors beyond this many standard deviations count linearly. Cliffs are rare, so a low limit would hide them.
 const HUBER_LIMIT: f32 = 5.0;
 /// The weight of the termination loss, whose positive examples are rare.
@@ -65,7 +67,8 @@ impl Trend {
                 if settings.is_ablated(Ablation::Whitening) {
                     1e6
                 } else {
-                    settings.x("whiten", WHITENING_FLOOR as f32).into()
+                    f64::from(settings.x("whiten", WHITENING_FLOOR as f32))
+                        .max(SMALL_LOG_FLOOR / transitions.count_rows() as f64)
                 },
             ),
         }
@@ -154,6 +157,11 @@ pub fn create_residual_network(transitions: &Transitions, widths: &[usize], gene
 
 pub fn compute_terminal_probability(logit: f32) -> f32 {
     1.0 / (1.0 + (-logit.max(-30.0)).exp())
+}
+
+/// Returns the gradient steps of one round: at most about eight passes over the log, against overfitting.
+pub fn count_round_steps(transitions: &Transitions, settings: &Settings) -> usize {
+    settings.dynamics_step_count.min((transitions.count_rows() / 16).max(100))
 }
 
 pub fn train_residual_network(

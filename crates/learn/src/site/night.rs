@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Site;
 use super::behavior::clone_policy;
 use super::critic::Critic;
-use super::dynamics::{create_residual_network, train_residual_network};
+use super::dynamics::{count_round_steps, create_residual_network, train_residual_network};
 use super::influence::measure_influences;
 use super::preparation::{Dataset, Preparation};
 use super::rollout::Simulator;
@@ -71,7 +71,7 @@ impl Night {
         let (columns, transitions) = (&preparation.columns, &dataset.transitions);
         let twins = [(); 2].map(|()| {
             let mut dynamics = create_residual_network(transitions, &settings.dynamics_widths, generator);
-            let fit = Fit::new(PRETRAINING_ROUND_COUNT * settings.dynamics_step_count, LEARNING_RATE);
+            let fit = Fit::new(PRETRAINING_ROUND_COUNT * count_round_steps(transitions, settings), LEARNING_RATE);
             train_residual_network(&mut dynamics, transitions, &dataset.residuals, fit, generator);
             Twin { dynamics, critic: Critic::new(columns, settings, generator) }
         });
@@ -120,7 +120,11 @@ impl Night {
         }
         // The models train last, so that a round that is stopped early still updates the critics.
         let learning_rate = LEARNING_RATE * position.get_decay(0.1);
-        let fit = Fit { step_count: site.settings.dynamics_step_count, learning_rate, should_stop };
+        let fit = Fit {
+            step_count: count_round_steps(&self.dataset.transitions, &site.settings),
+            learning_rate,
+            should_stop,
+        };
         for twin in &mut self.state.twins {
             train_residual_network(
                 &mut twin.dynamics,

@@ -19,7 +19,7 @@ const NOISE_CORRELATION: f32 = 0.95;
 
 /// A step loses `BARRIER * excess^2 / 2` reward deviations for leaving the fleet's logged range, since a failure that
 /// no log shows may lie there.
-const BARRIER: f32 = 20.0;
+const BARRIER: f32 = 30.0;
 /// A rollout restarts this many standard deviations outside that range.
 const MAX_EXCESS: f32 = 0.3;
 
@@ -63,7 +63,7 @@ pub struct Simulator<'a> {
     pub action_limits: &'a [[f32; 2]],
     pub observation_limits: &'a [[f32; 2]],
     pub saturations: &'a [Saturation],
-    /// The share of each end of `observation_limits` that the barrier covers too.
+    /// The share of each end of `observation_limits` that the barrier covers too, unless the observation saturates.
     pub range_margin: f32,
     pub discount: f32,
     pub noise_scale: f32,
@@ -170,7 +170,8 @@ impl Simulator<'_> {
     /// Returns how far `value` lies outside the range of `observation` that the fleet has logged.
     pub fn compute_excess(&self, observation: usize, value: f32) -> f32 {
         let [low, high] = self.observation_limits[observation];
-        let margin = self.range_margin * (high - low);
+        let saturates = self.saturations.iter().any(|saturation| saturation.observation == observation);
+        let margin = if saturates { 0.0 } else { self.range_margin * (high - low) };
         (value - value.clamp(low + margin, high - margin)).clamp(-1.0, 1.0)
     }
 

@@ -81,6 +81,8 @@ pub struct Fleet {
     pub learners: Vec<SiteLearner>,
     pub model: GlobalModel,
     pub state: MergeState,
+    /// The policy of each merged version.
+    pub policies: Vec<Policy>,
 }
 
 impl Fleet {
@@ -88,7 +90,7 @@ impl Fleet {
         let create_learner = |(index, log)| SiteLearner::new(task, log, &settings, &format!("site-{index}")).unwrap();
         let learners = logs.iter().enumerate().map(create_learner).collect();
         let model = GlobalModel::create_initial(task, None, &settings).unwrap();
-        Self { settings, learners, model, state: MergeState::default() }
+        Self { settings, learners, model, state: MergeState::default(), policies: Vec::new() }
     }
 
     pub fn create_probes(&self, round: usize) -> Probes {
@@ -115,6 +117,7 @@ impl Fleet {
             let candidate = merge(input).unwrap();
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();
             self.state = MergeState::from_bytes(&candidate.merge_state.to_bytes()).unwrap();
+            self.policies.push(self.model.get_policy());
             last_candidate = Some(candidate);
         }
         last_candidate.unwrap()

@@ -26,11 +26,12 @@ fn the_policy_beats_every_operator_at_any_reward_scale() {
 }
 
 #[test]
-fn every_method_improves_on_the_operators() {
+fn the_best_version_of_every_baseline_beats_the_operators() {
     for method in [Method::EnsembleMin, Method::EnsembleMean, Method::Fedavg, Method::Fedora, Method::SingleSite] {
         let mut fleet = Fleet::new(&create_task(), &generate_logs(3, 1.0), Settings { method, ..create_settings() });
-        let cost = measure_cost(&fleet.run_night(16, |_, _| ()).model.get_policy());
-        assert!(cost < 12.0, "{method} costs {cost}");
+        fleet.run_night(16, |_, _| ());
+        let cost = fleet.policies.iter().map(measure_cost).fold(f32::MAX, f32::min);
+        assert!(cost < 8.0, "{method} costs {cost}");
     }
 }
 
@@ -65,8 +66,11 @@ fn finite_garbage_from_a_minority_is_harmless() {
             names.iter().for_each(|name| change_tensor(upload, name, |_| value));
         }
     });
-    let cost = measure_cost(&candidate.model.get_policy());
-    assert!(cost < 2.0, "cost {cost}");
+    let honest_logs = &generate_logs(12, 1.0)[4..];
+    let honest_candidate = Fleet::new(&create_task(), honest_logs, create_settings()).run_night(16, |_, _| ());
+    let [cost, honest_cost] =
+        [&candidate, &honest_candidate].map(|candidate| measure_cost(&candidate.model.get_policy()));
+    assert!(cost < honest_cost + 1.0, "cost {cost}, and {honest_cost} with only the honest sites");
     assert!(candidate.evidence.iter().all(|evidence| evidence.weight.is_finite() && evidence.disagreement.is_finite()));
 }
 
