@@ -72,7 +72,7 @@ def format_task(case: Case, command: list[str]) -> str:
     simulator_type = SIMULATORS[case.simulator]
     text = f'name = "{case.simulator}"\nstep_seconds = {simulator_type.step_seconds}\n'
     text += f"discount = {case.discount or simulator_type.discount}\n"
-    text += '\n[columns]\nseries = "episode"\nterminal = "terminal"\n'
+    text += '\n[columns]\nseries = "episode"\n' + ('terminal = "terminal"\n' if simulator_type.can_fail else "")
     for name, (low, high) in simulator_type.observation_limits.items():
         margin = (case.limit_factor - 1) * (high - low)
         text += f'\n[[observations]]\nname = "{name}"\nmin = {low - 0.1 * margin}\nmax = {high + 0.9 * margin}\n'

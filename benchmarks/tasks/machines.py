@@ -8,6 +8,7 @@ class Reactor(Simulator):
     """An exothermic stirred tank. Yield rises with temperature, and a runaway above 385 K ends the episode."""
 
     step_seconds, discount, episode_step_count = 30, 0.97, 80
+    can_fail = True
     observation_limits = {
         "temperature": (280, 420),
         "concentration": (0, 2),
@@ -100,6 +101,7 @@ class Tank(Simulator):
     """A pumped reservoir. Every reward is a cost, and an empty or overflowing tank ends the episode with a fine."""
 
     step_seconds, discount, episode_step_count = 1800, 0.99, 96
+    can_fail = True
     observation_limits = {"level": (0, 6), "demand": (0, 200), "tariff": (0, 1), "hour": (0, 24)}
     action_limits = {"pump": (0, 150)}
     average_rule = (55, 20, 0.3, 0)
@@ -132,6 +134,7 @@ class Crane(Simulator):
     """A trolley brings a swinging load to a target. A swing above 0.7 rad ends the episode."""
 
     step_seconds, discount, episode_step_count = 0.2, 0.98, 100
+    can_fail = True
     observation_limits = {
         "distance": (-30, 30),
         "speed": (-10, 10),

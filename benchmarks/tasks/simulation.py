@@ -39,6 +39,7 @@ class Simulator(ABC):
     step_seconds: ClassVar[float]
     discount: ClassVar[float]
     episode_step_count: ClassVar[int]
+    can_fail: ClassVar[bool] = False
     observation_limits: ClassVar[dict[str, tuple[float, float]]]
     action_limits: ClassVar[dict[str, tuple[float, float]]]
     # Parameters of `apply_rule` for an average and a poor operator. Those of a skilled one are optimised.
