@@ -112,7 +112,7 @@ def test_a_wrong_task_or_config_is_refused(binary, directory, tmp_path):
     (tmp_path / "new.toml").write_text('data_directory = "data"\n')
     cases = [
         (["--policy", directory / "data/released/policy.onnx", "--task", tmp_path / "task.toml"], "not trained for"),
-        (["--config", tmp_path / "misspelt.toml"], '"limit" is unknown'),
+        (["--config", tmp_path / "misspelt.toml"], "unknown field `limit`"),
         (["--config", tmp_path / "new.toml"], "has not stored a release"),
     ]
     for arguments, expected in cases:

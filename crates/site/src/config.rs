@@ -7,8 +7,8 @@ use pessimist_task::{Limits, LogFormat, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// Settings of one site. Its ID is the name in its certificate.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct SiteConfig {
     pub credentials_directory: PathBuf,
     /// Holds the history, the outbox, the learner's state and the released policy.
@@ -16,45 +16,64 @@ pub struct SiteConfig {
     /// Log files, or directories of them. They are read again for every run.
     pub logs: Vec<PathBuf>,
     /// `http://[user:password@]host:port`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy: Option<String>,
     /// Fixed `host:port` addresses, for a site that cannot use those that the cluster announces.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_addresses: Option<Vec<String>>,
-    #[serde(default)]
     pub format: LogFormat,
     /// Read by `pessimist advise`.
-    #[serde(default)]
     pub limits: Limits,
 }
 
 impl SiteConfig {
     pub fn new(credentials_directory: PathBuf, data_directory: PathBuf, logs: Vec<PathBuf>) -> Self {
-        Self {
-            credentials_directory,
-            data_directory,
-            logs,
-            proxy: None,
-            replica_addresses: None,
-            format: LogFormat::default(),
-            limits: Limits::default(),
-        }
+        Self { credentials_directory, data_directory, logs, ..Self::default() }
     }
 
-    /// Reads `path`, and resolves relative paths against its directory.
+    /// Reads `path`, and requires the keys that the agent needs.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
-        ensure!(!config.logs.is_empty(), "`logs` in {} is empty; list the log files", path.display());
+        let config = Self::load_partial(path)?;
+        for (key, is_empty) in [
+            ("credentials_directory", config.credentials_directory.as_os_str().is_empty()),
+            ("data_directory", config.data_directory.as_os_str().is_empty()),
+            ("logs", config.logs.is_empty()),
+        ] {
+            ensure!(!is_empty, "`{key}` in {} is missing or empty", path.display());
+        }
         ensure!(
             config.replica_addresses.as_ref().is_none_or(|addresses| !addresses.is_empty()),
             "`replica_addresses` in {} is empty; list the replicas or remove the key",
             path.display()
         );
+        Ok(config)
+    }
+
+    /// Reads `path`, and resolves relative paths against its directory. An absent directory stays an empty path.
+    pub fn load_partial(path: &Path) -> anyhow::Result<Self> {
+        let text = read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
-        for path in config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]) {
+        let paths = config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]);
+        for path in paths.filter(|path| !path.as_os_str().is_empty()) {
             *path = base_directory.join(&*path);
         }
         Ok(config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_agent_requires_its_directories_and_unknown_keys_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("site.toml");
+        std::fs::write(&path, "logs = ['a.csv']\ndata_directory = 'data'").unwrap();
+        assert_eq!(SiteConfig::load_partial(&path).unwrap().logs, [directory.path().join("a.csv")]);
+        assert!(SiteConfig::load(&path).unwrap_err().to_string().contains("`credentials_directory`"));
+        std::fs::write(&path, "[limit]").unwrap();
+        assert!(format!("{:#}", SiteConfig::load_partial(&path).unwrap_err()).contains("unknown field `limit`"));
     }
 }

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use pessimist_nn::{Matrix, Policy};
+use pessimist_site::SiteConfig;
 use pessimist_task::{Advice, Advisor, Coverage, Task};
 use serde_json::json;
 
-use super::site_file::SiteFile;
+use super::load_site_config;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +34,7 @@ pub struct Arguments {
 }
 
 pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
-    let site = SiteFile::load(arguments.config.as_deref())?;
+    let site = load_site_config(arguments.config.as_deref())?;
     let (task, policy, coverage) = load_policy(arguments, &site)?;
     let compute_action =
         |observation: &[f32]| policy.act(&Matrix::from_slice(1, observation.len(), observation)).row(0).to_vec();
@@ -52,11 +53,12 @@ pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn load_policy(arguments: &Arguments, site: &SiteFile) -> anyhow::Result<(Task, Policy, Coverage)> {
+fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task, Policy, Coverage)> {
     let (policy_path, task_path) = match arguments.policy.clone().zip(arguments.task.clone()) {
         Some(paths) => paths,
         None => {
-            let directory = site.data_directory.as_ref().context("the config has no data_directory; give --policy")?;
+            let directory = &site.data_directory;
+            ensure!(!directory.as_os_str().is_empty(), "the config has no data_directory; give --policy");
             let policy_path = directory.join("released/policy.onnx");
             ensure!(policy_path.exists(), "the site's agent has not stored a release at {} yet", policy_path.display());
             (policy_path, directory.join("released/task.toml"))

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use pessimist_task::{ImportReport, Task, import_log};
 
-use super::site_file::SiteFile;
+use super::load_site_config;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,7 +26,7 @@ pub struct Arguments {
 /// A log without transitions gets both its report and an error.
 pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     let task = Task::load(&arguments.task)?;
-    let site = SiteFile::load(arguments.config.as_deref())?;
+    let site = load_site_config(arguments.config.as_deref())?;
     let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
     let result = import_log(&task, logs, &site.format).map(|(_, report)| report);
     if let Some(report) = result.as_ref().map_or_else(|error| error.report.as_deref(), Some) {

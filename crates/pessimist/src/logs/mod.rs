@@ -2,7 +2,10 @@
 
 mod advise;
 mod check_log;
-mod site_file;
+
+use std::path::Path;
+
+use pessimist_site::SiteConfig;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -17,4 +20,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::CheckLog(arguments) => check_log::check_log(&arguments),
         Command::Advise(arguments) => advise::advise_plant(&arguments),
     }
+}
+
+fn load_site_config(path: Option<&Path>) -> anyhow::Result<SiteConfig> {
+    path.map_or_else(|| Ok(SiteConfig::default()), SiteConfig::load_partial)
 }
