@@ -60,8 +60,8 @@ Six assumptions were wrong.
 | Our code assumes | Source | Verdict |
 |---|---|---|
 | The field numbers in `onnx/schema.rs` | `onnx.proto` | All match |
-| Opset 17 goes with IR version 8, and is the first with `LayerNormalization` | `helper.VERSION_TABLE`, operator schema | Holds |
-| `LayerNormalization` defaults to the last axis and 1e-5, and `Gemm` to no transposition | operator schemas | Holds |
+| Opset 17 goes with IR version 8 | `helper.VERSION_TABLE` | Holds |
+| `Gemm` defaults to no transposition and factors of 1 | operator schema | Holds |
 | Deserializing a safetensors header checks its offsets without overflow | `tensor.rs`, `validate` | Holds |
 
 ## Found on the way

@@ -19,7 +19,7 @@ Vectorize over the batch, not over a layer's outputs. A *panel* holds 64 samples
   packs or transposes weights. An upload is scored in place, from its bytes.
 - A layer of width 1 or 22 fills every lane.
 - Bias, ReLU and the activation's derivative are applied while a tile is in registers.
-- Layer normalization needs no sums across lanes.
+- Layer normalization needs no sums across lanes. No learner used it, so it was removed; `e20ea78` has the kernels.
 - A panel passes through all layers before the next starts, so prediction takes constant memory.
 
 The costs are a transposition of the input (2% of a step), sums across lanes in the f32 weight gradient, and padding: a

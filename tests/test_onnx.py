@@ -18,7 +18,7 @@ def policy_directory(tmp_path_factory):
     return directory
 
 
-@pytest.mark.parametrize("name", ["linear", "relu", "tanh", "silu", "layer_norm"])
+@pytest.mark.parametrize("name", ["linear", "relu", "tanh", "silu"])
 def test_onnxruntime_agrees(policy_directory, name):
     path = policy_directory / f"{name}.onnx"
     onnx.checker.check_model(path, full_check=True)

@@ -20,7 +20,6 @@ fn main() -> anyhow::Result<()> {
         ("relu", create_architecture(&[64, 64])),
         ("tanh", create_architecture(&[64, 64]).with_output_activation(Activation::Tanh)),
         ("silu", create_architecture(&[128, 50, 7]).with_hidden_activation(Activation::Silu)),
-        ("layer_norm", create_architecture(&[33, 64]).with_layer_norm(true)),
     ] {
         let mut network = Mlp::new(architecture, &mut rng)?;
         network.parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));

@@ -22,7 +22,7 @@ pub enum Activation {
 /// The shape of a multilayer perceptron.
 ///
 /// The flat parameter vector holds, for each layer in order: the weights as a row-major `[output, input]` matrix,
-/// the biases, and, for a hidden layer with `layer_norm`, the gains and then the shifts.
+/// then the biases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Architecture {
     pub input_width: usize,
@@ -30,8 +30,6 @@ pub struct Architecture {
     pub output_width: usize,
     pub hidden_activation: Activation,
     pub output_activation: Activation,
-    /// Applies layer normalization before each hidden activation.
-    pub layer_norm: bool,
 }
 
 /// One layer's shape and its position in the flat parameter vector.
@@ -40,7 +38,6 @@ pub struct Layer {
     pub input_width: usize,
     pub output_width: usize,
     pub activation: Activation,
-    pub layer_norm: bool,
     offset: usize,
 }
 
@@ -53,22 +50,10 @@ impl Layer {
         let start = self.weight_range().end;
         start..start + self.output_width
     }
-
-    /// Empty without `layer_norm`.
-    pub fn gain_range(&self) -> Range<usize> {
-        let start = self.bias_range().end;
-        start..start + if self.layer_norm { self.output_width } else { 0 }
-    }
-
-    /// Empty without `layer_norm`.
-    pub fn shift_range(&self) -> Range<usize> {
-        let gains = self.gain_range();
-        gains.end..gains.end + gains.len()
-    }
 }
 
 impl Architecture {
-    /// ReLU hidden layers and a linear output, without layer normalization.
+    /// ReLU hidden layers and a linear output.
     pub fn new(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Self {
         Self {
             input_width,
@@ -76,7 +61,6 @@ impl Architecture {
             output_width,
             hidden_activation: Activation::Relu,
             output_activation: Activation::Identity,
-            layer_norm: false,
         }
     }
 
@@ -86,10 +70,6 @@ impl Architecture {
 
     pub fn with_output_activation(self, output_activation: Activation) -> Self {
         Self { output_activation, ..self }
-    }
-
-    pub fn with_layer_norm(self, layer_norm: bool) -> Self {
-        Self { layer_norm, ..self }
     }
 
     /// Checks the limits on depth and width. `input_width` may be 0, which gives a learned constant.
@@ -109,19 +89,19 @@ impl Architecture {
     }
 
     pub fn count_parameters(&self) -> usize {
-        self.layers().last().map_or(0, |layer| layer.shift_range().end)
+        self.layers().last().map_or(0, |layer| layer.bias_range().end)
     }
 
     /// The hidden layers, then the output layer.
     pub fn layers(&self) -> impl Iterator<Item = Layer> {
         let (mut input_width, mut offset) = (self.input_width, 0);
         (0..=self.hidden_widths.len()).map(move |index| {
-            let (output_width, activation, layer_norm) = match self.hidden_widths.get(index) {
-                Some(&width) => (width, self.hidden_activation, self.layer_norm),
-                None => (self.output_width, self.output_activation, false),
+            let (output_width, activation) = match self.hidden_widths.get(index) {
+                Some(&width) => (width, self.hidden_activation),
+                None => (self.output_width, self.output_activation),
             };
-            let layer = Layer { input_width, output_width, activation, layer_norm, offset };
-            (input_width, offset) = (output_width, layer.shift_range().end);
+            let layer = Layer { input_width, output_width, activation, offset };
+            (input_width, offset) = (output_width, layer.bias_range().end);
             layer
         })
     }

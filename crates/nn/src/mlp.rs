@@ -24,7 +24,6 @@ impl Mlp {
             let bound = (layer.input_width.max(1) as f32).sqrt().recip();
             parameters[layer.weight_range().start..layer.bias_range().end]
                 .fill_with(|| rng.random_range(-bound..bound));
-            parameters[layer.gain_range()].fill(1.0);
         }
         Ok(Self { architecture, parameters })
     }

@@ -55,8 +55,8 @@ fn invalid_networks_are_refused() {
 #[test]
 fn onnx_round_trip_is_exact() {
     for activation in [Activation::Identity, Activation::Relu, Activation::Tanh, Activation::Silu] {
-        for (widths, layer_norm) in [(&[][..], false), (&[5, 7], true), (&[2; 12], false)] {
-            let architecture = Architecture::new(3, widths, 2).with_layer_norm(layer_norm);
+        for widths in [&[][..], &[5, 7], &[2; 12]] {
+            let architecture = Architecture::new(3, widths, 2);
             let policy =
                 create_policy(architecture.with_hidden_activation(activation).with_output_activation(activation));
             assert_eq!(Policy::from_onnx(&policy.to_onnx()).unwrap(), policy);
@@ -89,7 +89,7 @@ fn truncated_onnx_files_are_refused() {
 
 #[test]
 fn corrupted_onnx_files_are_refused_or_usable() {
-    let bytes = create_policy(Architecture::new(3, &[4], 2).with_layer_norm(true)).to_onnx();
+    let bytes = create_policy(Architecture::new(3, &[4], 2)).to_onnx();
     for index in 0..bytes.len() {
         for bit in 0..8 {
             let mut corrupted = bytes.clone();

@@ -25,9 +25,6 @@ struct Arguments {
     /// Permit BF16 products in wide layers
     #[arg(long, global = true)]
     bf16: bool,
-    /// Use layer normalization in the critics
-    #[arg(long, global = true)]
-    layer_norm: bool,
     /// Use SiLU in place of ReLU in the critics
     #[arg(long, global = true)]
     silu: bool,
@@ -69,7 +66,6 @@ fn main() -> anyhow::Result<()> {
     }
     let precision = if arguments.bf16 { Precision::Bf16 } else { Precision::F32 };
     let critic = Architecture::new(OBSERVATION_COUNT + ACTION_COUNT, &arguments.widths, 1)
-        .with_layer_norm(arguments.layer_norm)
         .with_hidden_activation(if arguments.silu { Activation::Silu } else { Activation::Relu });
     let result = match arguments.benchmark {
         Benchmark::Train { seconds } => {

@@ -1,92 +1,10 @@
-//! Layer normalization and parameter updates.
+//! Parameter updates, and the check for non-finite values.
 
-use super::vector::{Vector, cast_rows, cast_rows_mut};
+use super::vector::Vector;
 
-const LAYER_NORM_EPSILON: f32 = 1e-5;
 /// Adam's moments decay toward 0 for a unit that is never active, and subnormal arithmetic is slow on many CPUs.
 /// Moments below this have no effect beside Adam's epsilon.
 const SMALLEST_MOMENT: f32 = 1e-30;
-
-/// Layer normalization (Ba et al., 2016) of one panel.
-pub struct Normalization<'a> {
-    pub gains: &'a [f32],
-    pub shifts: &'a [f32],
-    /// The smallest output: 0 for ReLU, negative infinity for no activation.
-    pub floor: f32,
-    /// One row per feature, normalized in place, and a last row that receives the reciprocal standard deviations.
-    pub values: &'a mut [f32],
-    pub output: &'a mut [f32],
-}
-
-pub fn normalize<V: Vector, const N: usize>(Normalization { gains, shifts, floor, values, output }: Normalization) {
-    let (scale_row, rows) = cast_rows_mut::<V, N>(values).split_last_mut().expect("values has a row of scales");
-    V::run_with_features(
-        #[inline(always)]
-        move || {
-            let share = V::splat((rows.len() as f32).recip());
-            let (mut means, mut scales) = ([V::zeroed(); N], [V::zeroed(); N]);
-            for row in rows.iter() {
-                for vector in 0..N {
-                    means[vector] = means[vector].add_product(row[vector], share);
-                }
-            }
-            for row in rows.iter() {
-                for vector in 0..N {
-                    let deviation = row[vector] - means[vector];
-                    scales[vector] = scales[vector].add_product(deviation, deviation);
-                }
-            }
-            for scale in &mut scales {
-                *scale = V::splat(1.0) / V::splat(LAYER_NORM_EPSILON).add_product(*scale, share).sqrt();
-            }
-            *scale_row = scales;
-            let parameters = gains.iter().zip(shifts);
-            for ((row, output), (&gain, &shift)) in rows.iter_mut().zip(cast_rows_mut::<V, N>(output)).zip(parameters) {
-                for vector in 0..N {
-                    let normalized = (row[vector] - means[vector]) * scales[vector];
-                    row[vector] = normalized;
-                    output[vector] =
-                        V::splat(shift).add_product(normalized, V::splat(gain)).clamp_below(V::splat(floor));
-                }
-            }
-        },
-    );
-}
-
-/// The backward pass of a [`Normalization`].
-pub struct NormalizationGradient<'a> {
-    pub gains: &'a [f32],
-    /// What the forward pass left in `values`.
-    pub normalized: &'a [f32],
-    pub deltas: &'a [f32],
-    pub input_deltas: &'a mut [f32],
-}
-
-pub fn backpropagate_normalization<V: Vector, const N: usize>(gradient: NormalizationGradient) {
-    let NormalizationGradient { gains, normalized, deltas, input_deltas } = gradient;
-    let (&scales, rows) = cast_rows::<V, N>(normalized).split_last().expect("normalized has a row of scales");
-    let (deltas, input_deltas) = (cast_rows::<V, N>(deltas), cast_rows_mut::<V, N>(input_deltas));
-    V::run_with_features(
-        #[inline(always)]
-        move || {
-            let share = (rows.len() as f32).recip();
-            let (mut means, mut projections) = ([V::zeroed(); N], [V::zeroed(); N]);
-            for ((row, deltas), &gain) in rows.iter().zip(deltas).zip(gains) {
-                for vector in 0..N {
-                    let delta = deltas[vector] * V::splat(gain * share);
-                    means[vector] = means[vector] + delta;
-                    projections[vector] = projections[vector].add_product(delta, row[vector]);
-                }
-            }
-            for (((row, deltas), &gain), output) in rows.iter().zip(deltas).zip(gains).zip(input_deltas) {
-                for vector in 0..N {
-                    let correction = means[vector].add_product(row[vector], projections[vector]);
-                    output[vector] = (deltas[vector] * V::splat(gain) - correction) * scales[vector];
-                }
-            }
-        },
-    );
-}
 
 /// One Adam update, with the bias corrections folded into `step_size` and `epsilon`.
 pub struct AdamStep<'a> {

@@ -17,7 +17,7 @@ mod x86;
 
 use std::sync::OnceLock;
 
-pub use elementwise::{AdamStep, Normalization, NormalizationGradient};
+pub use elementwise::AdamStep;
 pub use product::{Epilogue, Product};
 use vector::Vector;
 pub use weight_gradient::PanelRows;
@@ -74,11 +74,9 @@ pub struct Kernels {
     pub store_panel: fn(panel: &[f32], samples: &mut [f32]),
     pub multiply: fn(Product),
     pub add_weight_gradient: fn(deltas: PanelRows, inputs: PanelRows, sums: &mut [f32]),
-    pub add_row_sums: fn(rows: PanelRows, factors: Option<PanelRows>, sums: &mut [f32]),
+    pub add_row_sums: fn(rows: PanelRows, sums: &mut [f32]),
     pub apply_tanh: fn(values: &mut [f32], derivatives: Option<&mut [f32]>),
     pub apply_silu: fn(values: &mut [f32], derivatives: Option<&mut [f32]>),
-    pub normalize: fn(Normalization),
-    pub backpropagate_normalization: fn(NormalizationGradient),
     pub apply_adam: fn(AdamStep),
     pub blend: fn(target: &mut [f32], source: &[f32], rate: f32),
     pub are_all_finite: fn(values: &[f32]) -> bool,
@@ -106,8 +104,6 @@ impl Kernels {
             add_row_sums: weight_gradient::add_row_sums::<V, N>,
             apply_tanh: activation::apply_activation::<V, true>,
             apply_silu: activation::apply_activation::<V, false>,
-            normalize: elementwise::normalize::<V, N>,
-            backpropagate_normalization: elementwise::backpropagate_normalization::<V, N>,
             apply_adam: elementwise::apply_adam::<V>,
             blend: elementwise::blend::<V>,
             are_all_finite: elementwise::are_all_finite::<V>,

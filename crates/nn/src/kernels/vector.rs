@@ -20,8 +20,6 @@ pub trait Vector: Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = S
     /// Returns `self + left * right`. For packed BF16 operands, the product is the dot product of each lane's pairs.
     fn add_product(self, left: Self, right: Self) -> Self;
 
-    fn sqrt(self) -> Self;
-
     /// Shifts the bits of each lane left by 23, the width of the mantissa.
     fn shift_into_exponent(self) -> Self;
 

@@ -110,12 +110,11 @@ fn add_prefix(sums: &mut [f32], totals: [f32; 4]) {
     }
 }
 
-/// Adds the sum of each row, multiplied elementwise by `factors` if given, to `sums`.
-pub fn add_row_sums<V: Vector, const N: usize>(rows: PanelRows, factors: Option<PanelRows>, sums: &mut [f32]) {
+/// Adds the sum of each row to `sums`.
+pub fn add_row_sums<V: Vector, const N: usize>(rows: PanelRows, sums: &mut [f32]) {
     let PanelRows { row_count, panel_count, .. } = rows;
-    assert!(sums.len() == row_count && factors.is_none_or(|factors| factors.row_count == row_count));
+    assert_eq!(sums.len(), row_count);
     let rows = CheckedRows::<V, N>::new(rows, panel_count);
-    let factors = factors.map(|factors| CheckedRows::<V, N>::new(factors, panel_count));
     V::run_with_features(
         #[inline(always)]
         move || {
@@ -126,13 +125,8 @@ pub fn add_row_sums<V: Vector, const N: usize>(rows: PanelRows, factors: Option<
                         let row = (start + offset).min(row_count - 1);
                         // SAFETY: `panel < panel_count` and `row < row_count`.
                         let values = unsafe { rows.get_row(panel, row) };
-                        for (vector, &value) in values.iter().enumerate() {
-                            let factor = match factors {
-                                // SAFETY: as above.
-                                Some(factors) => unsafe { factors.get_row(panel, row)[vector] },
-                                None => V::splat(1.0),
-                            };
-                            *total = total.add_product(value, factor);
+                        for &value in values {
+                            *total = *total + value;
                         }
                     }
                 }

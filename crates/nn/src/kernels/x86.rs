@@ -150,11 +150,6 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn sqrt(self) -> Self {
-        Self(simd!(_mm256_sqrt_ps(self.0)))
-    }
-
-    #[inline(always)]
     fn shift_into_exponent(self) -> Self {
         cast(simd!(_mm256_slli_epi32::<23>(cast(self))))
     }
@@ -215,11 +210,6 @@ impl<const BF16: bool> Vector for Avx512<BF16> {
         } else {
             Self(simd!(_mm512_fmadd_ps(left.0, right.0, self.0)))
         }
-    }
-
-    #[inline(always)]
-    fn sqrt(self) -> Self {
-        Self(simd!(_mm512_sqrt_ps(self.0)))
     }
 
     #[inline(always)]

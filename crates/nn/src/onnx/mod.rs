@@ -10,7 +10,7 @@ use crate::policy::compute_center_and_half_range;
 use crate::tensors::decode_floats;
 use crate::{Activation, Architecture, Error, Mlp, Policy};
 
-/// Opset 17 is the first with `LayerNormalization`, and IR version 8 was released with it.
+/// Both are from ONNX 1.12, so that an older runtime at a plant can load the file.
 const OPSET_VERSION: i64 = 17;
 const IR_VERSION: i64 = 8;
 /// The version of the graph's structure, stored as `model_version`.
@@ -98,18 +98,12 @@ fn build_graph(policy: &Policy) -> schema::Graph {
 
     let parameters = policy.network().parameters();
     for (index, layer) in policy.network().architecture().layers().enumerate() {
-        let [weight, bias, gain, shift] =
-            ["weight", "bias", "gain", "shift"].map(|name| format!("layer{index}.{name}"));
+        let [weight, bias] = ["weight", "bias"].map(|name| format!("layer{index}.{name}"));
         let shape = [layer.output_width];
         // `[input, output]` is the layout that `Gemm` takes without attributes.
         let weights = transpose(&parameters[layer.weight_range()], layer.output_width, layer.input_width);
         let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &weights);
         append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.bias_range()])]);
-        if layer.layer_norm {
-            // The operator's defaults are the last axis and an epsilon of 1e-5, as in the kernels.
-            let gains: Constant = (&gain, &shape, &parameters[layer.gain_range()]);
-            append_node(&mut graph, "LayerNormalization", &[gains, (&shift, &shape, &parameters[layer.shift_range()])]);
-        }
         match layer.activation {
             Activation::Identity => {}
             Activation::Relu => append_node(&mut graph, "Relu", &[]),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::Tape;
 use super::bf16::Direction;
 use super::layout::{LayerLayout, split_panel};
-use crate::kernels::{Epilogue, NormalizationGradient, PanelRows, Product};
+use crate::kernels::{Epilogue, PanelRows, Product};
 use crate::{Activation, Architecture, Matrix};
 
 /// Samples whose parameter gradients are summed in registers before one reduction over the lanes. More would not
@@ -90,22 +90,12 @@ impl Tape {
         }
         for (layer_index, layout) in self.layouts.iter().enumerate().rev() {
             let layer = layout.layer;
-            if layer.layer_norm {
-                let (input_deltas, deltas) = split_panel(deltas, &layout.linear, &layout.output);
-                let (gains, normalized) = (&parameters[layer.gain_range()], &values[layout.normalized_range()]);
-                (kernels.backpropagate_normalization)(NormalizationGradient {
-                    gains,
-                    normalized,
-                    deltas,
-                    input_deltas,
-                });
-            }
             let epilogue = match layer_index.checked_sub(1) {
                 Some(previous) => select_derivative(&self.layouts[previous], values),
                 None if input_gradient.is_some() => Epilogue::None,
                 None => return,
             };
-            let (output, input) = split_panel(deltas, &layout.input, &layout.linear);
+            let (output, input) = split_panel(deltas, &layout.input, &layout.output);
             let weights = &parameters[layer.weight_range()];
             let product = Product { weights, row_stride: 1, term_stride: layer.input_width, input, output, epilogue };
             match &layout.bf16 {
@@ -130,19 +120,13 @@ impl Tape {
         };
         for layout in &self.layouts {
             let layer = layout.layer;
-            let (linear_deltas, inputs) = (select_rows(deltas, &layout.linear), select_rows(values, &layout.input));
+            let (output_deltas, inputs) = (select_rows(deltas, &layout.output), select_rows(values, &layout.input));
             let weight_sums = &mut sums[layer.weight_range()];
             match &layout.bf16 {
-                Some(bf16) => self.packed.add_weight_gradient(kernels, bf16, linear_deltas, inputs, weight_sums),
-                None => (kernels.add_weight_gradient)(linear_deltas, inputs, weight_sums),
+                Some(bf16) => self.packed.add_weight_gradient(kernels, bf16, output_deltas, inputs, weight_sums),
+                None => (kernels.add_weight_gradient)(output_deltas, inputs, weight_sums),
             }
-            (kernels.add_row_sums)(linear_deltas, None, &mut sums[layer.bias_range()]);
-            if layer.layer_norm {
-                let (output_deltas, normalized) =
-                    (select_rows(deltas, &layout.output), select_rows(values, &layout.linear));
-                (kernels.add_row_sums)(output_deltas, Some(normalized), &mut sums[layer.gain_range()]);
-                (kernels.add_row_sums)(output_deltas, None, &mut sums[layer.shift_range()]);
-            }
+            (kernels.add_row_sums)(output_deltas, &mut sums[layer.bias_range()]);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::Tape;
 use super::bf16::Direction;
 use super::layout::{compute_layouts, split_panel};
-use crate::kernels::{Epilogue, Normalization, Product};
+use crate::kernels::{Epilogue, Product};
 use crate::{Activation, Architecture, Matrix};
 
 impl Tape {
@@ -34,22 +34,14 @@ impl Tape {
             for (layer_index, layout) in self.layouts.iter().enumerate() {
                 let layer = layout.layer;
                 let floor = if layer.activation == Activation::Relu { 0.0 } else { f32::NEG_INFINITY };
-                let (input, output) = split_panel(panel, &layout.input, &layout.linear);
-                let epilogue = Epilogue::Bias {
-                    biases: &parameters[layer.bias_range()],
-                    floor: if layer.layer_norm { f32::NEG_INFINITY } else { floor },
-                };
+                let (input, output) = split_panel(panel, &layout.input, &layout.output);
+                let epilogue = Epilogue::Bias { biases: &parameters[layer.bias_range()], floor };
                 let weights = &parameters[layer.weight_range()];
                 let product =
                     Product { weights, row_stride: layer.input_width, term_stride: 1, input, output, epilogue };
                 match &layout.bf16 {
                     Some(bf16) => self.packed.multiply(bf16, layer_index, panel_width, product),
                     None => (self.kernels.multiply)(product),
-                }
-                if layer.layer_norm {
-                    let (values, output) = split_panel(panel, &layout.normalized_range(), &layout.output);
-                    let (gains, shifts) = (&parameters[layer.gain_range()], &parameters[layer.shift_range()]);
-                    (self.kernels.normalize)(Normalization { gains, shifts, floor, values, output });
                 }
                 let (values, derivatives) = split_panel(panel, &layout.output, &layout.derivative);
                 match layer.activation {

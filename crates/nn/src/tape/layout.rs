@@ -15,20 +15,11 @@ const MIN_BF16_WIDTH: usize = 64;
 pub struct LayerLayout {
     pub layer: Layer,
     pub input: Range<usize>,
-    /// The output of the matrix product. Equal to `output` without layer normalization.
-    pub linear: Range<usize>,
     pub output: Range<usize>,
     /// The derivatives of a smooth activation. Empty for the others.
     pub derivative: Range<usize>,
     /// The kernels to use if the layer runs in BF16.
     pub bf16: Option<Bf16Kernels>,
-}
-
-impl LayerLayout {
-    /// `linear` and the row of scales that follows it in a normalized layer.
-    pub fn normalized_range(&self) -> Range<usize> {
-        self.linear.start..self.output.start
-    }
 }
 
 pub fn compute_layouts(
@@ -41,9 +32,7 @@ pub fn compute_layouts(
     let mut end = input.end;
     architecture.layers().enumerate().map(move |(index, layer)| {
         let length = layer.output_width * panel_width;
-        let linear = end..end + length;
-        let output_start = if layer.layer_norm { linear.end + panel_width } else { linear.start };
-        let output = output_start..output_start + length;
+        let output = end..end + length;
         let is_smooth = matches!(layer.activation, Activation::Tanh | Activation::Silu);
         let derivative = output.end..output.end + if is_smooth { length } else { 0 };
         end = derivative.end;
@@ -52,7 +41,7 @@ pub fn compute_layouts(
             && index < architecture.hidden_widths.len()
             && layer.input_width.min(layer.output_width) >= MIN_BF16_WIDTH;
         let bf16 = bf16.filter(|_| is_wide && precision == Precision::Bf16);
-        LayerLayout { layer, input: std::mem::replace(&mut input, output.clone()), linear, output, derivative, bf16 }
+        LayerLayout { layer, input: std::mem::replace(&mut input, output.clone()), output, derivative, bf16 }
     })
 }
 

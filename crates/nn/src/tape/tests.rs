@@ -22,17 +22,9 @@ fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
 fn evaluate_reference(architecture: &Architecture, parameters: &[f64], input: &[f64]) -> Vec<f64> {
     architecture.layers().fold(input.to_vec(), |input, layer| {
         let (weights, biases) = (&parameters[layer.weight_range()], &parameters[layer.bias_range()]);
-        let mut output: Vec<f64> = (0..layer.output_width)
+        let output: Vec<f64> = (0..layer.output_width)
             .map(|row| biases[row] + compute_dot_product(&weights[row * input.len()..], &input))
             .collect();
-        if layer.layer_norm {
-            let mean = output.iter().sum::<f64>() / output.len() as f64;
-            let variance = output.iter().map(|value| (value - mean).powi(2)).sum::<f64>() / output.len() as f64;
-            let (gains, shifts) = (&parameters[layer.gain_range()], &parameters[layer.shift_range()]);
-            for (row, value) in output.iter_mut().enumerate() {
-                *value = (*value - mean) / (variance + 1e-5).sqrt() * gains[row] + shifts[row];
-            }
-        }
         let activate = |value: f64| match layer.activation {
             Activation::Identity => value,
             Activation::Relu => value.max(0.0),
@@ -75,7 +67,6 @@ impl Case {
     fn new(architecture: &Architecture, row_count: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(row_count as u64);
         let mut network = Mlp::new(architecture.clone(), &mut rng).unwrap();
-        // Gains of 1 and shifts of 0 would hide errors.
         network.parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
         let mut sample_matrix = |width| Matrix::from_fn(row_count, width, |_, _| rng.random_range(-1.0..1.0));
         Self {
@@ -118,11 +109,11 @@ fn passes_match_finite_differences() {
     for (architecture, row_counts) in [
         (Architecture::new(22, &[17, 11], 1), &[70, 1][..]),
         (Architecture::new(5, &[7], 4).with_output_activation(Tanh), &[600, 256, 0, 63]),
-        (Architecture::new(3, &[9, 6, 5], 2).with_layer_norm(true), &[300, 2]),
-        (Architecture::new(4, &[8, 3], 3).with_layer_norm(true).with_hidden_activation(Tanh), &[65]),
+        (Architecture::new(3, &[9, 6, 5], 2), &[300, 2]),
+        (Architecture::new(4, &[8, 3], 3).with_hidden_activation(Tanh), &[65]),
         (Architecture::new(1, &[5], 6).with_hidden_activation(Identity).with_output_activation(Relu), &[64]),
         (Architecture::new(6, &[13, 8], 5).with_hidden_activation(Silu).with_output_activation(Silu), &[270]),
-        (Architecture::new(2, &[7, 4], 1).with_hidden_activation(Silu).with_layer_norm(true), &[66]),
+        (Architecture::new(2, &[7, 4], 1).with_hidden_activation(Silu), &[66]),
         (Architecture::new(7, &[], 2), &[130]),
         (Architecture::new(0, &[4], 2), &[70]),
     ] {
@@ -176,8 +167,7 @@ fn bf16_approximates_f32() {
 
 #[test]
 fn x86_forward_passes_are_bit_identical() {
-    let architecture =
-        Architecture::new(22, &[300, 64], 2).with_layer_norm(true).with_output_activation(Activation::Tanh);
+    let architecture = Architecture::new(22, &[300, 64], 2).with_output_activation(Activation::Tanh);
     let case = Case::new(&architecture, 100);
     let tapes = create_tapes(Precision::F32).filter(|(set, _)| *set != InstructionSet::Portable);
     let outputs: Vec<_> = tapes.map(|(_, mut tape)| case.network.predict(&case.input, &mut tape).clone()).collect();
