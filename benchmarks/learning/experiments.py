@@ -31,11 +31,13 @@ def name_fleet(site_count: int) -> str:
     return "standard" if site_count == 120 else f"{site_count}-sites"
 
 
-SMALL_NIGHTS = ["--sites", "24", "--scale", "0.1", "--rounds", "10", "--nights", "30", "--check-noise", "0.01"]
+SMALL_NIGHTS = ["--sites", "24", "--scale", "0.1", "--rounds", "10", "--nights", "30"]
+NOISY_NIGHTS = [*SMALL_NIGHTS, "--check-noise", "0.01"]
 NIGHT_PROBLEMS = {
-    "nights": SMALL_NIGHTS,
-    "nights-without-exploration": [*SMALL_NIGHTS, "--deployed-exploration", "0"],
-    "nights-with-cost-change": [*SMALL_NIGHTS, "--change-costs-after", str(COST_CHANGE_NIGHT)],
+    "nights": NOISY_NIGHTS,
+    "nights-with-half-the-noise": [*SMALL_NIGHTS, "--check-noise", "0.005"],
+    "nights-without-exploration": [*NOISY_NIGHTS, "--deployed-exploration", "0"],
+    "nights-with-cost-change": [*NOISY_NIGHTS, "--change-costs-after", str(COST_CHANGE_NIGHT)],
 }
 # The arguments of `pessimist compare` for each generated problem. The problems in EXAMPLES are task directories.
 PROBLEMS = {
@@ -45,10 +47,31 @@ PROBLEMS = {
     **NIGHT_PROBLEMS,
 }
 
+PARTS = [
+    "support-weights",
+    "state-weights",
+    "precision-weights",
+    "trust",
+    "fallback",
+    "wide-probes",
+    "momentum",
+    "step-search",
+    "memory",
+    "whitening",
+    "saturation",
+    "reward-baseline",
+    "recency",
+    "critic-jitter",
+]
+PART_ABLATIONS = {
+    **{f"no-{part}": format_settings(ablations=[part]) for part in PARTS},
+    "no-pessimism": format_settings(pessimism=0),
+}
 ABLATIONS = {
     "no-check": ["--no-check"],
     "noise-critics": ["--noise-critics"],
     "no-reference-log": ["--no-reference-log"],
+    **PART_ABLATIONS,
 }
 # The baselines' settings are the best of journal/baseline-tuning.md.
 LEARNERS = {
@@ -70,9 +93,11 @@ class Experiment(NamedTuple):
 def list_experiments() -> list[Experiment]:
     plan = [
         ([*SCENARIOS, "hard", *EXAMPLES], [METHOD, YARDSTICK]),
-        (["no-poor", "standard", "wrong-meter", "hard", "pendulum", "hopper"], FEDERATED_BASELINES),
+        (["no-poor", "standard", "hard", "pendulum", "hopper"], FEDERATED_BASELINES),
         (SCENARIOS, ["fedavg", "ensemble-mean"]),
-        (["standard"], ["pooled", *ABLATIONS]),
+        (["standard"], ["pooled", "no-check", "noise-critics", "no-reference-log"]),
+        (["30-sites"], list(PART_ABLATIONS)),
+        (["wrong-meter"], ["no-trust"]),
         (["hard"], ["no-reference-log"]),
         ([name_fleet(site_count) for site_count in SITE_COUNTS], [METHOD, "ensemble-min"]),
         (["12-sites", "30-sites"], [YARDSTICK]),

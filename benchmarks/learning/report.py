@@ -98,7 +98,7 @@ def tabulate_baselines(results: Results) -> Table:
 
 def tabulate_ablations(results: Results) -> Table:
     yield ["Task", "Change", "Score", "Difference", "Gain over the best plant", "Headroom"]
-    for problem in ["standard", "wrong-meter", "hard"]:
+    for problem in ["standard", "wrong-meter", "hard", "30-sites"]:
         for learner in ABLATIONS:
             if nights := results.load_nights(problem, learner):
                 score = compute_mean(nights)
