@@ -1,5 +1,6 @@
 """The experiments behind docs/results.md: which learners run on which problems."""
 
+import itertools
 import json
 from typing import NamedTuple
 
@@ -53,6 +54,7 @@ PARTS = [
     "precision-weights",
     "trust",
     "fallback",
+    "barrier",
     "wide-probes",
     "momentum",
     "step-search",
@@ -73,14 +75,21 @@ ABLATIONS = {
     "no-reference-log": ["--no-reference-log"],
     **PART_ABLATIONS,
 }
+POOLED_BUDGET = {
+    "max_row_count": 4_000_000,
+    "dynamics_step_count": 4000,
+    "rollout_count": 256,
+    "critic_step_count": 1200,
+    "policy_step_count": 4000,
+}
 # The baselines' settings are the best of journal/baseline-tuning.md.
 LEARNERS = {
     METHOD: [],
-    "fedavg": ["--method", "fedavg"],
-    "fedora": ["--method", "fedora"],
-    "ensemble-min": ["--method", "ensemble-min"],
-    "ensemble-mean": ["--method", "ensemble-mean"],
-    "pooled": ["--pooled"],
+    "fedavg": ["--method", "fedavg", *format_settings(ablations=["fallback"], step_size=0.15)],
+    "fedora": ["--method", "fedora", *format_settings(ablations=["fallback"])],
+    "ensemble-min": ["--method", "ensemble-min", *format_settings(support_limit=2)],
+    "ensemble-mean": ["--method", "ensemble-mean", *format_settings(step_size=0.1, support_limit=10)],
+    "pooled": ["--pooled", *format_settings(**POOLED_BUDGET)],
     **ABLATIONS,
 }
 
@@ -88,20 +97,24 @@ LEARNERS = {
 class Experiment(NamedTuple):
     problem: str
     learner: str
+    seed: int
+
+    def __str__(self) -> str:
+        return f"{self.problem}/{self.learner}/{self.seed}"
 
 
-def list_experiments() -> list[Experiment]:
+def list_experiments(seeds: list[int]) -> list[Experiment]:
+    """To limit the cost, most comparisons with a baseline run on the first seed only."""
     plan = [
-        ([*SCENARIOS, "hard", *EXAMPLES], [METHOD, YARDSTICK]),
-        (["no-poor", "standard", "hard", "pendulum", "hopper"], FEDERATED_BASELINES),
-        (SCENARIOS, ["fedavg", "ensemble-mean"]),
-        (["standard"], ["pooled", "no-check", "noise-critics", "no-reference-log"]),
-        (["30-sites"], list(PART_ABLATIONS)),
-        (["wrong-meter"], ["no-trust"]),
-        (["hard"], ["no-reference-log"]),
-        ([name_fleet(site_count) for site_count in SITE_COUNTS], [METHOD, "ensemble-min"]),
-        (["12-sites", "30-sites"], [YARDSTICK]),
-        (list(NIGHT_PROBLEMS), [METHOD]),
+        ([*SCENARIOS, "hard", *EXAMPLES, "12-sites", "30-sites"], [METHOD, YARDSTICK], seeds),
+        (["500-sites", *NIGHT_PROBLEMS], [METHOD], seeds),
+        (["standard"], [*FEDERATED_BASELINES, "pooled", "no-check", "noise-critics", "no-reference-log"], seeds),
+        (["12-sites", "30-sites"], ["ensemble-min"], seeds),
+        (["30-sites"], list(PART_ABLATIONS), seeds),
+        (SCENARIOS, ["fedavg", "fedora", "ensemble-mean"], seeds[:1]),
+        (["hard", "pendulum", "hopper"], FEDERATED_BASELINES, seeds[:1]),
+        (["hard"], ["no-reference-log"], seeds[:1]),
+        (["wrong-meter"], ["no-trust"], seeds[:1]),
+        (["500-sites"], ["ensemble-min"], seeds[:1]),
     ]
-    pairs = (Experiment(problem, name) for problems, learners in plan for problem in problems for name in learners)
-    return list(dict.fromkeys(pairs))
+    return list(dict.fromkeys(Experiment(*values) for group in plan for values in itertools.product(*group)))

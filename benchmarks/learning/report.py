@@ -34,7 +34,8 @@ def format_seeds(nights: list[Night], format_night: Callable[[Night], str]) -> s
 
 
 def format_gain(night: Night) -> str:
-    return "{mean:+.1f} ± {standard_error:.2f}".format(**night["gain_over_best_plant"])
+    gain = night["gain_over_best_plant"]
+    return "" if gain is None else "{mean:+.1f} ± {standard_error:.2f}".format(**gain)
 
 
 def format_headroom(nights: list[Night]) -> str:
@@ -44,16 +45,10 @@ def format_headroom(nights: list[Night]) -> str:
 def tabulate_best_plant(results: Results) -> Table:
     yield ["Task", "Seed", "Best operator", "Best single site", "Ceiling", "Policy", "Gain", "Headroom", "Refused"]
     for problem in ["standard", "hard", *EXAMPLES]:
-        for seed, night in zip(results.seeds, results.load_nights(problem, METHOD), strict=False):
+        for night in results.load_nights(problem, METHOD):
             scores = [format_number(night[key]) for key in [*YARDSTICK_KEYS, "score"]]
-            yield [
-                problem,
-                str(seed),
-                *scores,
-                format_gain(night),
-                format_headroom([night]),
-                str(night["rounds_refused"]),
-            ]
+            outcome = [format_gain(night), format_headroom([night]), str(night["rounds_refused"])]
+            yield [problem, str(night["seed"]), *scores, *outcome]
 
 
 def tabulate_plants(results: Results) -> Table:
@@ -88,23 +83,25 @@ def tabulate_scenarios(results: Results) -> Table:
 
 
 def tabulate_baselines(results: Results) -> Table:
-    yield ["Task", *COMPARED_LEARNERS]
+    yield ["Task", "Seed", *COMPARED_LEARNERS]
     for problem in [*SCENARIOS, "hard", "pendulum", "hopper"]:
-        yield [
-            problem,
-            *(format_number(compute_mean(results.load_nights(problem, name))) for name in COMPARED_LEARNERS),
-        ]
+        for seed in results.seeds if problem == "standard" else results.seeds[:1]:
+            scores = (compute_mean(results.select_seed(seed).load_nights(problem, name)) for name in COMPARED_LEARNERS)
+            yield [problem, str(seed), *map(format_number, scores)]
 
 
 def tabulate_ablations(results: Results) -> Table:
-    yield ["Task", "Change", "Score", "Difference", "Gain over the best plant", "Headroom"]
+    yield ["Task", "Change", "Change in score", "Gain over the best plant", "Headroom"]
     for problem in ["standard", "wrong-meter", "hard", "30-sites"]:
+
+        def format_change(night: Night, problem: str = problem) -> str:
+            complete_score = compute_mean(results.select_seed(night["seed"]).load_nights(problem, METHOD))
+            return format_number(night["score"] - complete_score, "+.1f")
+
         for learner in ABLATIONS:
             if nights := results.load_nights(problem, learner):
-                score = compute_mean(nights)
-                difference = format_number(score - compute_mean(results.load_nights(problem, METHOD)), "+.1f")
-                gains = format_seeds(nights, format_gain)
-                yield [problem, learner, format_number(score), difference, gains, format_headroom(nights)]
+                changes, gains = format_seeds(nights, format_change), format_seeds(nights, format_gain)
+                yield [problem, learner, changes, gains, format_headroom(nights)]
 
 
 def list_ceiling_gaps(results: Results, learner: str) -> list[list[float]]:
@@ -132,7 +129,7 @@ def compute_worst_fall(nights: list[Night]) -> float:
 def tabulate_nights(results: Results) -> Table:
     yield ["Sequence", "Seed", "First night", "Old policy at new costs", "Last night", "Worst fall", "Rounds refused"]
     for problem in NIGHT_PROBLEMS:
-        for seed, nights in zip(results.seeds, results.load_sequences(problem, METHOD), strict=False):
+        for seed, nights in results.load_sequences(problem, METHOD).items():
             scores = [nights[0]["score"], nights[COST_CHANGE_NIGHT]["score_before_adaptation"], nights[-1]["score"]]
             refused_count = sum(night["rounds_refused"] for night in nights)
             yield [
@@ -152,7 +149,7 @@ def plot_curves(axes: Axes, results: Results, problem: str) -> None:
     nights = results.load_nights(problem, METHOD)
     for key, style in zip(YARDSTICK_KEYS, [":", "-.", "--"], strict=True):
         axes.axhline(compute_mean(nights, key), color="gray", linestyle=style, label=key.replace("_", " "))
-    axes.set(title=problem, xlabel="round", ylabel="held-out score")
+    axes.set(title=f"{problem}, seed {results.seeds[0]}", xlabel="round", ylabel="held-out score")
 
 
 def plot_sizes(axes: Axes, results: Results) -> None:
@@ -163,7 +160,7 @@ def plot_sizes(axes: Axes, results: Results) -> None:
 
 
 def plot_nights(axes: Axes, results: Results, problem: str) -> None:
-    for nights in results.load_sequences(problem, METHOD):
+    for nights in results.load_sequences(problem, METHOD).values():
         axes.plot(range(1, len(nights) + 1), [night["score"] for night in nights], "C0")
     axes.set(title=f"{problem}, by seed", xlabel="night", ylabel="held-out score")
 
@@ -185,7 +182,7 @@ def write_report(directory: Path, seeds: list[int]) -> None:
     figure = Figure(figsize=(13, 7.5), layout="constrained")
     panels = [figure.add_subplot(2, 3, number) for number in range(1, 7)]
     for axes, problem in zip(panels, ["standard", "wrong-meter", "hard"], strict=False):
-        plot_curves(axes, results, problem)
+        plot_curves(axes, results.select_seed(seeds[0]), problem)
     plot_sizes(panels[3], results)
     plot_nights(panels[4], results, "nights")
     plot_nights(panels[5], results, "nights-with-cost-change")

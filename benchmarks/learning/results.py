@@ -12,8 +12,8 @@ from experiments import YARDSTICK, Experiment
 Night = dict[str, Any]
 
 
-def get_result_path(directory: Path, experiment: Experiment, seed: int) -> Path:
-    return directory / experiment.problem / f"{experiment.learner}-{seed}.json"
+def get_result_path(directory: Path, experiment: Experiment) -> Path:
+    return directory / experiment.problem / f"{experiment.learner}-{experiment.seed}.json"
 
 
 @dataclass(frozen=True)
@@ -21,18 +21,23 @@ class Results:
     directory: Path
     seeds: list[int]
 
-    def load_sequences(self, problem: str, learner: str) -> list[list[Night]]:
-        """Returns each seed's nights, or nothing unless every seed has finished."""
-        paths = [get_result_path(self.directory, Experiment(problem, learner), seed) for seed in self.seeds]
-        if not all(path.exists() for path in paths):
-            return []
-        return [[json.loads(line) for line in path.read_text().splitlines()] for path in paths]
+    def load_sequences(self, problem: str, learner: str) -> dict[int, list[Night]]:
+        """Returns the nights of each seed that has finished."""
+        paths = {seed: get_result_path(self.directory, Experiment(problem, learner, seed)) for seed in self.seeds}
+        texts = {seed: path.read_text() for seed, path in paths.items() if path.exists()}
+        return {seed: [json.loads(line) for line in text.splitlines()] for seed, text in texts.items()}
 
     def load_nights(self, problem: str, learner: str) -> list[Night]:
         """Returns each seed's only night, compared with the best plant if the single-site yardstick has finished."""
-        nights = [sequence[0] for sequence in self.load_sequences(problem, learner)]
-        for night, (yardstick,) in zip(nights, self.load_sequences(problem, YARDSTICK), strict=False):
-            single_site = yardstick["best_single_site"]
+        nights: list[Night] = [
+            night | {"seed": seed} for seed, (night,) in self.load_sequences(problem, learner).items()
+        ]
+        yardsticks = self.load_sequences(problem, YARDSTICK)
+        for night in nights:
+            if night["seed"] not in yardsticks:
+                night |= {"gain_over_best_plant": None, "headroom_share": None}
+                continue
+            single_site = yardsticks[night["seed"]][0]["best_single_site"]
             night["best_single_site"] = single_site["score"]
             if single_site["score"] > night["best_operator"]:
                 night["gain_over_best_plant"] = compute_paired_difference(night, single_site)
@@ -40,6 +45,9 @@ class Results:
                     headroom = night["ceiling"] - single_site["score"]
                     night["headroom_share"] = night["gain_over_best_plant"]["mean"] / headroom
         return nights
+
+    def select_seed(self, seed: int) -> "Results":
+        return Results(self.directory, [seed])
 
 
 def compute_paired_difference(night: Night, baseline: Night) -> dict[str, float]:

@@ -27,13 +27,14 @@ def prepare_problem(problem: str, seed: int, output_directory: Path) -> list[str
     return [str(directory)]
 
 
-def run_experiment(binary: str, experiment: Experiment, seed: int, output_directory: Path) -> None:
-    path = get_result_path(output_directory, experiment, seed)
+def run_experiment(binary: str, experiment: Experiment, output_directory: Path) -> None:
+    path = get_result_path(output_directory, experiment)
     if path.exists():
         return
-    print(f"running {experiment.problem}/{experiment.learner}/{seed}", flush=True)
+    print(f"running {experiment}", flush=True)
     path.parent.mkdir(parents=True, exist_ok=True)
-    command = [binary, "compare", "--seed", str(seed), *prepare_problem(experiment.problem, seed, output_directory)]
+    command = [binary, "compare", "--seed", str(experiment.seed)]
+    command += prepare_problem(experiment.problem, experiment.seed, output_directory)
     if experiment.learner == YARDSTICK:
         subprocess.run([*command, "--nights", "0", "--single-site", str(path)], check=True)
     else:
@@ -48,10 +49,9 @@ def main() -> None:
     parser.add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/LEARNER/SEED names")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    for experiment in list_experiments():
-        for seed in arguments.seeds:
-            if arguments.only.search(f"{experiment.problem}/{experiment.learner}/{seed}"):
-                run_experiment(arguments.binary, experiment, seed, arguments.output_directory)
+    for experiment in list_experiments(arguments.seeds):
+        if arguments.only.search(str(experiment)):
+            run_experiment(arguments.binary, experiment, arguments.output_directory)
     write_report(arguments.output_directory, arguments.seeds)
     print(f"wrote {arguments.output_directory / 'tables.md'} and its plots")
 
