@@ -78,7 +78,7 @@ def main() -> int:
     arguments = parse_arguments()
     directory = arguments.directory
     if arguments.command == "write-task":
-        write_task(directory / "task", Path("../control"), score_sign=1)
+        write_task(directory / "task", control_directory=None, score_sign=1)
         return 0
     if arguments.command == "run":
         verdicts = run_campaigns(arguments)

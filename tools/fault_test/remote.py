@@ -20,7 +20,8 @@ async def monitor_publications(workload: Workload) -> None:
     while True:
         started = time.monotonic()
         try:
-            await asyncio.wait_for(workload.wait_for_publication(), RECOVERY_TIMEOUT_SECONDS)
+            async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+                await workload.wait_for_publication()
         except TimeoutError:
             message = f"nothing was published for {RECOVERY_TIMEOUT_SECONDS} s"
             workload.recorder.record_event("unmet", promise="liveness", message=message)
@@ -44,6 +45,7 @@ async def record_remote_runs(binary: Path, directory: Path, site_count: int, see
             await workload.start_run(LEARNER_SETTINGS)
             run = (await workload.wait_for_run_end())["run"]
             message = f"run {run['run']} {run['status']}: {run['published_count']} of {run['round_count']} published"
+            message += f" ({run['detail']})" if run.get("detail") else ""
             print(message, flush=True)
             if run["status"] != "completed":
                 recorder.record_event("unmet", promise="liveness", message=message)

@@ -40,9 +40,9 @@ timeout_seconds = 4
 """
 
 
-def write_task(task_directory: Path, control_directory: Path, score_sign: int) -> None:
+def write_task(task_directory: Path, control_directory: Path | None, score_sign: int) -> None:
     task_directory.mkdir(parents=True)
-    command = ["sh", "check.sh", str(control_directory), str(score_sign)]
+    command = ["sh", "check.sh", str(control_directory or ""), str(score_sign)]
     (task_directory / "task.toml").write_text(TASK_TEXT.format(command=json.dumps(command)))
     shutil.copy(Path(__file__).with_name("check.sh"), task_directory)
 
