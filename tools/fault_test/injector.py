@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 from .api import compute_hash
 from .checker import RECOVERY_TIMEOUT_SECONDS
 from .deployment import Deployment
+from .history import Json
 from .processes import Replica
 from .workload import Workload
 
@@ -92,19 +93,21 @@ class Injector:
         """Waits until no earlier disk fault is outstanding, so that the next one stays within the fault model."""
         async with self.expect_completion("liveness", "a publication"):
             await self.workload.wait_for_publication()
-        model_hashes = set((await self.list_model_hashes()).values())
+        model_hashes = {model_hash for _, model_hash in await self.list_models()}
         for replica in self.replicas:
             async with self.expect_completion("P1", f"an intact copy of every version on {replica.name}"):
                 while model_hashes - await asyncio.to_thread(find_intact_files, replica, model_hashes):
                     await asyncio.sleep(0.2)
 
-    async def list_model_hashes(self) -> dict[int, str]:
-        model_hashes: dict[int, str] = {}
+    async def list_models(self) -> list[tuple[int, str]]:
+        """Returns the last version and the hash of each model, in order. Versions can share a model, and its file."""
+        manifests: list[Json] = []
         async with self.expect_completion("liveness", "the list of versions"):
             operator = self.workload.operator
-            while page := (await operator.call_cluster("GET", "/v1/versions", {"from": len(model_hashes)})).body:
-                model_hashes |= {item["manifest"]["version"]: item["manifest"]["model_hash"] for item in page}
-        return model_hashes
+            while page := (await operator.call_cluster("GET", "/v1/versions", {"from": len(manifests)})).body:
+                manifests += [item["manifest"] for item in page]
+        last_versions = {manifest["model_hash"]: manifest["version"] for manifest in manifests}
+        return sorted((version, model_hash) for model_hash, version in last_versions.items())
 
     async def supervise_processes(self) -> None:
         """Records a violation for a process that exits by itself, and restarts it as systemd does."""

@@ -224,10 +224,10 @@ def flip_bits(injector: Injector, path: Path, bit_count: int) -> None:
             file.write(bytes([value]))
 
 
-async def corrupt_models(injector: Injector, targets: list[Replica], model_hashes: list[tuple[int, str]]) -> None:
+async def corrupt_models(injector: Injector, targets: list[Replica], models: list[tuple[int, str]]) -> None:
     """Flips a bit in each model on each of `targets`, and downloads it from there."""
     for replica in targets:
-        for version, model_hash in model_hashes:
+        for version, model_hash in models:
             for path in replica.data_directory.glob(f"*/*/{model_hash}"):
                 flip_bits(injector, path, 1)
             await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
@@ -236,11 +236,11 @@ async def corrupt_models(injector: Injector, targets: list[Replica], model_hashe
 async def corrupt_blobs(injector: Injector) -> None:
     """Corrupts the uploads and models of running replicas."""
     await injector.wait_for_repair()
-    while len(model_hashes := list((await injector.list_model_hashes()).items())) < MODEL_CACHE_BOUND + 3:
+    while len(models := await injector.list_models()) < MODEL_CACHE_BOUND + 3:
         await injector.wait_for_repair()
     targets = await injector.choose_minority()
     for replica in targets:
-        for version, _ in model_hashes[-MODEL_CACHE_BOUND:]:
+        for version, _ in models[-MODEL_CACHE_BOUND:]:
             await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/model")
     await injector.begin_fault(list_names(targets))
     for replica in targets:
@@ -248,10 +248,10 @@ async def corrupt_blobs(injector: Injector) -> None:
             if len(path.name) >= 64 and "versions" not in path.parts:
                 flip_bits(injector, path, 1)
     # These models are read from the disk, so the running replica must find and repair them.
-    await corrupt_models(injector, targets, injector.random.sample(model_hashes[:-MODEL_CACHE_BOUND], 3))
+    await corrupt_models(injector, targets, injector.random.sample(models[:-MODEL_CACHE_BOUND], 3))
     await injector.wait_for_repair()
     # These are served from memory, so only the scrub after a start is certain to find the damage.
-    await corrupt_models(injector, targets, list((await injector.list_model_hashes()).items())[-3:])
+    await corrupt_models(injector, targets, (await injector.list_models())[-3:])
     await injector.hold_fault(1, 2)
     kill_processes(targets)
     start_processes(targets)
