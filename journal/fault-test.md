@@ -1,0 +1,65 @@
+# The black-box fault test
+
+## Problem
+
+The simulation runs the real ledger, but models Raft, the blob store and HTTP. The tests of each crate were written with
+the code that they test. Nothing checked the promises on the whole binary, from the outside, under load. The fault test
+was written separately from the system: its clients from `docs/openapi.json`, and its checks from the documents. The
+system's source was read for setting names, the upload's tensors, the routes between nodes and the Raft port's framing,
+and to diagnose failures.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Who is the load? | 120 real agents train, so a machine holds one cluster and the requests are not recorded. Python sites with random weights need about one core for all | 118 Python sites and 2 real agents. A round takes about 1 s, and six clusters fit on 8 cores |
+| What is a version's true score? | The manifest's score is the system's own claim. A scripted sequence of scores depends on how often a new leader repeats a merge | A function of the ONNX bytes. The checker downloads each policy and recomputes it, so a wrong policy under a good score is caught too |
+| How to partition? | Network namespaces need root, and a one-way loss of packets stops TCP both ways. Relays can lose only the requests or only the replies of one node | Relays. Sites bypass them, because a deposed leader that sites can still reach is the case that breaks P4 |
+| What does P4 compare? | Each site with itself passes easily, since a site sends `highest_seen` | Every reply with all earlier replies to any client, and half of the polls omit the field |
+| When does a fault strike? | At a random time, nearly always while collecting | After polling the leader for a drawn `driver_phase`. The recorded phase is the last one seen, a few milliseconds before the fault, so a short phase such as `publishing` may just have ended |
+| When may the next disk fail? | At once would exceed the fault model, and report false losses | After one more publication, and once every replica's disk holds every model. That wait is itself a check of the repair |
+
+## Runs
+
+All runs are listed. The machines were virtual, with 8 cores each, except for run 0.
+
+| Run | Commit | Campaigns and sites | Faults | Failed | Cause |
+|---|---|---|---|---|---|
+| 0 | before f684ffa | 3 x 120 | 35 | 2 | Test error 1 |
+| 1 | f684ffa | 24 x 120, seeds 100 to 123 | 480 | 16 | Test error 1 |
+| 2 | f684ffa | the same seeds, 54 faults each | 1,272 | 4 | **System bug** |
+| 3 | b4d0fef | 40 x 30, seeds 200 to 239, the harshest faults, 10 campaigns on 8 cores | 1,545 | 7 | Test error 2 |
+| 4 | b4d0fef | 8 x 30 with workers and interrupted replacements, 4 x 20 with 2 MB uploads | 160 | 0 | |
+| 5 | 84d18c3 | run 3 again | 1,761 | 1 | Test error 4 |
+| Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
+
+No run found a wrong answer or lost data.
+
+## The system bug
+
+Seeds 104, 106, 114 and 118 replaced two of three replicas, and later the third lost its Raft state: by a wipe, a
+rollback or corruption. It then asked only the peers in its configuration file, which no longer existed, and waited for
+ever, although the leader reached it all the time. The cluster ran on two of three, or stopped if the other was down too.
+Each step had its own passing test; only a long random sequence combined them. Requests between replicas now carry the
+sender's address, and a replica without state asks that sender too.
+
+## Errors in the test
+
+Each correction was reviewed separately, and changed no limit, seed or workload.
+
+1. **A download does not always find a corrupt model.** Recent models are served from memory, so the answers were right
+   and the file stayed corrupt. The first correction (4f54524) restarted the replica, and the review found it weaker:
+   nothing tested the repair on a running replica any more. b4d0fef tests both.
+2. **The relay cut too many links.** It read `/proc/net/tcp` for each new connection during a partition. With 13,000
+   sockets that blocked the event loop, and the majority's own links timed out, which the replicas' logs showed. 84d18c3
+   looks up one socket instead.
+3. **The reference command did not survive a power loss.** It kept scores in unsynced files, which came back empty, so it
+   printed nothing and two runs failed, as documented. This did show that the power loss was real. c4a0d81 keeps no state
+   there, and also stops a monitor that outlived the load and reported a false stall.
+4. **Two versions can have the same model.** The fault corrupted that file twice, the second time after its repair and
+   while it was cached (b408784).
+
+## What is not covered
+
+A failing `fsync`, a torn sector, and a restore under load. On loopback a kill keeps the page cache, so only the run on
+separate machines tests that acknowledged writes are synced.
