@@ -3,7 +3,7 @@
 //! One round is [`SiteLearner::train_round`] at each site, then [`Probes::new`], [`score_upload`] for each upload and
 //! [`merge`] at the coordinator. `docs/method.md` explains the method.
 
-mod consensus;
+mod combination;
 mod encoding;
 mod error;
 mod estimate;
@@ -24,7 +24,7 @@ mod training;
 mod upload;
 
 pub use error::Error;
-pub use merge::{Candidate, Contribution, MergeInput, MergeState, ReferenceCheck, SiteEvidence, merge};
+pub use merge::{Candidate, Contribution, MergeInput, MergeState, ScoreFunction, SiteEvidence, merge};
 pub use model::GlobalModel;
 pub use probes::Probes;
 pub use schedule::RoundPosition;

@@ -115,10 +115,8 @@ pub struct Settings {
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
     /// Parts of the method to turn off, in order to measure them. Each one costs quality or robustness, so leave this
-    /// empty otherwise. `journal/ablations.md` has the figures.
+    /// empty otherwise. `journal/ensemble-merge.md` and `journal/dynamics-model.md` have the figures.
     pub ablations: Vec<Ablation>,
-    /// Research parameters.
-    pub x: std::collections::BTreeMap<String, f32>,
 }
 
 impl Default for Settings {
@@ -137,21 +135,16 @@ impl Default for Settings {
             policy_step_count: 2000,
             probe_count: 4096,
             support_limit: 3.0,
-            step_size: 0.25,
-            pessimism: 0.2,
+            step_size: 0.2,
+            pessimism: 0.6,
             value_temperature: 2.0,
-            horizon_factor: 5.0,
+            horizon_factor: 3.0,
             ablations: Vec::new(),
-            x: Default::default(),
         }
     }
 }
 
 impl Settings {
-    pub(crate) fn x(&self, name: &str, default: f32) -> f32 {
-        self.x.get(name).copied().unwrap_or(default)
-    }
-
     pub(crate) fn is_ablated(&self, part: Ablation) -> bool {
         self.ablations.contains(&part)
     }

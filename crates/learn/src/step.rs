@@ -3,7 +3,7 @@
 use pessimist_nn::{Matrix, Mlp};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::Consensus;
+use crate::combination::CombinedEstimate;
 use crate::random::Generator;
 use crate::statistics::{compute_cosine, compute_median, compute_weighted_mean};
 use crate::training::{Fit, predict_rows, scale_learning_rate};
@@ -23,7 +23,7 @@ const FINAL_STEP_FACTOR: f32 = 0.1;
 const TARGET_AGREEMENT: f32 = 0.3;
 /// `Settings::step_size` suits a run of this many rounds. A shorter run starts with longer steps.
 const USUAL_ROUND_COUNT: f32 = 40.0;
-/// Bounds the factor that a short run or agreeing steps put on the step size.
+/// Bounds the factor that agreeing steps put on the step size.
 const MAX_GAIN: f32 = 2.0;
 const LEARNING_RATE: f32 = 4e-3;
 
@@ -42,7 +42,7 @@ pub struct Step<'a> {
     /// The policy's actions at `observations`, within `action_limits`.
     pub actions: &'a Matrix,
     /// One for each value of `actions`.
-    pub consensus: &'a [Consensus],
+    pub consensus: &'a [CombinedEstimate],
     pub action_limits: &'a [[f32; 2]],
     pub site_count: usize,
     /// Each action's factor on this step. A factor other than 1 also drops the momentum.
@@ -84,8 +84,8 @@ impl Step<'_> {
         let previous_policy = state.previous_policy.replace(policy.clone());
         let previous_actions =
             compute_actions(previous_policy.as_ref().unwrap_or(policy), self.observations, self.action_limits);
-        let first_gain = (USUAL_ROUND_COUNT / self.position.round_count as f32).sqrt().clamp(1.0, MAX_GAIN);
-        state.gains.resize(self.action_limits.len(), first_gain);
+
+        state.gains.resize(self.action_limits.len(), self.get_first_gain());
         let mut targets = self.actions.clone();
         let shift_action = |(action, gain)| self.shift_targets(action, gain, &previous_actions, &mut targets);
         let units: Vec<f32> = state.gains.iter_mut().enumerate().map(shift_action).collect();
@@ -93,8 +93,7 @@ impl Step<'_> {
         // A fit also changes the policy between the probes, so a short step gets a low learning rate.
         let length =
             self.step_scales.iter().copied().fold(0.0, f32::max).min(1.0) * self.position.get_decay(FINAL_STEP_FACTOR);
-        let learning_rate =
-            scale_learning_rate(self.settings.x("policy_rate", LEARNING_RATE) * length.sqrt(), policy.architecture());
+        let learning_rate = scale_learning_rate(LEARNING_RATE * length.sqrt(), policy.architecture());
         let fit = Fit { step_count, learning_rate, should_stop };
         fit.train_network(policy, self.observations, generator, |row, output, gradient| {
             for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.row(row)).enumerate() {
@@ -104,16 +103,22 @@ impl Step<'_> {
         });
     }
 
+    fn get_first_gain(&self) -> f32 {
+        (USUAL_ROUND_COUNT / self.position.round_count as f32).powf(0.8).clamp(1.0, 5.0)
+    }
+
     /// Shifts one column of `targets` and adapts its `gain`. Returns the action's unit: its typical logged deviation.
     fn shift_targets(&self, action: usize, gain: &mut f32, previous_actions: &Matrix, targets: &mut Matrix) -> f32 {
-        let column: Vec<&Consensus> = self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
+        let column: Vec<&CombinedEstimate> =
+            self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
         let unit = compute_median(column.iter().map(|consensus| consensus.deviation)).max(1e-6);
         let directions = self.compute_directions(&column, unit);
         let pairs = self.actions.rows().zip(previous_actions.rows());
         let previous_moves: Vec<f32> = pairs.map(|(current, previous)| current[action] - previous[action]).collect();
         let agreement = compute_cosine(&directions, &previous_moves);
         if let Some(agreement) = agreement {
-            *gain = (*gain * (0.7 * (agreement - TARGET_AGREEMENT)).exp()).clamp(0.1, MAX_GAIN);
+            *gain =
+                (*gain * (0.7 * (agreement - TARGET_AGREEMENT)).exp()).clamp(0.1, MAX_GAIN.max(self.get_first_gain()));
         }
         let scale = self.step_scales[action];
         let size = self.settings.step_size * unit * *gain * scale * self.position.get_decay(FINAL_STEP_FACTOR);
@@ -129,23 +134,23 @@ impl Step<'_> {
 
     /// Returns one action's direction at each probe: along the lower bound where the logs cover the state and the
     /// action, and toward the logged actions elsewhere.
-    fn compute_directions(&self, column: &[&Consensus], unit: f32) -> Vec<f32> {
-        let required_support = self.settings.x("required", REQUIRED_SUPPORT) * (self.site_count as f32).sqrt();
+    fn compute_directions(&self, column: &[&CombinedEstimate], unit: f32) -> Vec<f32> {
+        let required_support = REQUIRED_SUPPORT * (self.site_count as f32).sqrt();
         let has_fallback = !self.settings.is_ablated(Ablation::Fallback);
-        let pull = self.settings.x("pull", FALLBACK_RATE);
-        let dead = self.settings.x("dead", FALLBACK_TOLERANCE);
-        let get_coverage = |consensus: &Consensus| match has_fallback {
+
+        let get_coverage = |consensus: &CombinedEstimate| match has_fallback {
             true => consensus.familiarity * (consensus.support / required_support).min(1.0),
             false => 1.0,
         };
         let typical_slope = compute_weighted_mean(column.iter().map(|&at| (at.slope.abs(), get_coverage(at))));
-        let get_direction = |&consensus: &&Consensus| {
+        let get_direction = |&consensus: &&CombinedEstimate| {
             // Slopes vary tenfold between states. This local scale shortens the step where the critics disagree or
             // the return bends, and as the slopes vanish near the optimum.
             let scale = 0.2 * typical_slope + consensus.spread + unit * consensus.curvature + f32::MIN_POSITIVE;
             let (coverage, ascent) = (get_coverage(consensus), (consensus.lower_bound / scale).clamp(-3.0, 3.0));
-            let excess = consensus.data_direction - consensus.data_direction.clamp(-dead, dead);
-            coverage * ascent + (1.0 - coverage) * pull * excess
+            let excess =
+                consensus.data_direction - consensus.data_direction.clamp(-FALLBACK_TOLERANCE, FALLBACK_TOLERANCE);
+            coverage * ascent + (1.0 - coverage) * FALLBACK_RATE * excess
         };
         column.iter().map(get_direction).collect()
     }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::start::find_best_policy;
 use super::trust::{SiteRecord, update_trust};
 use super::{Contribution, MergeInput, SiteEvidence};
-use crate::consensus::{Consensus, Member};
+use crate::combination::{CombinedEstimate, Member};
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_quantile, compute_weighted_mean};
 use crate::step::{Step, StepState};
@@ -18,7 +18,7 @@ use crate::{Ablation, GlobalModel, Method};
 /// State distances count from this quantile over the sites, so that a few false claims do not set the reference.
 const NEAREST_QUANTILE: f32 = 0.03;
 /// A site's weight falls with this power of its state distance.
-const STATE_WEIGHT_POWER: f32 = 5.0;
+const STATE_WEIGHT_POWER: f32 = 8.0;
 /// A `step_scale` below this follows a recent refusal.
 const SEARCH_STEP_SCALE: f32 = 0.6;
 /// The lengths of the alternative steps, relative to a full one.
@@ -27,7 +27,7 @@ const SEARCH_LENGTHS: [f32; 3] = [0.3, 0.9, 2.7];
 pub struct Ensemble<'a> {
     input: MergeInput<'a>,
     /// Row-major, `[probes, actions]`.
-    consensus: Vec<Consensus>,
+    consensus: Vec<CombinedEstimate>,
 }
 
 impl<'a> Ensemble<'a> {
@@ -98,7 +98,7 @@ fn combine_critics(
     input: MergeInput,
     records: &mut BTreeMap<String, SiteRecord>,
     evidence: &mut [SiteEvidence],
-) -> Vec<Consensus> {
+) -> Vec<CombinedEstimate> {
     let MergeInput { probes, contributions, .. } = input;
     let (settings, action_count) = (&probes.settings, probes.actions.column_count());
     let get_trust = |site: &Contribution| records.get(site.site).map_or(1.0, SiteRecord::get_trust);
@@ -107,8 +107,7 @@ fn combine_critics(
         |probe| compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), NEAREST_QUANTILE);
     let fleet_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_distance).collect();
 
-    let power =
-        if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { settings.x("state_power", STATE_WEIGHT_POWER) };
+    let power = if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { STATE_WEIGHT_POWER };
     let members = contributions.par_iter().map(|site| {
         let distances = site.scores.state_distances.iter().zip(&fleet_distances);
         let state_weights: Vec<f32> =
@@ -122,7 +121,7 @@ fn combine_critics(
     }
 
     let combine = |index: usize| {
-        let consensus = Consensus::new(&members, index, fleet_distances[index / action_count], settings);
+        let consensus = CombinedEstimate::new(&members, index, fleet_distances[index / action_count], settings);
         let slopes = || members.iter().flat_map(|member| member.estimates[index].slopes);
         let lower_bound = match settings.method {
             // The least advantage of a step up comes from the least slope, and of a step down from the greatest.
@@ -132,9 +131,9 @@ fn combine_critics(
             Method::EnsembleMean => compute_mean(slopes()),
             _ => consensus.lower_bound,
         };
-        Consensus { lower_bound, ..consensus }
+        CombinedEstimate { lower_bound, ..consensus }
     };
-    let consensus: Vec<Consensus> = (0..probes.actions.as_slice().len()).into_par_iter().map(combine).collect();
+    let consensus: Vec<CombinedEstimate> = (0..probes.actions.as_slice().len()).into_par_iter().map(combine).collect();
     if settings.method == Method::Ensemble && !settings.is_ablated(Ablation::Trust) {
         update_trust(&members, &consensus, records, evidence);
     }

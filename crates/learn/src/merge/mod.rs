@@ -48,7 +48,7 @@ pub struct Contribution<'a> {
 }
 
 /// Scores a whole policy; higher is better, and `None` is a failed check.
-pub type ReferenceCheck<'a> = &'a (dyn Fn(&Policy) -> Option<f64> + Sync);
+pub type ScoreFunction<'a> = &'a (dyn Fn(&Policy) -> Option<f64> + Sync);
 
 #[derive(Clone, Copy)]
 pub struct MergeInput<'a> {
@@ -59,7 +59,7 @@ pub struct MergeInput<'a> {
     pub step_scale: f32,
     pub position: RoundPosition,
     /// Ranks a few starting policies, and a few steps after a refusal. Nothing is trained on it, and the gate is the caller's.
-    pub check: Option<ReferenceCheck<'a>>,
+    pub check: Option<ScoreFunction<'a>>,
 }
 
 /// One site's part in a merge.

@@ -3,7 +3,7 @@
 use pessimist_nn::{Matrix, Mlp};
 use rayon::prelude::*;
 
-use super::{MergeInput, ReferenceCheck};
+use super::{MergeInput, ScoreFunction};
 use crate::GlobalModel;
 use crate::random::Generator;
 use crate::statistics::compute_median;
@@ -36,7 +36,7 @@ pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut 
 }
 
 /// Returns the index of the candidate with the highest score, or 0 if every check fails.
-pub fn find_best_policy(candidates: &[&Mlp], model: &GlobalModel, check: ReferenceCheck) -> usize {
+pub fn find_best_policy(candidates: &[&Mlp], model: &GlobalModel, check: ScoreFunction) -> usize {
     let score_network = |network: &&Mlp| check(&model.create_policy(network).ok()?).filter(|score| score.is_finite());
     let scores: Vec<Option<f64>> = candidates.par_iter().map(score_network).collect();
     (0..scores.len()).fold(0, |best, index| if scores[index] > scores[best] { index } else { best })

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::SiteEvidence;
-use crate::consensus::{Consensus, Member};
+use crate::combination::{CombinedEstimate, Member};
 
 /// Larger differences, in units of the ensemble's spread, count as this one.
 const MAX_DIFFERENCE: f32 = 10.0;
@@ -77,7 +77,7 @@ struct Comparison {
 /// Adds this round to the `records` of the contributing sites, and fills in their `evidence`.
 pub fn update_trust(
     members: &[Member],
-    consensus: &[Consensus],
+    consensus: &[CombinedEstimate],
     records: &mut BTreeMap<String, SiteRecord>,
     evidence: &mut [SiteEvidence],
 ) {
@@ -94,7 +94,7 @@ pub fn update_trust(
     }
 }
 
-fn compare_member(member: &Member, consensus: &[Consensus]) -> Comparison {
+fn compare_member(member: &Member, consensus: &[CombinedEstimate]) -> Comparison {
     let action_count = member.precisions.len();
     let probe_count = (member.estimates.len() / action_count) as f32;
     let mut actions = vec![Differences::default(); action_count];

@@ -99,8 +99,7 @@ impl Critic {
 
         let mut observations = take_columns(&targets.states, observation_count);
         if !simulator.settings.is_ablated(Ablation::CriticJitter) {
-            let jitter = simulator.settings.x("critic_jitter", INPUT_JITTER);
-            observations.as_mut_slice().iter_mut().for_each(|value| *value += jitter * sample_normal(generator));
+            observations.as_mut_slice().iter_mut().for_each(|value| *value += INPUT_JITTER * sample_normal(generator));
         }
         let fit =
             Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };

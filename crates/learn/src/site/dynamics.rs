@@ -67,8 +67,7 @@ impl Trend {
                 if settings.is_ablated(Ablation::Whitening) {
                     1e6
                 } else {
-                    f64::from(settings.x("whiten", WHITENING_FLOOR as f32))
-                        .max(SMALL_LOG_FLOOR / transitions.count_rows() as f64)
+                    WHITENING_FLOOR.max(SMALL_LOG_FLOOR / transitions.count_rows() as f64)
                 },
             ),
         }

@@ -11,7 +11,7 @@ use super::dynamics::{count_round_steps, create_residual_network, train_residual
 use super::influence::measure_influences;
 use super::preparation::{Dataset, Preparation};
 use super::rollout::Simulator;
-use crate::consensus::{Consensus, Member};
+use crate::combination::{CombinedEstimate, Member};
 use crate::estimate::SiteNetworks;
 use crate::mixture::{Mixture, SAMPLE_SIZE};
 use crate::probes::sample_probes;
@@ -28,9 +28,6 @@ const PRETRAINING_ROUND_COUNT: usize = 3;
 const LEARNING_RATE: f32 = 8e-3;
 /// The rollouts' exploration noise at the start of a run, in standard deviations of the logged actions.
 const EXPLORATION_NOISE: f32 = 0.3;
-
-/// Where episodes can end, the edge of the logged range may be the failure itself, so rollouts avoid this share of it.
-const TERMINAL_MARGIN: f32 = 0.1;
 
 /// A dynamics model and the critic that learns from it. The twins share no trained network and no rollout.
 #[derive(Clone, Serialize, Deserialize)]
@@ -165,6 +162,7 @@ impl Night {
             ((1.0 - round.site.task.discount).recip() as f32, preparation.columns.observation_count);
         let learning_rate = LEARNING_RATE * round.position.get_decay(0.5);
         let fit = Fit { step_count: settings.critic_step_count, learning_rate, should_stop: round.should_stop };
+        let safe_ranges = self.dataset.find_safe_ranges(&preparation.columns, &round.observation_limits);
         let (mut observations, mut values) = (Vec::new(), Vec::new());
         for twin in twins {
             let simulator = Simulator {
@@ -179,12 +177,8 @@ impl Night {
                 action_limits: &round.action_limits,
                 observation_limits: &round.observation_limits,
                 discount: 1.0 - (settings.horizon_factor * task_horizon).recip(),
-                range_margin: if round.site.task.columns.terminal.is_some() {
-                    settings.x("margin", TERMINAL_MARGIN)
-                } else {
-                    0.0
-                },
-                noise_scale: settings.x("noise", EXPLORATION_NOISE) * round.position.get_decay(0.5),
+                safe_ranges: &safe_ranges,
+                noise_scale: EXPLORATION_NOISE * round.position.get_decay(0.5),
                 settings,
             };
             let steps = simulator.run_rollouts(round.should_stop, generator);
@@ -212,7 +206,7 @@ impl Night {
         let estimates = networks.compute_estimates(observations, actions, &Scaling::create_identity(action_count));
         let members = [Member::new(&estimates, &vec![1.0; count], 1.0, settings)];
         let distances = self.state.logged_states.measure_distances(observations);
-        let combine = |index| Consensus::new(&members, index, distances[index / action_count], settings);
+        let combine = |index| CombinedEstimate::new(&members, index, distances[index / action_count], settings);
         let step = Step {
             observations,
             actions,

@@ -12,7 +12,14 @@ use super::saturation::{Saturation, apply_saturations};
 use super::transitions::{Columns, Transitions};
 use crate::random::Generator;
 use crate::scaling::{Coordinates, Scaling};
+use crate::statistics::compute_quantile;
 use crate::{Ablation, GlobalModel};
+
+/// The most that a safe range loses at each end, as a share of the fleet's range.
+const MAX_MARGIN: f32 = 0.1;
+/// A safe range excludes at most this share of the site's rows at each end.
+const RARE_SHARE: f32 = 0.005;
+const QUANTILE_ROW_COUNT: usize = 4096;
 
 /// The saved part. All networks work in `coordinates`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +41,28 @@ pub struct Dataset {
     pub transitions: Transitions,
     pub saturations: Vec<Saturation>,
     pub residuals: Residuals,
+}
+
+impl Dataset {
+    /// Narrows the fleet's `limits` at each end that this site rarely approaches, since operators avoid an end for a
+    /// reason. A task without disturbances keeps them: it is usually a mechanism whose best motions are extreme.
+    pub fn find_safe_ranges(&self, columns: &Columns, limits: &[[f32; 2]]) -> Vec<[f32; 2]> {
+        let (mut ranges, stride) = (limits.to_vec(), self.transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
+
+        for &observation in columns.controlled.iter().filter(|_| !columns.disturbances.is_empty()) {
+            let values = || self.transitions.inputs.rows().step_by(stride).map(|row| row[observation]);
+            let [low, high] = limits[observation];
+            let margin = MAX_MARGIN * (high - low);
+            ranges[observation] = [
+                compute_quantile(values(), RARE_SHARE).min(low + margin).max(low),
+                compute_quantile(values(), 1.0 - RARE_SHARE).max(high - margin).min(high),
+            ];
+        }
+        for saturation in &self.saturations {
+            ranges[saturation.observation] = limits[saturation.observation];
+        }
+        ranges
+    }
 }
 
 impl Preparation {

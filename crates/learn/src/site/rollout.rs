@@ -17,10 +17,10 @@ use crate::{Ablation, Settings};
 /// The correlation of consecutive exploration noise. Correlated noise moves slow states too.
 const NOISE_CORRELATION: f32 = 0.95;
 
-/// A step loses `BARRIER * excess^2 / 2` reward deviations for leaving the fleet's logged range, since a failure that
+/// A step loses `BARRIER * excess^2 / 2` reward deviations for leaving the safe range, since a failure that
 /// no log shows may lie there.
 const BARRIER: f32 = 30.0;
-/// A rollout restarts this many standard deviations outside that range.
+/// A rollout restarts this many standard deviations outside the fleet's logged range.
 const MAX_EXCESS: f32 = 0.3;
 
 /// What determined an effective action.
@@ -63,8 +63,8 @@ pub struct Simulator<'a> {
     pub action_limits: &'a [[f32; 2]],
     pub observation_limits: &'a [[f32; 2]],
     pub saturations: &'a [Saturation],
-    /// The share of each end of `observation_limits` that the barrier covers too, unless the observation saturates.
-    pub range_margin: f32,
+    /// The part of `observation_limits` in which the barrier is 0.
+    pub safe_ranges: &'a [[f32; 2]],
     pub discount: f32,
     pub noise_scale: f32,
 
@@ -167,16 +167,14 @@ impl Simulator<'_> {
         }
     }
 
-    /// Returns how far `value` lies outside the range of `observation` that the fleet has logged.
+    /// Returns how far `value` lies outside the safe range of `observation`.
     pub fn compute_excess(&self, observation: usize, value: f32) -> f32 {
-        let [low, high] = self.observation_limits[observation];
-        let saturates = self.saturations.iter().any(|saturation| saturation.observation == observation);
-        let margin = if saturates { 0.0 } else { self.range_margin * (high - low) };
-        (value - value.clamp(low + margin, high - margin)).clamp(-1.0, 1.0)
+        let [low, high] = self.safe_ranges[observation];
+        (value - value.min(high).max(low)).clamp(-1.0, 1.0)
     }
 
     pub fn get_barrier(&self) -> f32 {
-        if self.settings.is_ablated(Ablation::Barrier) { 0.0 } else { self.settings.x("barrier", BARRIER) }
+        if self.settings.is_ablated(Ablation::Barrier) { 0.0 } else { BARRIER }
     }
 
     fn advance_states(

@@ -80,11 +80,7 @@ pub fn compute_targets(
         slopes: create_matrix(columns.action_count),
         noise: create_matrix(columns.action_count),
     };
-    let lambda = if bootstrap == Bootstrap::PredictedDerivative {
-        1.0
-    } else {
-        simulator.settings.x("rough_lambda", DERIVATIVE_LAMBDA)
-    };
+    let lambda = if bootstrap == Bootstrap::PredictedDerivative { 1.0 } else { DERIVATIVE_LAMBDA };
     let mut tape = Tape::new(Precision::Bf16);
     let mut later_values: Option<Matrix> = None;
     for (time, step) in steps.iter().enumerate().rev() {

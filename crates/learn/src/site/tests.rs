@@ -68,7 +68,7 @@ fn run_rollout(log: &Log, bias_change: f32) -> (Vec<Step>, Targets, Transitions)
         action_limits: &[[-9.0, 9.0]],
         observation_limits: &[[-9.0, 9.0]; 2],
         saturations: &[],
-        range_margin: 0.0,
+        safe_ranges: &[[-9.0, 9.0]; 2],
         discount: DISCOUNT,
         noise_scale: 0.0,
         settings: &settings,

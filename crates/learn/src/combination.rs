@@ -30,7 +30,7 @@ impl<'a> Member<'a> {
         let mut supports = Vec::with_capacity(estimates.len());
         for (row, state_weight) in estimates.chunks_exact(action_count).zip(state_weights) {
             let total_distance: f32 = row.iter().map(|estimate| estimate.get_squared_distance().min(25.0)).sum();
-            let cross_distance = settings.x("cross", CROSS_ACTION_WEIGHT) * total_distance / action_count as f32;
+            let cross_distance = CROSS_ACTION_WEIGHT * total_distance / action_count as f32;
             // The floors keep every support above 0, so that a direction to the data exists at any distance.
             supports.extend(row.iter().map(|estimate| {
                 state_weight.max(1e-10)
@@ -48,7 +48,7 @@ impl<'a> Member<'a> {
 
 /// The ensemble's view of one action at one probe.
 #[derive(Clone, Copy, Debug)]
-pub struct Consensus {
+pub struct CombinedEstimate {
     /// The robust weighted mean of the slopes.
     pub slope: f32,
     pub median: f32,
@@ -70,7 +70,7 @@ pub struct Consensus {
     pub deviation: f32,
 }
 
-impl Consensus {
+impl CombinedEstimate {
     /// Combines the estimates at `index`. `state_distance` is the probe's distance from the fleet's logged states.
     pub fn new(members: &[Member], index: usize, state_distance: f32, settings: &Settings) -> Self {
         let weighted: Vec<(&Estimate, f32)> =
@@ -95,21 +95,20 @@ impl Consensus {
             total_weight,
             site_count: concentration.max(1e-6).recip(),
             support: members.iter().map(get_support).sum(),
-            familiarity: 1.0 / (1.0 + (state_distance / settings.x("far", UNFAMILIAR_DISTANCE)).powi(4)),
-            data_direction: if settings.x("stateless", 1.0) > 0.0 {
-                compute_weighted_mean(members.iter().map(|member| {
-                    let estimate = &member.estimates[index];
-                    (
-                        (estimate.offset / estimate.deviation).clamp(-3.0, 3.0),
-                        member.trust * (-0.5 * estimate.get_squared_distance().min(150.0)).exp(),
-                    )
-                }))
-            } else {
-                average(|estimate| (estimate.offset / estimate.deviation).clamp(-3.0, 3.0))
-            },
+            familiarity: 1.0 / (1.0 + (state_distance / UNFAMILIAR_DISTANCE).powi(4)),
+            data_direction: find_data_direction(members, index),
             deviation: average(|estimate| estimate.deviation.ln()).exp(),
         }
     }
+}
+
+/// Weights the sites by the action alone. State weights would pull a hot plant toward the hot operators' setpoints.
+fn find_data_direction(members: &[Member], index: usize) -> f32 {
+    compute_weighted_mean(members.iter().map(|member| {
+        let estimate = &member.estimates[index];
+        let weight = member.trust * (-0.5 * estimate.get_squared_distance().min(150.0)).exp();
+        ((estimate.offset / estimate.deviation).clamp(-3.0, 3.0), weight)
+    }))
 }
 
 /// Returns the robust mean, the median and the spread of `(slope, weight)` pairs. The fleet's cost is a mean over
@@ -135,10 +134,10 @@ mod tests {
         [Estimate { slopes: [slope - 1.0, slope + 1.0], curvature: 0.0, offset, deviation: 1.0 }]
     }
 
-    fn combine_estimates(estimates: &[[Estimate; 1]]) -> Consensus {
+    fn combine_estimates(estimates: &[[Estimate; 1]]) -> CombinedEstimate {
         let settings = Settings { pessimism: 1.0, ..Settings::default() };
         let members: Vec<Member> = estimates.iter().map(|site| Member::new(site, &[1.0], 1.0, &settings)).collect();
-        Consensus::new(&members, 0, 0.0, &settings)
+        CombinedEstimate::new(&members, 0, 0.0, &settings)
     }
 
     #[test]

@@ -1,0 +1,85 @@
+# The merge: probes, weights, the bound and the step
+
+The figures follow the conventions of [critic-targets.md](critic-targets.md).
+
+## Probes
+
+A reference log holds other policies' states, and may not exist. Each site therefore uploads a Gaussian mixture of the
+states that the global policy visits in its model. The pooled components live in the merge state, which sites never
+download. Three times as many probes gained nothing (107.5* against 107.1*).
+
+With only those probes, about half of the runs lost 3 to 17 points in a few episodes. The policy had learned, correctly,
+to lower the supply temperature when the flow is high. Extrapolated, that loop runs away. Now some probes are moved away
+from the distribution. Where no site has logged such states, the policy moves toward the logged actions.
+
+| Setting | Result |
+|---|---|
+| No wide probes / 15% / 30% and wider | 107.4* / 107.1* / 106.8* |
+| Wide probes, but following the critics there | 108.3* |
+| A state is unfamiliar from distance 4 / 1.5 / 0.7 | 112.0 / 115.6 / 126.1 |
+
+We then strengthened that fallback on heating alone, and independent tasks showed the mistake: it erased the policy's
+feedback and held it at the operators' states. On a battery task, rates of 1 and 0.3 gave 1133 and 1226. The fallback now
+has half the rate and stops 1.5 deviations from the data.
+
+## Weights
+
+| Change | Result |
+|---|---|
+| State weights with power 8 and a narrow bandwidth, instead of power 2 | 107.5* against 108.4* |
+| Power 20, from the single nearest site | 109.9* against 107.1*: one site decides |
+| Required support 0.003 / 0.03 per root of the site count | 123.5 / 118.9: the policy crossed the pressure cliff |
+| Required support 0.03 / 0.1, and then 0.1 / 0.25 | 116.7 / 116.3, and 115.5 / 116.2 |
+| Weight of the other actions' distances 0.3 / 1.2 | 116.7 / 117.4 |
+| No outlier limit and no precision weights | 116.8 against 116.7, without faulty sites |
+| `pessimism` 0 / 0.2 / 1 | 107.0* / 107.1* / 107.6* |
+
+So on the standard form the protection comes from support, and the standard error adds nothing that we could measure. On the
+hard form, `pessimism` 1 gave 110.8 and 111.8 against 110.8 and 112.6, so the default is 0.6.
+
+## Step
+
+Slopes are ten times larger in winter than in summer. One scale for all states was slow in one and unstable in the other.
+
+| Divisor of the slope | Round 8 | Round 40 |
+|---|---|---|
+| The typical slope, plus curvature | 129.3* | 108.9* |
+| Mostly the critics' spread at that probe | 115.2* | 108.4* |
+
+A momentum of 0.8 overshot (110.7*). Adapting each action's step to the agreement of consecutive steps did not change a
+first night (118.9 both). Over eight small nights it cut the worst fall from 1.5% to 0.6%. Weighting the policy's fit by
+each probe's scale should remove a bias toward the median, but did nothing (110.1 against 110.2); commit 91225ec has it.
+
+After a refusal the ledger halves the step. A policy at the edge of the gate then repeated the same refused direction for
+24 of 40 rounds. Now the check ranks that step against three others, in random subsets of the actions.
+
+## The hard form
+
+It stays 1.5 to 3 points behind the standard form, and its supply temperature swings more than it should. Half the step
+helped (110.2 and 111.9 against 110.8 and 112.6), which suggests that errors accumulate in the policy's feedback on the echo
+sensors. Noise on those inputs during the policy's fit made it worse (111.3 and 114.6 at 0.25 deviations), and was not
+committed. Three times the critic steps, twice the dynamics steps and a narrower policy changed nothing beyond the noise.
+
+## Trust
+
+Differences from the weighted median, in units of the critics' spread, on 60 sites:
+
+| Sites | Largest mean difference of an action | Mean absolute difference |
+|---|---|---|
+| Honest (a third of them inspected) | up to 1.8 | up to 2.9 |
+| Wrong meter | 6.4 to 9.5 | 6.4 to 9.5 |
+| Scaled by 100 and claiming all states | 7.6 | 9.7 |
+
+The limits are 2.8 and 5. Three things went wrong first.
+
+- Trust that only approached 0 was not enough. A site that claims every state still had the most weight at the wide probes,
+  where honest weights are tiny (111.7 against 110.1). A flagged site now has none, and does not set the nearest distance.
+- The first merge trusted everyone. Comparisons now start in the warm-up rounds, and a merge that raises a flag is redone.
+- A sign-flipped critic differs little once the slopes are near 0. A third statistic counts how often a site opposes a
+  clear consensus.
+
+A test with four garbage uploads among twelve found a fourth: they inflated the fleet's units, which came from the 80th
+percentile over sites (cost 2.3 against 0.3). The units now use the 70th.
+
+Still open: honest sites are flagged on tasks with few disturbances (5 of 12 on a reservoir task, up to 7 of 24 on Pendulum).
+With 16 sites and small logs, 0 to 4 of 4 wrong meters are found, because too few honest sites share their conditions.
