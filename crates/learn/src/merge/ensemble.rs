@@ -17,8 +17,10 @@ use crate::{Ablation, GlobalModel, Method};
 
 /// State distances count from this quantile over the sites, so that a few false claims do not set the reference.
 const NEAREST_QUANTILE: f32 = 0.03;
-/// A site's weight falls with this power of its state distance.
-const STATE_WEIGHT_POWER: f32 = 8.0;
+/// A site's weight falls with at most this power of its state distance.
+const MAX_STATE_WEIGHT_POWER: f32 = 8.0;
+/// A small fleet gets a lower power. Otherwise one site would decide each probe, with no peers to expose its faults.
+const SITES_PER_POWER: f32 = 9.0;
 /// A `step_scale` below this follows a recent refusal.
 const SEARCH_STEP_SCALE: f32 = 0.6;
 /// The lengths of the alternative steps, relative to a full one.
@@ -107,7 +109,8 @@ fn combine_critics(
         |probe| compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), NEAREST_QUANTILE);
     let fleet_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_distance).collect();
 
-    let power = if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { STATE_WEIGHT_POWER };
+    let power = (contributions.len() as f32 / SITES_PER_POWER).clamp(1.5, MAX_STATE_WEIGHT_POWER);
+    let power = if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { power };
     let members = contributions.par_iter().map(|site| {
         let distances = site.scores.state_distances.iter().zip(&fleet_distances);
         let state_weights: Vec<f32> =
