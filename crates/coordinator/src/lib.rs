@@ -29,4 +29,4 @@ pub use api::generate_openapi_json;
 pub use backup::{BackupSummary, create_backup, override_quorum, restore_backup};
 pub use blob::{BlobKey, BlobStore};
 pub use config::{CoordinatorConfig, NodeConfig, StorageConfig};
-pub use server::run_coordinator;
+pub use server::{configure_allocator, run_coordinator};

@@ -30,7 +30,6 @@ pub async fn run_coordinator(
     );
     let has_issuing_key = config.credentials_directory.join("ca-key.pem").exists();
     let authority = has_issuing_key.then(|| Authority::load(&config.credentials_directory)).transpose()?;
-    pin_mmap_threshold();
     let address = config.api_listen_address;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
     let blobs = BlobStore::open(&config.data_directory, config.storage.reserved_bytes)
@@ -67,13 +66,17 @@ pub async fn run_coordinator(
     result
 }
 
+/// Bounds the freed memory that glibc keeps. Call this before starting threads: the ninth arena fixes the arena limit.
+///
 /// glibc raises its mmap threshold after each large free, and each thread's arena then keeps the models that passed
 /// through it. With 20 MB uploads the leader grew past 1 GB in six rounds. See journal/upload-path.md.
-fn pin_mmap_threshold() {
+/// Each arena also keeps the scores: with 1,000 sites the leader grew to 2 GB. See journal/night-speed.md.
+pub fn configure_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: `mallopt` takes the allocator's lock and accesses no memory of ours.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_ARENA_MAX, 8);
     }
 }
 

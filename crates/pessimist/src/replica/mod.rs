@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use pessimist_coordinator::{CoordinatorConfig, run_coordinator};
+use pessimist_coordinator::{CoordinatorConfig, configure_allocator, run_coordinator};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Subcommand)]
@@ -20,6 +20,7 @@ pub enum Command {
 
 pub fn run_command(Command::Coordinator { config, bootstrap }: Command) -> anyhow::Result<()> {
     let config = CoordinatorConfig::load(&config)?;
+    configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
