@@ -27,6 +27,9 @@ pub fn create_routes() -> Routes {
 /// of the run description's `upload_layout`, all finite, and these strings in `__metadata__`: `format_version` ("1"),
 /// `site`, `round`, `base_version` and `base_hash` (both from the round), and `task_hash` (from the run).
 ///
+/// docs/method.md explains the tensors. Any finite values are accepted here, and networks whose outputs overflow are
+/// rejected as `non_finite` in the merge.
+///
 /// 200 is the acknowledgement: the record is committed and, if its status is `pending`, the bytes are on the disks of
 /// f+1 nodes. A file that has the declared hash but is malformed, non-finite, stale or for a finished run also gets
 /// 200, with the status `rejected` and a reason. The same site, round and hash return the same receipt on any node.

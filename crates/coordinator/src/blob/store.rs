@@ -88,7 +88,7 @@ impl BlobStore {
 
     /// Returns how many corrupt files this process has found.
     pub fn get_corrupt_count(&self) -> u64 {
-        self.0.corrupt_count.load(Ordering::Relaxed)
+        self.0.corrupt_count.load(Ordering::Acquire)
     }
 
     /// Starts a blob of `size_bytes`, or refuses at once if the disk has no room for it.
@@ -191,13 +191,14 @@ impl BlobStore {
             return Ok(());
         }
         tracing::warn!(hash = %key.hash, "deleting a corrupt blob");
-        self.0.corrupt_count.fetch_add(1, Ordering::Relaxed);
         // `install_file` renames under this lock, so a valid replacement of the file is never deleted.
         let _guard = self.0.marked_hashes.lock();
         let path = self.get_path(key);
         if fs::metadata(&path).is_ok_and(|current| file.metadata().is_ok_and(|read| read.ino() == current.ino())) {
             fs::remove_file(path)?;
         }
+        // Repair starts when this count changes, so the file must be gone by then.
+        self.0.corrupt_count.fetch_add(1, Ordering::Release);
         Err(BlobError::NotFound(key.hash))
     }
 }
