@@ -82,13 +82,14 @@ A test with four garbage uploads among twelve found a fourth: they inflated the 
 percentile over sites (cost 2.3 against 0.3). The units now use the 70th.
 
 Small fleets showed a fifth. With state weights of power 8, one site decided each probe and had no peers to be compared with.
-The power is now a ninth of the site count, between 1.5 and 8. With a quarter of the meters wrong:
+The power is now a ninth of the site count, between 2.5 and 8. With a quarter of the meters wrong:
 
 | Fleet | Flagged at power 8 | Cost | Flagged now | Cost |
 |---|---|---|---|---|
-| 16 sites, seeds 7, 0 and 1 (the first two columns on slightly older code) | 3, 2, 0 of 4 | 127.3, 117.6, 109.8 | 4, 4, 3 of 4 | 118.5, 112.5, 103.4 |
+| 16 sites, seeds 7, 0 and 1 (the first two columns on slightly older code) | 3, 2, 0 of 4 | 127.3, 117.6, 109.8 | 4, 4, 3 of 4 | 117.2, 113.4, 103.2 |
 | 24 sites, seed 7 | 1 of 6 | 121.7 | 6 of 6 | 116.0 |
 
-A clean fleet of 12 lost 0.3 on the standard form and gained 1.5 on the hard form.
+With a lower limit of 1.5, a clean fleet of 12 lost 0.3 on the standard form and gained 1.5 on the hard form.
+Four sites then overshot the optimum of a test task (cost 2.0 against 0.9), so the limit is 2.5.
 
 Still open: honest sites are flagged on tasks with few disturbances (5 of 12 on a reservoir task, up to 7 of 24 on Pendulum).

@@ -109,7 +109,7 @@ fn combine_critics(
         |probe| compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), NEAREST_QUANTILE);
     let fleet_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_distance).collect();
 
-    let power = (contributions.len() as f32 / SITES_PER_POWER).clamp(1.5, MAX_STATE_WEIGHT_POWER);
+    let power = (contributions.len() as f32 / SITES_PER_POWER).clamp(2.5, MAX_STATE_WEIGHT_POWER);
     let power = if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { power };
     let members = contributions.par_iter().map(|site| {
         let distances = site.scores.state_distances.iter().zip(&fleet_distances);
