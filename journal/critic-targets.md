@@ -35,7 +35,7 @@ also sums more model error. The default is 3.
 |---|---|
 | Exploration noise correlation 0 / 0.8 / 0.95 | 108.6* / 108.9* / 108.2* |
 | Noise 0.15 instead of 0.4 deviations | 108.8* against 107.1*, with collapsed episodes |
-| Noise 0.9 | Heating 109.7 against 110.8, but the building task fell from -26 to -33. The default is 0.3. |
+| Noise 0.9 | Heating 109.7 against 110.5 to 111.1, but the building task fell from -26 to -33. The default is 0.3. |
 | 256 rollouts of 64 steps instead of 64 of 256 | 108.3* against 108.4* |
 | Twice the rollouts and 2.7 times the critic steps | 111.9* against 108.9* at first, later 108.2* against 108.4* |
 | Noise on the critic's inputs 0 / 0.1 / 0.25 | 108.2* / 107.1* / 107.0* |
