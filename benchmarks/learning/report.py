@@ -157,6 +157,8 @@ def plot_sizes(axes: Axes, results: Results) -> None:
         means = [float(np.mean(gaps)) if gaps else np.nan for gaps in list_ceiling_gaps(results, learner)]
         axes.plot(SITE_COUNTS, means, f"C{COMPARED_LEARNERS.index(learner)}o-")
     axes.set(title="fleet size", xscale="log", xlabel="sites", ylabel="cost above the ceiling, %")
+    axes.set_xticks(SITE_COUNTS, map(str, SITE_COUNTS))
+    axes.minorticks_off()
 
 
 def plot_nights(axes: Axes, results: Results, problem: str) -> None:
