@@ -85,10 +85,10 @@ POOLED_BUDGET = {
 # The baselines' settings are the best of journal/baseline-tuning.md.
 LEARNERS = {
     METHOD: [],
-    "fedavg": ["--method", "fedavg", *format_settings(ablations=["fallback"], step_size=0.15)],
-    "fedora": ["--method", "fedora", *format_settings(ablations=["fallback"])],
-    "ensemble-min": ["--method", "ensemble-min", *format_settings(support_limit=2)],
-    "ensemble-mean": ["--method", "ensemble-mean", *format_settings(step_size=0.1, support_limit=10)],
+    "fedavg": ["--method", "fedavg", *format_settings(ablations=["fallback", "barrier", "momentum"], step_size=0.5)],
+    "fedora": ["--method", "fedora"],
+    "ensemble-min": ["--method", "ensemble-min", *format_settings(step_size=1)],
+    "ensemble-mean": ["--method", "ensemble-mean", *format_settings(support_limit=10)],
     "pooled": ["--pooled", *format_settings(**POOLED_BUDGET)],
     **ABLATIONS,
 }

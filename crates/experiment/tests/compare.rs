@@ -27,6 +27,19 @@ fn run_night(arguments: &str) -> Value {
     run_experiment(arguments).unwrap().remove(0)
 }
 
+fn get_number(night: &Value, key: &str) -> f64 {
+    night[key].as_f64().unwrap()
+}
+
+#[test]
+fn method_flags_wrong_meters_and_stays_ahead_of_the_plain_mean() {
+    let fleet = "--sites 16 --scale 0.1 --rounds 16 --scenario wrong-meter --seed 7";
+    let (night, baseline) = (run_night(fleet), run_night(&format!("{fleet} --method ensemble-mean")));
+    assert!(get_number(&night, "score") > get_number(&baseline, "score") + 1.0, "{}", baseline["score"]);
+    assert_eq!((&night["faulty_sites"], &night["flagged_faulty_sites"]), (&4.into(), &4.into()));
+    assert!(get_number(&night, "flagged_other_sites") <= 1.0);
+}
+
 #[test]
 fn task_directory_gives_the_same_night_as_the_fleet_in_memory() {
     let directory = tempfile::tempdir().unwrap();
