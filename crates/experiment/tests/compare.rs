@@ -32,9 +32,11 @@ fn get_number(night: &Value, key: &str) -> f64 {
 }
 
 #[test]
-fn method_flags_wrong_meters_and_stays_ahead_of_the_plain_mean() {
+fn wrong_meters_pollute_the_mean_but_not_the_method() {
     let fleet = "--sites 16 --scale 0.1 --rounds 16 --scenario wrong-meter --seed 7";
     let (night, baseline) = (run_night(fleet), run_night(&format!("{fleet} --method ensemble-mean")));
+    let gain = &night["gain_over_best_plant"];
+    assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
     assert!(get_number(&night, "score") > get_number(&baseline, "score") + 1.0, "{}", baseline["score"]);
     assert_eq!((&night["faulty_sites"], &night["flagged_faulty_sites"]), (&4.into(), &4.into()));
     assert!(get_number(&night, "flagged_other_sites") <= 1.0);
