@@ -4,6 +4,8 @@ use pessimist_nn::{Matrix, Mlp};
 use pessimist_task::{Log, Task, Variable};
 use serde::{Deserialize, Serialize};
 
+use crate::statistics::sum_deviations;
+
 /// Defines `normalized = (raw - mean) / deviation` for each column.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scaling {
@@ -28,15 +30,9 @@ impl Scaling {
     pub fn fit(values: &[f32], default: &Self) -> Self {
         let width = default.mean.len();
         let row_count = (values.len() / width.max(1)).max(1) as f64;
-        let sum_columns = |get_term: &dyn Fn(usize, f64) -> f64| {
-            let mut sums = vec![0.0; width];
-            for row in values.chunks_exact(width.max(1)) {
-                row.iter().enumerate().for_each(|(column, &value)| sums[column] += get_term(column, value.into()));
-            }
-            sums
-        };
-        let mean: Vec<f64> = sum_columns(&|_, value| value).iter().map(|sum| sum / row_count).collect();
-        let squares = sum_columns(&|column, value| (value - mean[column]).powi(2));
+        let sums = sum_deviations(values, &vec![0.0; width], |deviation| deviation);
+        let mean: Vec<f64> = sums.iter().map(|sum| sum / row_count).collect();
+        let squares = sum_deviations(values, &mean, |deviation| deviation * deviation);
         let deviation = (0..width).map(|column| match (squares[column] / row_count).sqrt() {
             deviation if deviation > 1e-6 * mean[column].abs() + 1e-30 => deviation as f32,
             _ => default.deviation[column],

@@ -1,5 +1,7 @@
 //! Small statistical formulas. Each returns 0 for an empty input.
 
+use pessimist_nn::Matrix;
+
 pub fn compute_mean(values: impl IntoIterator<Item = f32>) -> f32 {
     compute_weighted_mean(values.into_iter().map(|value| (value, 1.0)))
 }
@@ -21,6 +23,23 @@ pub fn compute_root_mean_square(values: impl IntoIterator<Item = f32>) -> f32 {
         count += 1;
     }
     (sum / count.max(1) as f64).sqrt() as f32
+}
+
+/// Returns the root mean square of each column, in one pass over `matrix`.
+pub fn compute_column_root_mean_squares(matrix: &Matrix) -> Vec<f32> {
+    let squares = sum_deviations(matrix.as_slice(), &vec![0.0; matrix.column_count()], |value| value * value);
+    squares.iter().map(|sum| (sum / matrix.row_count().max(1) as f64).sqrt() as f32).collect()
+}
+
+/// Sums `get_term(value - center)` over each column of the row-major `values`.
+pub fn sum_deviations(values: &[f32], centers: &[f64], get_term: impl Fn(f64) -> f64) -> Vec<f64> {
+    let mut sums = vec![0.0; centers.len()];
+    for row in values.chunks_exact(centers.len().max(1)) {
+        for ((sum, &value), center) in sums.iter_mut().zip(row).zip(centers) {
+            *sum += get_term(f64::from(value) - center);
+        }
+    }
+    sums
 }
 
 /// Returns the order statistic nearest to `level`, which is between 0 and 1.

@@ -95,7 +95,7 @@ impl Step<'_> {
             self.step_scales.iter().copied().fold(0.0, f32::max).min(1.0) * self.position.get_decay(FINAL_STEP_FACTOR);
         let learning_rate = scale_learning_rate(LEARNING_RATE * length.sqrt(), policy.architecture());
         let fit = Fit { step_count, learning_rate, should_stop };
-        fit.train_network(policy, self.observations, generator, |row, output, gradient| {
+        fit.train_network(policy, self.observations, &targets, generator, |row, output, gradient| {
             for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.row(row)).enumerate() {
                 *gradient =
                     compute_action_error(output[action], target, self.action_limits[action]) / units[action].powi(2);

@@ -29,7 +29,9 @@ pub fn create_network(architecture: Architecture, generator: &mut Generator) -> 
 }
 
 pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
-    network.predict(inputs, &mut Tape::default()).clone()
+    let mut tape = Tape::default();
+    network.predict(inputs, &mut tape);
+    tape.into_output()
 }
 
 /// The budget of one fit. The learning rate falls linearly to zero, which removes the minibatch noise.
@@ -47,11 +49,12 @@ impl Fit<'_> {
     }
 
     /// Trains `network` on uniformly drawn rows of `inputs`. `write_gradient(row, output, gradient)` writes the
-    /// derivative of one row's loss with respect to the output.
+    /// derivative of one row's loss with respect to the output. The rows of `targets`, which it reads, are prefetched.
     pub fn train_network(
         &self,
         network: &mut Mlp,
         inputs: &Matrix,
+        targets: &Matrix,
         generator: &mut Generator,
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
@@ -67,6 +70,7 @@ impl Fit<'_> {
             }
             rows.fill_with(|| generator.random_range(0..inputs.row_count()));
             batch.gather_rows(inputs, &rows, inputs.column_count());
+            targets.prefetch_rows(&rows);
             let outputs = network.forward(&batch, &mut tape);
             for ((row, output), gradient) in rows.into_iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
                 write_gradient(row, output, gradient);
@@ -80,7 +84,7 @@ impl Fit<'_> {
 
     /// Minimizes the squared error between `targets` and as many outputs as it has columns.
     pub fn fit_targets(&self, network: &mut Mlp, inputs: &Matrix, targets: &Matrix, generator: &mut Generator) {
-        self.train_network(network, inputs, generator, |row, output, gradient| {
+        self.train_network(network, inputs, targets, generator, |row, output, gradient| {
             for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(targets.row(row)) {
                 *gradient = output - target;
             }

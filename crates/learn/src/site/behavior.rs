@@ -53,11 +53,11 @@ fn fit_action(
         row.iter_mut().enumerate().filter(|(input, _)| !visible.contains(input)).for_each(|(_, weight)| *weight = 0.0);
     }
     let observations = transitions.get_observations(columns.observation_count, visible);
-    let actions: Vec<f32> =
-        transitions.inputs.rows().map(|input| input[columns.get_actions().start + action]).collect();
+    let column = columns.get_actions().start + action;
+    let actions = Matrix::from_fn(transitions.count_rows(), 1, |row, _| transitions.inputs[(row, column)]);
     let fit = Fit::new(get_step_count(transitions), 1e-2);
-    fit.train_network(&mut network, &observations, generator, |row, output, gradient| {
-        let score = (output[0] - actions[row]) / read_behavior_deviation(output, 0);
+    fit.train_network(&mut network, &observations, &actions, generator, |row, output, gradient| {
+        let score = (output[0] - actions[(row, 0)]) / read_behavior_deviation(output, 0);
         (gradient[0], gradient[1]) = (score.clamp(-5.0, 5.0), 0.2 * (1.0 - score * score).max(-25.0));
     });
     network
@@ -93,6 +93,7 @@ pub fn clone_policy(
         Fit::new(step_count, learning_rate).train_network(
             &mut network,
             &observations,
+            &actions,
             generator,
             |row, output, gradient| {
                 for (index, &target) in targets.row(row).iter().enumerate() {

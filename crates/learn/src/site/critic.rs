@@ -103,14 +103,20 @@ impl Critic {
         }
         let fit =
             Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };
-        fit.train_network(&mut self.advantage.network, &observations, generator, |row, output, gradient| {
-            for action in 0..action_count {
-                let offset = targets.noise[(row, action)] / noise_units[action];
-                let slope = output[action] - output[action_count + action] * offset;
-                let error =
-                    (slope - targets.slopes[(row, action)] / slope_units[action]).clamp(-HUBER_LIMIT, HUBER_LIMIT);
-                (gradient[action], gradient[action_count + action]) = (error, -error * offset);
-            }
-        });
+        fit.train_network(
+            &mut self.advantage.network,
+            &observations,
+            &targets.slopes,
+            generator,
+            |row, output, gradient| {
+                for action in 0..action_count {
+                    let offset = targets.noise[(row, action)] / noise_units[action];
+                    let slope = output[action] - output[action_count + action] * offset;
+                    let error =
+                        (slope - targets.slopes[(row, action)] / slope_units[action]).clamp(-HUBER_LIMIT, HUBER_LIMIT);
+                    (gradient[action], gradient[action_count + action]) = (error, -error * offset);
+                }
+            },
+        );
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::transitions::{Columns, Successor, Transitions};
 use crate::random::Generator;
 use crate::scaling::Scaling;
-use crate::statistics::{compute_mean, compute_root_mean_square};
+use crate::statistics::{compute_column_root_mean_squares, compute_mean};
 use crate::training::{Fit, create_architecture, create_network, predict_rows};
 use crate::{Ablation, Settings};
 
@@ -54,9 +54,15 @@ impl Trend {
         let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
         if !columns.disturbances.is_empty() && !settings.is_ablated(Ablation::RewardBaseline) {
             let fit = Fit::new((transitions.count_rows() / 32).clamp(100, 1500), 5e-3);
-            fit.train_network(&mut baseline, &disturbances, generator, |row, output, gradient| {
-                gradient[0] = (output[0] - transitions.outcomes[(row, reward_column)]).clamp(-0.5, 0.5);
-            });
+            fit.train_network(
+                &mut baseline,
+                &disturbances,
+                &transitions.outcomes,
+                generator,
+                |row, output, gradient| {
+                    gradient[0] = (output[0] - transitions.outcomes[(row, reward_column)]).clamp(-0.5, 0.5);
+                },
+            );
         }
         let linear = fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice());
         Self {
@@ -97,9 +103,8 @@ impl Trend {
                 residuals[..reward_column].fill(0.0);
             }
         }
-        let get_deviation = |column| compute_root_mean_square(values.rows().map(|row| row[column])) + 1e-5;
-        let scaling =
-            Scaling { mean: vec![0.0; reward_column + 1], deviation: (0..=reward_column).map(get_deviation).collect() };
+        let deviation = compute_column_root_mean_squares(&values).iter().map(|size| size + 1e-5).collect();
+        let scaling = Scaling { mean: vec![0.0; reward_column + 1], deviation };
         scaling.normalize_rows(values.as_mut_slice());
         Residuals {
             features: predict_rows(&self.whitening, &transitions.inputs),
@@ -174,7 +179,7 @@ pub fn train_residual_network(
     // The reward gets a third of the loss however many observations there are.
     let reward_weight = 0.5 * reward_column.max(2) as f32;
     let has_terminals = transitions.get_terminal_rate() > 0.0;
-    fit.train_network(network, &residuals.features, generator, |row, output, gradient| {
+    fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
         for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.row(row)) {
             *gradient = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }

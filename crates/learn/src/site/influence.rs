@@ -4,8 +4,6 @@
 //! that change depends on the part of the action that the past does not explain. An observation that this part helps
 //! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
 
-use std::collections::HashSet;
-
 use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role, Task};
 use rand::seq::IndexedRandom;
@@ -78,16 +76,22 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
         coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
     };
     let step_count = (training_count / 8).clamp(300, 2000);
-    Fit::new(step_count, 5e-3).train_network(&mut network, &training_inputs, generator, |row, output, gradient| {
-        let (errors, coefficient_gradients) = gradient.split_at_mut(target_count);
-        errors.iter_mut().zip(output).zip(targets.row(row)).for_each(|((error, x), target)| *error = x - target);
-        let coefficients = output[target_count..].chunks_exact(action_count);
-        let gradients = coefficient_gradients.chunks_exact_mut(action_count);
-        for ((coefficients, gradients), change_error) in coefficients.zip(gradients).zip(&errors[action_count..]) {
-            let residual = explain_change(errors, coefficients) - change_error;
-            gradients.iter_mut().zip(&*errors).for_each(|(gradient, error)| *gradient = residual * error);
-        }
-    });
+    Fit::new(step_count, 5e-3).train_network(
+        &mut network,
+        &training_inputs,
+        &targets,
+        generator,
+        |row, output, gradient| {
+            let (errors, coefficient_gradients) = gradient.split_at_mut(target_count);
+            errors.iter_mut().zip(output).zip(targets.row(row)).for_each(|((error, x), target)| *error = x - target);
+            let coefficients = output[target_count..].chunks_exact(action_count);
+            let gradients = coefficient_gradients.chunks_exact_mut(action_count);
+            for ((coefficients, gradients), change_error) in coefficients.zip(gradients).zip(&errors[action_count..]) {
+                let residual = explain_change(errors, coefficients) - change_error;
+                gradients.iter_mut().zip(&*errors).for_each(|(gradient, error)| *gradient = residual * error);
+            }
+        },
+    );
 
     // The variance floor keeps approximation errors of exactly predictable observations, such as clocks, from counting.
     let held_out_count = rows.len() - training_count;
@@ -117,10 +121,12 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
 
 /// Returns whether `observation` repeats its values with few distinct successors, like a clock, a flag or a tariff.
 fn is_scheduled(log: &Log, rows: &[(usize, usize)], observation: usize) -> bool {
-    let get_bits = |row| log.get_observation(row)[observation].to_bits();
-    let pairs: HashSet<_> = rows.iter().map(|&(row, _)| (get_bits(row), get_bits(row + 1))).collect();
-    let values: HashSet<_> = pairs.iter().map(|&(value, _)| value).collect();
-    4 * pairs.len() <= rows.len() && 2 * pairs.len() <= 5 * values.len()
+    let get_bits = |row| u64::from(log.get_observation(row)[observation].to_bits());
+    let mut pairs: Vec<u64> = rows.iter().map(|&(row, _)| get_bits(row) << 32 | get_bits(row + 1)).collect();
+    pairs.sort_unstable();
+    pairs.dedup();
+    let value_count = pairs.chunk_by(|left, right| left >> 32 == right >> 32).count();
+    4 * pairs.len() <= rows.len() && 2 * pairs.len() <= 5 * value_count
 }
 
 /// `rows` holds each example's row and the last row of its segment.

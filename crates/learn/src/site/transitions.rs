@@ -7,7 +7,7 @@ use pessimist_task::{Log, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::scaling::{Coordinates, Scaling};
-use crate::statistics::compute_root_mean_square;
+use crate::statistics::compute_column_root_mean_squares;
 use crate::{Ablation, Settings};
 
 /// Each controlled observation has a moving average at each of these rates. A rate of 1 gives its previous value.
@@ -145,12 +145,13 @@ impl Transitions {
             input[columns.get_recency()] =
                 f32::from(columns.has_recency) * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
         }
-        let mut change_deviations = Vec::new();
-        for column in columns.get_disturbance_changes() {
-            // Changes are weaker inputs than levels, so that the models do not depend on them much.
-            let deviation = 3.0 * compute_root_mean_square(inputs.rows().map(|row| row[column])) + 1e-6;
-            inputs.rows_mut().for_each(|row| row[column] /= deviation);
-            change_deviations.push(deviation);
+        // Changes are weaker inputs than levels, so that the models do not depend on them much.
+        let sizes = compute_column_root_mean_squares(&inputs);
+        let change_deviations: Vec<f32> =
+            sizes[columns.get_disturbance_changes()].iter().map(|size| 3.0 * size + 1e-6).collect();
+        for input in inputs.rows_mut() {
+            let changes = input[columns.get_disturbance_changes()].iter_mut();
+            changes.zip(&change_deviations).for_each(|(change, deviation)| *change /= deviation);
         }
         Self { inputs, outcomes, successors, segment_starts, change_deviations, reward_deviation }
     }
