@@ -18,7 +18,7 @@ use crate::heartbeat::{RETRY_DELAY, Report, WarningLimiter, run_heartbeat, run_r
 use crate::history::{HistoryWriter, read_history};
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
-use crate::trainer::{Problem, Trainer, run_in_background};
+use crate::trainer::{BusyTrainer, Problem, Trainer, run_in_background};
 
 /// After this long a failing call returns to the main loop, which logs the cause and decides again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -89,7 +89,7 @@ struct Agent<'a> {
     storage: Storage,
     history: HistoryWriter,
     state: AgentState,
-    trainer: Option<Trainer>,
+    trainer: Option<BusyTrainer>,
     /// With the hash of its manifest.
     latest_model: Option<(Hash, Bytes)>,
     training_problem: Option<String>,
@@ -211,12 +211,13 @@ impl Agent<'_> {
     async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
         let head = self.state.get_head().expect("training needs a head").clone();
         let model = self.fetch_latest_model(&head).await?;
-        let mut trainer = match self.trainer.take() {
-            Some(trainer) => trainer,
-            None => match self.create_trainer(round).await? {
-                Ok(trainer) => trainer,
-                Err(problem) => return Ok(Err(problem)),
-            },
+        let trainer = match self.trainer.take() {
+            Some(trainer) => trainer.wait_until_idle().await,
+            None => self.create_trainer(round).await?,
+        };
+        let mut trainer = match trainer {
+            Ok(trainer) => trainer,
+            Err(problem) => return Ok(Err(problem)),
         };
         self.report.borrow_mut().progress.finish_phase(Instant::now());
 
@@ -234,10 +235,12 @@ impl Agent<'_> {
                 .map_err(|error| Problem::new(format!("{error:#}"), error))?;
             Ok((trainer, Some(upload)))
         });
-        let (mut trainer, upload) = match result.await {
+        let (trainer, upload) = match result.await {
             Ok(output) => output,
             Err(problem) => return Ok(Err(problem)),
         };
+        let (views, job_round) = (self.views.clone(), round.clone());
+        self.trainer = Some(trainer.finish_round(move || is_work_obsolete(&views, &job_round, version_margin)));
         self.training_problem = None;
         self.has_gone_stale = is_work_obsolete(&self.views, round, version_margin);
         self.report.borrow_mut().progress.finish_phase(Instant::now());
@@ -247,17 +250,10 @@ impl Agent<'_> {
                 "abandoned the round, since its run ended or its base version is stale"
             );
             self.state.skip_round(round.round);
-            self.trainer = Some(trainer);
             return Ok(Ok(()));
         };
         self.state.fill_outbox(round.round);
-        let saving = run_in_background(move || {
-            trainer.save_state_if_due();
-            Ok(trainer)
-        });
-        let (trainer, sent) = tokio::join!(saving, self.send_upload(round.round, upload, false));
-        self.trainer = trainer.ok();
-        sent.map(Ok)
+        self.send_upload(round.round, upload, false).await.map(Ok)
     }
 
     async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {

@@ -8,6 +8,7 @@ use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, SiteId, UploadHeader};
 use pessimist_protocol::wire::encode_upload_header;
 use pessimist_task::{Task, import_log};
+use tokio::task::JoinHandle;
 
 use crate::SiteConfig;
 use crate::storage::{Slot, Storage};
@@ -49,14 +50,28 @@ pub(crate) async fn run_in_background<T: Send + 'static>(
 /// The learner of one run.
 pub(crate) struct Trainer {
     /// Identifies the run. A restored cluster may use a run's number again, but never a round's.
-    pub(crate) first_round: u64,
-    pub(crate) spec: RunSpec,
+    first_round: u64,
+    spec: RunSpec,
     pub(crate) transition_count: u64,
     site: SiteId,
     storage: Storage,
     learner: SiteLearner,
+    /// The time that the current round has trained for.
+    round_training_time: Duration,
     unsaved_training_time: Duration,
     last_save_time: Duration,
+}
+
+/// A trainer that finishes its last round while the agent uploads and the coordinator merges.
+pub(crate) struct BusyTrainer {
+    pub(crate) first_round: u64,
+    job: JoinHandle<Result<Trainer, Problem>>,
+}
+
+impl BusyTrainer {
+    pub(crate) async fn wait_until_idle(self) -> Result<Trainer, Problem> {
+        self.job.await.map_err(Problem::from_training_error)?
+    }
 }
 
 impl Trainer {
@@ -84,8 +99,17 @@ impl Trainer {
                 Err(error) => tracing::warn!(%error, "cannot resume the learner's state; starting anew"),
             }
         }
-        let (unsaved_training_time, last_save_time) = (Duration::ZERO, Duration::ZERO);
-        Ok(Self { first_round, spec, transition_count, site, storage, learner, unsaved_training_time, last_save_time })
+        Ok(Self {
+            first_round,
+            spec,
+            transition_count,
+            site,
+            storage,
+            learner,
+            round_training_time: Duration::ZERO,
+            unsaved_training_time: Duration::ZERO,
+            last_save_time: Duration::ZERO,
+        })
     }
 
     /// Returns the upload. The run's training timeout or `should_stop` ends the training early.
@@ -112,12 +136,27 @@ impl Trainer {
             base_hash: round.base_hash,
             task_hash: self.spec.task_hash,
         }));
-        self.unsaved_training_time += start.elapsed();
+        self.round_training_time = start.elapsed();
         Ok(tensors.to_bytes().into())
     }
 
+    /// Starts the training that the upload did not need, within what is left of the round's timeout.
+    pub(crate) fn finish_round(mut self, should_stop: impl Fn() -> bool + Send + 'static) -> BusyTrainer {
+        let first_round = self.first_round;
+        let job = run_in_background(move || {
+            let start = Instant::now();
+            let timeout =
+                Duration::from_millis(self.spec.timing.training_timeout_ms).saturating_sub(self.round_training_time);
+            self.learner.finish_round(&|| should_stop() || start.elapsed() >= timeout);
+            self.unsaved_training_time += self.round_training_time + start.elapsed();
+            self.save_state_if_due();
+            Ok(self)
+        });
+        BusyTrainer { first_round, job: tokio::spawn(job) }
+    }
+
     /// A failure only costs training time after a restart, so it is logged and ignored.
-    pub(crate) fn save_state_if_due(&mut self) {
+    fn save_state_if_due(&mut self) {
         if self.last_save_time <= self.unsaved_training_time.mul_f64(MAX_SAVE_SHARE) {
             let start = Instant::now();
             if let Err(error) = self.storage.write_slot(Slot::Learner, self.first_round, &self.learner.save_state()) {

@@ -92,6 +92,14 @@ impl SiteLearner {
         Ok(tensors)
     }
 
+    /// Does the part of the last round that only the next round needs, which is more than half of it. Call this while
+    /// the upload is sent and merged. Otherwise the next [`Self::train_round`] does it first, with the same result.
+    pub fn finish_round(&mut self, should_stop: &dyn Fn() -> bool) {
+        if let Some(night) = &mut self.night {
+            night.finish_round(&self.site, should_stop);
+        }
+    }
+
     pub fn save_state(&self) -> Vec<u8> {
         encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(|night| &night.state)))
     }

@@ -1,7 +1,7 @@
 //! A site's training in one run.
 
 use pessimist_nn::{Matrix, Mlp, TensorMap};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::Site;
@@ -36,6 +36,14 @@ struct Twin {
     critic: Critic,
 }
 
+/// A round's dynamics fit, which its upload does not depend on. It continues the round's random stream.
+#[derive(Clone, Serialize, Deserialize)]
+struct PendingFit {
+    learning_rate: f32,
+    seed: [u8; 32],
+    word_position: u128,
+}
+
 /// Everything that a site has learned, in the coordinates of `preparation`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NightState {
@@ -44,6 +52,7 @@ pub struct NightState {
     twins: [Twin; 2],
     policy: Mlp,
     step_state: StepState,
+    pending_fit: Option<PendingFit>,
 }
 
 pub struct Night {
@@ -81,7 +90,14 @@ impl Night {
         );
         let logged_states = Mixture::fit(&transitions.inputs, columns.observation_count, generator);
         Self {
-            state: NightState { preparation, logged_states, twins, policy, step_state: StepState::default() },
+            state: NightState {
+                preparation,
+                logged_states,
+                twins,
+                policy,
+                step_state: StepState::default(),
+                pending_fit: None,
+            },
             dataset,
         }
     }
@@ -98,6 +114,7 @@ impl Night {
         should_stop: &dyn Fn() -> bool,
         generator: &mut Generator,
     ) -> TensorMap<'static> {
+        self.finish_round(site, should_stop);
         self.state.preparation.update_behavior(site, model, generator);
         let coordinates = &self.state.preparation.coordinates;
         let action_limits = model.get_action_limits(&coordinates.action);
@@ -115,13 +132,21 @@ impl Night {
         if policy.architecture() == self.state.policy.architecture() {
             self.state.policy = policy;
         }
-        // The models train last, so that a round that is stopped early still updates the critics.
-        let learning_rate = LEARNING_RATE * position.get_decay(0.1);
-        let fit = Fit {
-            step_count: count_round_steps(&self.dataset.transitions, &site.settings),
-            learning_rate,
-            should_stop,
-        };
+        self.state.pending_fit = (position.index_in_run + 1 < position.round_count).then(|| PendingFit {
+            learning_rate: LEARNING_RATE * position.get_decay(0.1),
+            seed: generator.get_seed(),
+            word_position: generator.get_word_pos(),
+        });
+        self.build_upload(site, visited_states, policy_value).into_tensors()
+    }
+
+    /// Trains the dynamics models for the next round, unless that has been done.
+    pub fn finish_round(&mut self, site: &Site, should_stop: &dyn Fn() -> bool) {
+        let Some(PendingFit { learning_rate, seed, word_position }) = self.state.pending_fit.take() else { return };
+        let generator = &mut Generator::from_seed(seed);
+        generator.set_word_pos(word_position);
+        let step_count = count_round_steps(&self.dataset.transitions, &site.settings);
+        let fit = Fit { step_count, learning_rate, should_stop };
         for twin in &mut self.state.twins {
             train_residual_network(
                 &mut twin.dynamics,
@@ -131,7 +156,6 @@ impl Night {
                 generator,
             );
         }
-        self.build_upload(site, visited_states, policy_value).into_tensors()
     }
 
     fn build_upload(&self, site: &Site, visited_states: Mixture, policy_value: f32) -> Upload<Vec<f32>> {

@@ -58,6 +58,15 @@ fn a_round_that_stops_at_once_gives_a_valid_upload() {
 }
 
 #[test]
+fn finishing_a_round_early_does_not_change_the_next_upload() {
+    let [mut early, mut late] = [start_fleet(), start_fleet()];
+    assert_eq!(train_upload(&mut early), train_upload(&mut late));
+    early.learners[0].finish_round(&|| false);
+    assert_ne!(early.learners[0].save_state(), late.learners[0].save_state());
+    assert_eq!(train_upload(&mut early), train_upload(&mut late));
+}
+
+#[test]
 fn a_restored_learner_gives_the_same_upload() {
     let mut fleet = start_fleet();
     let state = fleet.learners[0].save_state();
