@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import re
 import resource
 import statistics
 import subprocess
@@ -12,39 +13,49 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-import psutil
-
 SAMPLE_INTERVAL_SECONDS = 1.0
 QUALITY_KEYS = ["score", "best_logging_policy", "ceiling", "headroom_share"]
 
 
-def list_resident_bytes(cluster_path: Path, group: str) -> Iterator[int]:
-    """Yields the resident memory of each live process in a group of cluster.json."""
+def list_peak_bytes(cluster_path: Path, group: str) -> Iterator[int]:
+    """Yields the peak resident memory of each live process in a group of cluster.json."""
     if cluster_path.exists():
         for entry in json.loads(cluster_path.read_text())[group]:
-            with suppress(psutil.NoSuchProcess):
-                yield psutil.Process(entry["pid"]).memory_info().rss
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if match := re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{entry['pid']}/status").read_text()):
+                    yield int(match[1]) * 1024
+
+
+def get_child_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def measure_arithmetic(binary: Path, fleet: Path, local_arguments: list[str]) -> float:
+    """Returns the CPU time of the same night in one process, without a network, a ledger or a learning curve."""
+    earlier_seconds = get_child_cpu_seconds()
+    command = [str(binary), "compare", str(fleet), "--curve-interval", "65535", *local_arguments]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    return get_child_cpu_seconds() - earlier_seconds
 
 
 def measure_night(binary: Path, fleet: Path, output: Path, local_arguments: list[str]) -> dict[str, float]:
-    peak_bytes = {"total": 0, "replica": 0, "site": 0}
+    peak_bytes = {"replica": 0, "site": 0}
     started_at = time.monotonic()
     command = [str(binary), "local", str(fleet), "--output", str(output), *local_arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         while process.poll() is None:
-            replicas, sites = (list(list_resident_bytes(output / "cluster.json", key)) for key in ("replicas", "sites"))
-            for key, values in ("total", [sum(replicas + sites)]), ("replica", replicas), ("site", sites):
-                peak_bytes[key] = max([peak_bytes[key], *values])
+            for key, peak in peak_bytes.items():
+                peak_bytes[key] = max([peak, *list_peak_bytes(output / "cluster.json", f"{key}s")])
             with suppress(subprocess.TimeoutExpired):
                 process.wait(SAMPLE_INTERVAL_SECONDS)
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
     wall_seconds = time.monotonic() - started_at
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     summary = json.loads((output / "summary.json").read_text())
     return {
         "wall_seconds": wall_seconds,
-        "cpu_seconds": usage.ru_utime + usage.ru_stime,
+        "cpu_seconds": get_child_cpu_seconds(),
         "core_count": len(os.sched_getaffinity(0)),
         "median_round_seconds": statistics.median(summary["round_seconds"]),
         "max_round_seconds": max(summary["round_seconds"]),
@@ -59,14 +70,19 @@ def main() -> None:
     parser.add_argument("fleet", type=Path, help="a directory from `pessimist generate`")
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
     parser.add_argument("--evaluator", type=Path, help="the binary that evaluates the policy (default: --binary)")
+    parser.add_argument("--arithmetic", action="store_true", help="also time the same night in `pessimist compare`")
     arguments, local_arguments = parser.parse_known_args()
+    binary, evaluator = arguments.binary.absolute(), (arguments.evaluator or arguments.binary).absolute()
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory)
-        results = measure_night(arguments.binary, arguments.fleet, output, local_arguments)
-        evaluator = arguments.evaluator or arguments.binary
+        results = measure_night(binary, arguments.fleet, output, local_arguments)
         command = [evaluator, "evaluate", arguments.fleet, output / "policy.onnx", "--json"]
         evaluation = json.loads(subprocess.check_output(command))
     results |= {key: evaluation[key] for key in QUALITY_KEYS}
+    if arguments.arithmetic:
+        cpu_seconds = measure_arithmetic(binary, arguments.fleet, local_arguments)
+        results["arithmetic_seconds"] = cpu_seconds / results["core_count"]
+        results["wall_over_arithmetic"] = results["wall_seconds"] / results["arithmetic_seconds"]
     print(json.dumps({key: round(value, 3) for key, value in results.items()}))
 
 

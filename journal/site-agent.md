@@ -21,7 +21,7 @@ be durable. The manifest must be before its version is used. The outbox must be 
 in place: its previous upload was acknowledged, and a torn file fails its checksum and was never sent. A lost receipt
 comes back with the next poll, and a lost learner state costs only training.
 
-The learner's state is saved while the upload is in flight, and less often than every round if saving would take over
+The learner's state is saved after the upload has left, and less often than every round if saving would take over
 5% of the training time, as with wide networks on a slow disk.
 
 ## One poll for everything
