@@ -31,7 +31,7 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
         learner_settings: Some(serde_json::to_string(&arguments.parse_settings()?)?),
         round_count: arguments.round_count,
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
-        timing: RoundTiming { grace_percent: 100, ..RoundTiming::default() },
+        timing: RoundTiming { grace_percent: 300, ..RoundTiming::default() },
     };
     let task_directory = TaskDirectory::load(&arguments.task_directory)?;
     let layout = Layout::prepare(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
