@@ -2,12 +2,14 @@
 
 All figures in the learning entries are single tuning runs on seeds 0 to 9, as avoidable cost on held-out weather (lower
 is better). Repeats differ by about 0.4, so smaller differences mean nothing. The code changed between sweeps, so compare
-only within a row. Rows marked * used the first evaluation, with a 96-step warm-up, which scores about 1 lower.
+only within a row. Rows marked * used the first evaluation, with a 96-step warm-up, which scores about 1 lower. The
+"independent" tasks, such as the battery and the reservoir, are the simulators in `benchmarks/tasks`.
 
 ## Problem
 
-Our model-free prototype trained twin critics on 12-step returns. It beat the best operator by 1 to 2%, but not the best
-single-site learner. Returns varied by tens with the weather, and advantages by tenths, so the critics mostly fitted noise.
+A model-free prototype, which is not in this repository, trained twin critics on 12-step returns. It beat the best operator
+by 1 to 2%, but not the best single-site learner. Returns varied by tens with the weather, and advantages by tenths, so the
+critics mostly fitted noise.
 
 We did not port that recipe. We went straight to targets that hold the weather fixed: each site fits a dynamics model,
 replays its logged disturbances under the global policy, and differentiates the return. The critic is then a regression

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The rules for a replica that restarts with an old disk had only been reviewed on paper, and the losing interleavings take 10
+The rules for a replica that restarts with an old disk had only been checked on paper, and the losing interleavings take 10
 or more steps, which random fault tests rarely hit.
 
 ## What the model found

@@ -38,8 +38,8 @@ It also works when A's old disk has an outdated membership, which counting peers
 ## Details that mattered
 
 - The fence also applies to the vote requests that a node sends, because a candidate counts its own vote. That was
-  not enough: a review found that a disk from the time when the node was the only voter, as just after a restore, elects
-  itself with no request at all. Neither the model, whose membership is fixed, nor the random faults could reach this. The
+  not enough: openraft's source shows that a disk from the time when the node was the only voter, as just after a restore,
+  elects itself with no request at all. Neither the model, whose membership is fixed, nor the random faults could reach this. The
   election timer now stays off until the log reaches the fence. Such a disk also satisfies "all voters" by itself, so it must
   hear from half of the replicas that the restore admitted.
 - The first version ended the fence after a read index. The model showed that the log must also reach the fence.

@@ -3,7 +3,8 @@
 ## Problem
 
 Every quality figure rests on this simulator, so it must be at least as hard as the C++ prototype that the method was
-first tried on, plausible to a heating engineer, and fast enough for hundreds of 120-site nights.
+first tried on, plausible to a heating engineer, and fast enough for hundreds of 120-site nights. The prototype is not in
+this repository, so its figures below cannot be reproduced from it.
 
 ## Check against real networks
 
