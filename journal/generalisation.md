@@ -96,6 +96,15 @@ The other six:
 | tank-no-noise | 1 | -50.937 | -50.938 | -42.894 | +0.00 (0.00) | 0% | 17 of 40 |
 | tank-random | 1 | -45.162 | -50.938 | -42.894 | +5.78 (0.05) | 72% | 19 of 40 |
 
+One default changed after these runs: small fleets got softer state weights ([ensemble-merge.md](ensemble-merge.md)). The
+eight base cases were repeated at `ddbb8fe` with seed 1, on a busy 32-core machine. The variants were not.
+
+| | district | building | battery | reactor | mill | tank | greenhouse | crane |
+|---|---|---|---|---|---|---|---|---|
+| Headroom closed, before | 60% | 11% | 69% | 29% | 51% | 63% | 57% | 48% |
+| Headroom closed, after | 49% | 11% | 68% | 37% | 50% | 63% | 56% | 44% |
+| Rounds refused, after | 0 | 10 | 0 | 21 | 0 | 3 | 0 | 0 |
+
 What still fails:
 
 - **Logs without exploration** give no gain (-9%, -1%, 0%). The action is then a function of the state, so its effect cannot
