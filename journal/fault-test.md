@@ -4,7 +4,7 @@
 
 The simulation runs the real ledger, but models Raft, the blob store and HTTP. The tests of each crate were written with
 the code that they test. Nothing checked the promises on the whole binary, from the outside, under load. The fault test
-was written separately from the system: its clients from `docs/openapi.json`, and its checks from the documents. The
+was written by a model that had not written the system: its clients from `docs/openapi.json`, and its checks from the documents. The
 system's source was read for setting names, the upload's tensors, the routes between nodes and the Raft port's framing,
 and to diagnose failures.
 
@@ -45,10 +45,10 @@ sender's address, and a replica without state asks that sender too.
 
 ## Errors in the test
 
-Each correction was reviewed separately, and changed no limit, seed or workload.
+Each correction was checked by a model that had not written it, and changed no limit, seed or workload.
 
 1. **A download does not always find a corrupt model.** Recent models are served from memory, so the answers were right
-   and the file stayed corrupt. The first correction (4f54524) restarted the replica, and the review found it weaker:
+   and the file stayed corrupt. The first correction (4f54524) restarted the replica, and that check found it weaker:
    nothing tested the repair on a running replica any more. b4d0fef tests both.
 2. **The relay cut too many links.** It read `/proc/net/tcp` for each new connection during a partition. With 13,000
    sockets that blocked the event loop, and the majority's own links timed out, which the replicas' logs showed. 84d18c3
@@ -58,6 +58,11 @@ Each correction was reviewed separately, and changed no limit, seed or workload.
    there, and also stops a monitor that outlived the load and reported a false stall.
 4. **Two versions can have the same model.** The fault corrupted that file twice, the second time after its repair and
    while it was cached (b408784).
+
+5. **The fuzz test assumed that all honest uploads make the seal.** On two overloaded cores, 3 of 30 rounds were sealed
+   with fuzzed uploads in the quorum and honest ones still to come, and were refused when scoring rejected the fuzzed
+   ones. It now accepts `no_quorum` only for a round that an honest upload missed. The behaviour keeps P5, but wastes the
+   round's valid uploads; not counting an upload whose scoring has failed would avoid that.
 
 ## What is not covered
 

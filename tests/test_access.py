@@ -176,8 +176,8 @@ def test_raft_port_answers_only_nodes(cluster):
             host, int(port) + 1, ssl=create_tls_context(credentials_directory), server_hostname="node.pessimist.invalid"
         )
         try:
-            # A frame of 2 bytes: protocol version 1, and the request for the node's report.
-            writer.write(struct.pack(">IBB", 2, 1, 0))
+            # A frame of 3 bytes: protocol version 1, no sender address, and the request for the node's report.
+            writer.write(struct.pack(">IBBB", 3, 1, 0, 0))
             return await reader.read(4096)
         except OSError:
             return b""
@@ -282,7 +282,7 @@ def test_fuzzed_uploads_get_a_verdict_and_do_not_stop_the_rounds(fuzz_cluster):
     cluster, generator = fuzz_cluster, random.Random(0)
     description, round_record = cluster.start_run()
     fuzzing_sites, honest_sites = FUZZ_SITES[:16], FUZZ_SITES[16:]
-    outcomes = set()
+    outcomes, incomplete_rounds = set(), set()
     for _ in range(30):
         for site in fuzzing_sites:
             data = mutate_upload(generator, create_upload(description, site, round_record, generator.getrandbits(63)))
@@ -290,13 +290,21 @@ def test_fuzzed_uploads_get_a_verdict_and_do_not_stop_the_rounds(fuzz_cluster):
             outcomes.add(reply.get_error_code() or reply.body["reason"] or reply.body["status"])
         for site in honest_sites:
             data = create_upload(description, site, round_record, generator.getrandbits(63))
-            assert cluster.send_upload(site, site, round_record, data).status == 200
+            if (
+                cluster.send_upload(site, site, round_record, data).body["receipt"]["target_round"]
+                > round_record["round"]
+            ):
+                incomplete_rounds.add(round_record["round"])
         number = round_record["round"]
         round_record = cluster.wait_for_status(lambda status, old=number: status["round"]["round"] > old)["round"]
     assert {"pending", "malformed"} <= outcomes
     assert outcomes <= {"pending", "malformed", "non_finite", "wrong_task", "forbidden", "invalid_request", "too_large"}
-    reasons = {record["reason"] for record in cluster.call(cluster.operator, "GET", "/v1/rounds").body}
-    assert reasons <= {None, "below_previous", "below_best"}
+    rounds = cluster.call(cluster.operator, "GET", "/v1/rounds").body
+    for record in rounds:
+        # Only a round that was sealed before the last honest upload can lack a quorum of uploads that can be scored.
+        if record["reason"] != "no_quorum" or record["round"] not in incomplete_rounds:
+            assert record["reason"] in (None, "below_previous", "below_best"), record
+    assert any(record["status"] == "published" for record in rounds)
     cluster.run_coroutine(cluster.deployment.run_operator_command("audit"))
 
 

@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="run campaigns on loopback, and check their histories")
     run.add_argument("--campaigns", type=int, default=20, help="even seeds have 3 replicas, and odd seeds 5")
     run.add_argument("--faults", type=int, default=50, help="faults in each campaign")
-    run.add_argument("--jobs", type=int, default=4, help="concurrent campaigns; each needs about 2 cores")
+    run.add_argument("--jobs", type=int, default=4, help="concurrent campaigns; each needs about 1.5 cores")
     run.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="FAULT")
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
