@@ -3,7 +3,8 @@
 ## Problem
 
 The gate needs a score, and most alliances have no simulator. The target was to refuse every planted policy that the
-simulator rates 20% worse. **It is not met**: 62 of 73 on the standard heating task and 40 of 53 on the hard form.
+simulator rates 20% worse. **It is not met**: [the manual](../docs/reference-check.md#agreement-with-a-simulator) has the
+current counts. This entry's base policies came from an earlier learner.
 
 Fitted Q evaluation was not built. It needs a training run for each candidate, and one with a 200-step horizon would not
 fit in a round. A learned model is trained once.
@@ -62,7 +63,7 @@ The penalty on observations about tripled the cost of the base policies, which t
 ## Decision and what remains
 
 The last row, without the spread and with four members. On seeds 7 and 8 it fell from 95% to 85% (standard) and from 85%
-to 75% (hard). `docs/reference-check.md` has those results.
+to 75% (hard): 62 of 73 and 40 of 53. On Pendulum, with 20,000 rows, it refused 8 of 8 at 20% and 5 of 6 at 5%.
 
 The two kinds of miss pull against each other. Without the penalty, harm beyond the log passes. With it, a base that is
 itself beyond the log loses to a damaged policy that is nearer. No weight removed both.
