@@ -59,12 +59,13 @@ skipped fit about 4% more in so short a night.
 
 The overlap had a cost. Sites that had finished their fit reached the quorum in under half a cycle, so 6 of 27 rounds were
 sealed without one or two sites, and the three runs released different policies of equal quality. `local` now grants 300%
-of the quorum's time as grace, not 100%.
+of the quorum's time as grace, not 100%. All 67 rounds of the final benchmark then had every site, and repeated runs gave
+the same cost.
 
 ### Replica memory
 
 1,000 real agents finished their first night without a restart, but the leader peaked at 1,994 MB, against 313 MB with
-120 sites. A site's scores are 260 KB, which explains about a quarter of that. One run each, with 240 sites and 14 rounds:
+120 sites. A site's scores are 260 kB, which explains about a quarter of that. One run each, with 240 sites and 14 rounds:
 
 | glibc setting | Leader's peak | Followers' peak |
 |---|---|---|
@@ -75,6 +76,21 @@ of the quorum's time as grace, not 100%.
 | 2 arenas | 263 MB | 135 MB |
 
 With 8 arenas the leader's CPU time was the same as in the two runs beside it. With 2 it was 19% above the default's.
+
+## Against the baseline
+
+Wall times of alternating runs at `6da961a`, on an idle 32-core machine with AVX2. [The manual](../docs/performance.md) has the
+policies' costs.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Baseline, 40 rounds | 101.3 s | 88.5 s | 86.3 s |
+| 4 rounds | 29.6 s | 26.0 s | 22.5 s |
+| 5 rounds | 31.3 s | 27.7 s | 25.4 s |
+| 40 rounds | 122.0 s | | |
+
+The changes above saved about a tenth, while the better learner raised a night's CPU time from 2,841 to 3,721 s and doubled
+its first round. Five rounds were expected to reach the baseline's quality and fell just short, so six were not timed.
 
 ## Tried and not kept
 
