@@ -42,7 +42,10 @@ NIGHT_PROBLEMS = {
 }
 # The arguments of `pessimist compare` for each generated problem. The problems in EXAMPLES are task directories.
 PROBLEMS = {
-    **{name_fleet(site_count): ["--sites", str(site_count)] for site_count in SITE_COUNTS},
+    "12-sites": ["--sites", "12"],
+    "30-sites": ["--sites", "30"],
+    # At scale 1, 500 learners in one process need about 50 GB.
+    "500-sites": ["--sites", "500", "--scale", "0.2"],
     **{scenario: ["--scenario", scenario] for scenario in SCENARIOS},
     "hard": ["--form", "hard"],
     **NIGHT_PROBLEMS,
@@ -104,14 +107,14 @@ class Experiment(NamedTuple):
 
 
 def list_experiments(seeds: list[int]) -> list[Experiment]:
-    """To limit the cost, most comparisons with a baseline run on the first seed only."""
+    """To limit the cost, most baselines and ablations run on the first seed only."""
     plan = [
         ([*SCENARIOS, "hard", *EXAMPLES, "12-sites", "30-sites"], [METHOD, YARDSTICK], seeds),
         (["500-sites", *NIGHT_PROBLEMS], [METHOD], seeds),
         (["standard"], [*FEDERATED_BASELINES, "pooled", "no-check", "noise-critics", "no-reference-log"], seeds),
         (["12-sites", "30-sites"], ["ensemble-min"], seeds),
-        (["30-sites"], list(PART_ABLATIONS), seeds),
-        (SCENARIOS, ["fedavg", "fedora", "ensemble-mean"], seeds[:1]),
+        (["30-sites"], list(PART_ABLATIONS), seeds[:1]),
+        (SCENARIOS, ["fedora", "ensemble-mean"], seeds[:1]),
         (["hard", "pendulum", "hopper"], FEDERATED_BASELINES, seeds[:1]),
         (["hard"], ["no-reference-log"], seeds[:1]),
         (["wrong-meter"], ["no-trust"], seeds[:1]),
