@@ -63,12 +63,15 @@ def tabulate_plants(results: Results) -> Table:
         ]
 
 
+def compute_loss(results: Results, night: Night) -> float:
+    """Returns the fall in score from the same seed's fleet without poor sites, as a share of that fleet's headroom."""
+    clean = results.select_seed(night["seed"]).load_nights("no-poor", METHOD)
+    best_plant = np.maximum(compute_mean(clean, "best_operator"), compute_mean(clean, "best_single_site"))
+    return float((compute_mean(clean) - night["score"]) / (compute_mean(clean, "ceiling") - best_plant))
+
+
 def tabulate_scenarios(results: Results) -> Table:
     yield ["Scenario", "Gain over the best plant", "Headroom", "Loss", "Faulty sites flagged", "Others flagged"]
-    clean_nights = results.load_nights("no-poor", METHOD)
-    clean_score = compute_mean(clean_nights)
-    best_plant = np.fmax(compute_mean(clean_nights, "best_operator"), compute_mean(clean_nights, "best_single_site"))
-    headroom = compute_mean(clean_nights, "ceiling") - best_plant
     for scenario in SCENARIOS:
         nights = results.load_nights(scenario, METHOD)
         faulty_nights = [night for night in nights if night["faulty_sites"]]
@@ -76,7 +79,7 @@ def tabulate_scenarios(results: Results) -> Table:
             scenario,
             format_seeds(nights, format_gain),
             format_headroom(nights),
-            format_number((clean_score - compute_mean(nights)) / headroom, ".0%"),
+            format_seeds(nights, lambda night: format_number(compute_loss(results, night), ".0%")),
             format_seeds(faulty_nights, "{0[flagged_faulty_sites]}/{0[faulty_sites]}".format),
             format_seeds(nights, "{0[flagged_other_sites]}".format),
         ]
