@@ -31,7 +31,14 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 3 | b4d0fef | 40 x 30, seeds 200 to 239, the harshest faults, 10 campaigns on 8 cores | 1,545 | 7 | Test error 2 |
 | 4 | b4d0fef | 8 x 30 with workers and interrupted replacements, 4 x 20 with 2 MB uploads | 160 | 0 | |
 | 5 | 84d18c3 | run 3 again | 1,761 | 1 | Test error 4 |
+| 6 | c4a0d81 | run 2 again, after the fix | 1,296 | 0 | |
+| 7 | c4a0d81, then 57951d3 | seed 204 again, twice; only the second had correction 4 | 90 | 0 | |
+| 8 | c4a0d81 | 24 x 120, seeds 400 to 423, all 29 faults | 1,056 | 0 | |
+| 9 | c4a0d81 | run 10's seeds, stopped after two minutes | | | Runs 7 to 9 were meant for a later commit, but the machines had kept an old binary |
+| 10 | 57951d3 | 36 x 120, seeds 500 to 535, 9 campaigns on 8 cores | 1,015 | 2 | Test errors 6 and 7 |
 | Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
+| Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
+| Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
 
 No run found a wrong answer or lost data.
 
@@ -45,7 +52,7 @@ sender's address, and a replica without state asks that sender too.
 
 ## Errors in the test
 
-Each correction was checked by a model that had not written it, and changed no limit, seed or workload.
+Corrections 1 to 4 were each checked by a model that had not written it, and changed no limit, seed or workload.
 
 1. **A download does not always find a corrupt model.** Recent models are served from memory, so the answers were right
    and the file stayed corrupt. The first correction (4f54524) restarted the replica, and that check found it weaker:
@@ -63,6 +70,13 @@ Each correction was checked by a model that had not written it, and changed no l
    with fuzzed uploads in the quorum and honest ones still to come, and were refused when scoring rejected the fuzzed
    ones. It now accepts `no_quorum` only for a round that an honest upload missed. The behaviour keeps P5, but wastes the
    round's valid uploads; not counting an upload whose scoring has failed would avoid that.
+6. **Open: the released model can be in memory.** In seed 529 a run ended, and released version 60, a second before the
+   fault corrupted that version. One replica answered the download correctly without finding the damage, presumably
+   because an agent had just fetched the model. The fault should not pick the best version.
+7. **Open: the relays lag under overload.** In seed 533, at a load average near 50 on 8 cores, nothing was published for
+   60 s with two of five replicas cut off. The test's own timeouts fired 0.6 s late in the median and up to 1.4 s, and
+   the majority's links through the relays timed out. That does not prove the system blameless. The relays should move to
+   their own process, and the seed should then be repeated at the same load.
 
 ## What is not covered
 
