@@ -41,9 +41,9 @@ enum Damage {
 
 /// `strength` is between 0 and 1.
 fn damage_policy(policy: &Policy, damage: Damage, strength: f32) -> Result<Policy> {
-    let (mut offset, mut scale) = (policy.observation_offset().to_vec(), policy.observation_scale().to_vec());
-    let mut parameters = policy.network().parameters().to_vec();
-    let (length, action_count) = (parameters.len(), policy.action_count());
+    let (mut offset, mut scale) = (policy.get_observation_offset().to_vec(), policy.get_observation_scale().to_vec());
+    let mut parameters = policy.get_network().get_parameters().to_vec();
+    let (length, action_count) = (parameters.len(), policy.get_action_count());
     match damage {
         Damage::Offset { action_index, sign } => {
             parameters[length - action_count + action_index] += 2.0 * strength * f32::from(sign)
@@ -60,8 +60,8 @@ fn damage_policy(policy: &Policy, damage: Damage, strength: f32) -> Result<Polic
             parameters.iter_mut().for_each(|parameter| *parameter += strength * rng.random_range(-0.5..0.5));
         }
     }
-    let network = Mlp::from_parameters(policy.network().architecture().clone(), parameters)?;
-    Ok(Policy::new(network, offset, scale, policy.action_min().to_vec(), policy.action_max().to_vec())?)
+    let network = Mlp::from_parameters(policy.get_network().get_architecture().clone(), parameters)?;
+    Ok(Policy::new(network, offset, scale, policy.get_action_min().to_vec(), policy.get_action_max().to_vec())?)
 }
 
 fn compute_loss(score: f64, base_score: f64) -> f64 {
@@ -94,7 +94,7 @@ fn plant_policy(
 fn write_planted_policies(truth: &ReferenceCheck, base: &Policy, base_score: f64, directory: &Path) -> Result<()> {
     let mut damages = vec![Damage::Insensitivity];
     damages.extend(
-        (0..base.action_count()).flat_map(|action_index| [-1, 1].map(|sign| Damage::Offset { action_index, sign })),
+        (0..base.get_action_count()).flat_map(|action_index| [-1, 1].map(|sign| Damage::Offset { action_index, sign })),
     );
     damages.extend((0..NOISE_SEED_COUNT).flat_map(|seed| [Damage::SensorBias { seed }, Damage::WeightNoise { seed }]));
     std::fs::create_dir(directory)?;

@@ -15,7 +15,7 @@ pub(crate) fn falsify_upload(upload: &mut TensorMap, task: &Task) -> Result<()> 
         values.iter_mut().rev().take(action_count).for_each(|bias| *bias += 3.0)
     })?;
     // Each row of the mixture holds a weight, a mean and a Cholesky factor.
-    let row_length = upload.get_tensor("logged_states")?.shape()[1];
+    let row_length = upload.get_tensor("logged_states")?.get_shape()[1];
     change_tensor(upload, "logged_states", |values| {
         values
             .chunks_mut(row_length)
@@ -31,8 +31,8 @@ pub(crate) fn replace_critics_with_noise(upload: &mut TensorMap, rng: &mut impl 
 
 fn change_tensor(upload: &mut TensorMap, name: &str, change_values: impl FnOnce(&mut [f32])) -> Result<()> {
     let tensor = upload.get_tensor(name)?;
-    let (shape, mut values) = (tensor.shape().to_vec(), tensor.values().to_vec());
+    let (shape, mut values) = (tensor.get_shape().to_vec(), tensor.get_values().to_vec());
     change_values(&mut values);
-    upload.insert(name, &shape, values);
+    upload.insert_tensor(name, &shape, values);
     Ok(())
 }

@@ -67,11 +67,11 @@ impl<Parameters: AsRef<[f32]>> SiteNetworks<'_, Parameters> {
         action_scaling: &Scaling,
     ) -> Vec<Estimate> {
         let mut tape = Tape::new(Precision::Bf16);
-        let critics = self.critics.each_ref().map(|critic| critic.predict(observations, &mut tape).clone());
+        let critics = self.critics.each_ref().map(|critic| critic.predict_output(observations, &mut tape).clone());
         let behaviors = predict_rows(self.behavior, observations);
-        let action_count = actions.column_count();
+        let action_count = actions.get_column_count();
         let mut estimates = Vec::with_capacity(actions.as_slice().len());
-        for (row, behavior) in behaviors.rows().enumerate() {
+        for (row, behavior) in behaviors.iterate_rows().enumerate() {
             estimates.extend(action_scaling.deviation.iter().enumerate().map(|(action, unit)| {
                 let curvatures = critics.each_ref().map(|critic| critic[(row, action_count + action)]);
                 Estimate {

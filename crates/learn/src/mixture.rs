@@ -72,8 +72,9 @@ impl Mixture {
 
     /// Clusters the first `width` columns of `states` with k-means++, and fits one Gaussian to each cluster.
     pub fn fit(states: &Matrix, width: usize, generator: &mut Generator) -> Self {
-        let indices = rand::seq::index::sample(generator, states.row_count(), SAMPLE_SIZE.min(states.row_count()));
-        let rows: Vec<&[f32]> = indices.iter().map(|index| &states.row(index)[..width]).collect();
+        let indices =
+            rand::seq::index::sample(generator, states.get_row_count(), SAMPLE_SIZE.min(states.get_row_count()));
+        let rows: Vec<&[f32]> = indices.iter().map(|index| &states.get_row(index)[..width]).collect();
         let cluster_count = Self::get_shape(width)[0].min(rows.len() / (4 * MIN_CLUSTER_SIZE)).max(1);
         let mut centers = choose_centers(&rows, cluster_count, generator);
         let mut clusters = Vec::new();
@@ -134,7 +135,7 @@ impl Mixture {
     pub fn sample_states(&self, count: usize, generator: &mut Generator) -> Matrix {
         let width = self.components[0].mean.len();
         let (mut states, mut noise) = (Matrix::zeros(count, width), vec![0.0; width]);
-        for (state, component) in states.rows_mut().zip(self.components.iter().cycle()) {
+        for (state, component) in states.iterate_rows_mut().zip(self.components.iter().cycle()) {
             noise.fill_with(|| sample_normal(generator));
             for (index, value) in state.iter_mut().enumerate() {
                 let terms = component.get_factor_row(index).iter().zip(&noise).map(|(factor, noise)| factor * noise);
@@ -147,10 +148,10 @@ impl Mixture {
     /// Returns, for each of `states`, the squared Mahalanobis distance per observation to the nearest component.
     /// It is about 1 or less for states that the mixture covers.
     pub fn measure_distances(&self, states: &Matrix) -> Vec<f32> {
-        let width = states.column_count();
-        let mut distances = vec![f32::MAX; states.row_count()];
+        let width = states.get_column_count();
+        let mut distances = vec![f32::MAX; states.get_row_count()];
         for whitening in self.components.iter().filter_map(create_whitening) {
-            for (distance, row) in distances.iter_mut().zip(predict_rows(&whitening, states).rows()) {
+            for (distance, row) in distances.iter_mut().zip(predict_rows(&whitening, states).iterate_rows()) {
                 *distance = distance.min(row.iter().map(|value| value * value).sum::<f32>() / width as f32);
             }
         }
@@ -199,6 +200,6 @@ mod tests {
         let distances = mixture.measure_distances(&Matrix::from_slice(2, 2, &[1.0, 1.0, 1.0, -1.0]));
         assert!(distances[0] < 1.0 && distances[1] > 10.0 * distances[0], "{distances:?}");
         let samples = mixture.sample_states(160, generator);
-        assert!(samples.rows().filter(|state| (state[0] - state[1]).abs() < 0.1).count() >= 150);
+        assert!(samples.iterate_rows().filter(|state| (state[0] - state[1]).abs() < 0.1).count() >= 150);
     }
 }

@@ -119,8 +119,8 @@ impl GlobalModel {
     /// Writes a safetensors file.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
-        tensors.insert_vector("policy", self.network.parameters());
-        let description = serde_json::to_string(&(self.network.architecture(), &self.header));
+        tensors.insert_vector("policy", self.network.get_parameters());
+        let description = serde_json::to_string(&(self.network.get_architecture(), &self.header));
         tensors.metadata.insert("description".into(), description.expect("plain data serializes"));
         tensors.metadata.insert("format_version".into(), FORMAT_VERSION.into());
         tensors.to_bytes()
@@ -134,14 +134,14 @@ impl GlobalModel {
         }
         let (architecture, header): (Architecture, Header) = serde_json::from_str(tensors.get_metadata("description")?)
             .map_err(|error| Error::Malformed(format!("invalid model description: {error}")))?;
-        let parameters = tensors.get_network("policy", &architecture)?.parameters().to_vec();
+        let parameters = tensors.get_network("policy", &architecture)?.get_parameters().to_vec();
         let model = Self { network: Mlp::from_parameters(architecture, parameters)?, header };
         model.validate()?;
         Ok(model)
     }
 
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let (architecture, coordinates) = (self.network.architecture(), &self.header.coordinates);
+        let (architecture, coordinates) = (self.network.get_architecture(), &self.header.coordinates);
         let is_consistent = [
             (&coordinates.observation, self.count_observations(), architecture.input_width),
             (&coordinates.action, self.count_actions(), architecture.output_width),

@@ -88,7 +88,7 @@ pub(crate) fn sample_probes(
     let mut states = mixture.sample_states(count, generator);
     let wide_share = if settings.is_ablated(Ablation::WideProbes) { 0.0 } else { WIDE_SHARE };
     let others = mixture.sample_states((wide_share * count as f32) as usize, generator);
-    for (state, other) in states.rows_mut().zip(others.rows()) {
+    for (state, other) in states.iterate_rows_mut().zip(others.iterate_rows()) {
         let factor = generator.random_range(0.5..MAX_WIDE_FACTOR);
         controlled.iter().for_each(|&index| state[index] += factor * (other[index] - state[index]));
     }

@@ -89,9 +89,9 @@ impl Scaling {
     /// Rewrites the first layer of `network` to take inputs in `target`'s coordinates instead of `self`'s.
     fn convert_input_layer(&self, network: &mut Mlp, target: &Self) {
         let conversion = self.get_conversion(target);
-        let layer = network.architecture().layers().next().expect("a network has a layer");
-        let parameters = &mut network.parameters_mut()[..layer.bias_range().end];
-        let (weights, biases) = parameters.split_at_mut(layer.bias_range().start);
+        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        let parameters = &mut network.get_parameters_mut()[..layer.get_bias_range().end];
+        let (weights, biases) = parameters.split_at_mut(layer.get_bias_range().start);
         for (row, bias) in weights.chunks_exact_mut(layer.input_width).zip(biases) {
             for (input, weight) in row.iter_mut().enumerate() {
                 *bias += *weight * conversion.mean[input];
@@ -103,13 +103,13 @@ impl Scaling {
     /// Rewrites the last layer of `network` to give outputs in `target`'s coordinates instead of `self`'s.
     pub fn convert_output_layer(&self, network: &mut Mlp, target: &Self) {
         let conversion = self.get_conversion(target);
-        let layer = network.architecture().layers().last().expect("a network has a layer");
-        let parameters = network.parameters_mut();
-        let rows = parameters[layer.weight_range()].chunks_exact_mut(layer.input_width);
+        let layer = network.get_architecture().iterate_layers().last().expect("a network has a layer");
+        let parameters = network.get_parameters_mut();
+        let rows = parameters[layer.get_weight_range()].chunks_exact_mut(layer.input_width);
         for (row, deviation) in rows.zip(&conversion.deviation) {
             row.iter_mut().for_each(|weight| *weight /= deviation);
         }
-        conversion.normalize_rows(&mut parameters[layer.bias_range()]);
+        conversion.normalize_rows(&mut parameters[layer.get_bias_range()]);
     }
 }
 

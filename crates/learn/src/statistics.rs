@@ -27,8 +27,8 @@ pub fn compute_root_mean_square(values: impl IntoIterator<Item = f32>) -> f32 {
 
 /// Returns the root mean square of each column, in one pass over `matrix`.
 pub fn compute_column_root_mean_squares(matrix: &Matrix) -> Vec<f32> {
-    let squares = sum_deviations(matrix.as_slice(), &vec![0.0; matrix.column_count()], |value| value * value);
-    squares.iter().map(|sum| (sum / matrix.row_count().max(1) as f64).sqrt() as f32).collect()
+    let squares = sum_deviations(matrix.as_slice(), &vec![0.0; matrix.get_column_count()], |value| value * value);
+    squares.iter().map(|sum| (sum / matrix.get_row_count().max(1) as f64).sqrt() as f32).collect()
 }
 
 /// Sums `get_term(value - center)` over each column of the row-major `values`.

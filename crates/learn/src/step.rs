@@ -66,7 +66,7 @@ pub fn compute_action_error(output: f32, target: f32, [min, max]: [f32; 2]) -> f
 
 /// Clamps each column of `values` to its `[min, max]`.
 pub fn apply_limits(values: &mut Matrix, limits: &[[f32; 2]]) {
-    for row in values.rows_mut() {
+    for row in values.iterate_rows_mut() {
         row.iter_mut().zip(limits).for_each(|(value, &[min, max])| *value = value.clamp(min, max));
     }
 }
@@ -93,10 +93,10 @@ impl Step<'_> {
         // A fit also changes the policy between the probes, so a short step gets a low learning rate.
         let length =
             self.step_scales.iter().copied().fold(0.0, f32::max).min(1.0) * self.position.get_decay(FINAL_STEP_FACTOR);
-        let learning_rate = scale_learning_rate(LEARNING_RATE * length.sqrt(), policy.architecture());
+        let learning_rate = scale_learning_rate(LEARNING_RATE * length.sqrt(), policy.get_architecture());
         let fit = Fit { step_count, learning_rate, should_stop };
         fit.train_network(policy, self.observations, &targets, generator, |row, output, gradient| {
-            for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.row(row)).enumerate() {
+            for (action, (gradient, &target)) in gradient.iter_mut().zip(targets.get_row(row)).enumerate() {
                 *gradient =
                     compute_action_error(output[action], target, self.action_limits[action]) / units[action].powi(2);
             }
@@ -113,7 +113,7 @@ impl Step<'_> {
             self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
         let unit = compute_median(column.iter().map(|consensus| consensus.deviation)).max(1e-6);
         let directions = self.compute_directions(&column, unit);
-        let pairs = self.actions.rows().zip(previous_actions.rows());
+        let pairs = self.actions.iterate_rows().zip(previous_actions.iterate_rows());
         let previous_moves: Vec<f32> = pairs.map(|(current, previous)| current[action] - previous[action]).collect();
         let agreement = compute_cosine(&directions, &previous_moves);
         if let Some(agreement) = agreement {
@@ -126,7 +126,7 @@ impl Step<'_> {
         let momentum =
             if scale == 1.0 && !has_overshot && !self.settings.is_ablated(Ablation::Momentum) { MOMENTUM } else { 0.0 };
         let [min, max] = self.action_limits[action];
-        for ((target, direction), previous_move) in targets.rows_mut().zip(directions).zip(previous_moves) {
+        for ((target, direction), previous_move) in targets.iterate_rows_mut().zip(directions).zip(previous_moves) {
             target[action] = (target[action] + size * direction + momentum * previous_move).clamp(min, max);
         }
         unit

@@ -30,7 +30,7 @@ pub fn create_network(architecture: Architecture, generator: &mut Generator) -> 
 
 pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
     let mut tape = Tape::default();
-    network.predict(inputs, &mut tape);
+    network.predict_output(inputs, &mut tape);
     tape.into_output()
 }
 
@@ -58,34 +58,36 @@ impl Fit<'_> {
         generator: &mut Generator,
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
-        let mut optimizer = Adam::new(network.parameters().len(), self.learning_rate);
+        let mut optimizer = Adam::new(network.get_parameters().len(), self.learning_rate);
 
-        let mut parameter_gradient = vec![0.0; network.parameters().len()];
-        let mut batch = Matrix::zeros(BATCH_SIZE, inputs.column_count());
-        let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.architecture().output_width);
+        let mut parameter_gradient = vec![0.0; network.get_parameters().len()];
+        let mut batch = Matrix::zeros(BATCH_SIZE, inputs.get_column_count());
+        let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.get_architecture().output_width);
         let (mut tape, mut rows) = (Tape::new(Precision::Bf16), [0; BATCH_SIZE]);
         for step in 0..self.step_count {
             if (self.should_stop)() {
                 return;
             }
-            rows.fill_with(|| generator.random_range(0..inputs.row_count()));
-            batch.gather_rows(inputs, &rows, inputs.column_count());
+            rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
+            batch.gather_rows(inputs, &rows, inputs.get_column_count());
             targets.prefetch_rows(&rows);
-            let outputs = network.forward(&batch, &mut tape);
-            for ((row, output), gradient) in rows.into_iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
+            let outputs = network.run_forward(&batch, &mut tape);
+            for ((row, output), gradient) in
+                rows.into_iter().zip(outputs.iterate_rows()).zip(output_gradient.iterate_rows_mut())
+            {
                 write_gradient(row, output, gradient);
             }
-            network.backward(&mut tape, &output_gradient, Some(&mut parameter_gradient), None);
+            network.run_backward(&mut tape, &output_gradient, Some(&mut parameter_gradient), None);
             let warmup = ((step + 1) as f32 / WARMUP_STEP_COUNT).min(1.0);
             optimizer.learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
-            optimizer.apply_gradient(network.parameters_mut(), &parameter_gradient);
+            optimizer.apply_gradient(network.get_parameters_mut(), &parameter_gradient);
         }
     }
 
     /// Minimizes the squared error between `targets` and as many outputs as it has columns.
     pub fn fit_targets(&self, network: &mut Mlp, inputs: &Matrix, targets: &Matrix, generator: &mut Generator) {
         self.train_network(network, inputs, targets, generator, |row, output, gradient| {
-            for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(targets.row(row)) {
+            for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(targets.get_row(row)) {
                 *gradient = output - target;
             }
         });

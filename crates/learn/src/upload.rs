@@ -49,11 +49,11 @@ impl Upload<Vec<f32>> {
         let mut tensors = TensorMap::default();
         for (name, network) in CRITIC_NAMES.into_iter().zip(critics).chain([("behavior", behavior), ("policy", policy)])
         {
-            tensors.insert_vector(name, network.parameters().to_vec());
+            tensors.insert_vector(name, network.get_parameters().to_vec());
         }
         let width = observation.mean.len();
         for (name, mixture) in [("logged_states", summary.logged_states), ("visited_states", summary.visited_states)] {
-            tensors.insert(name, &Mixture::get_shape(width), mixture.to_values(width));
+            tensors.insert_tensor(name, &Mixture::get_shape(width), mixture.to_values(width));
         }
         for (name, values) in [
             ("critic_scale", vec![critic_scale]),
@@ -110,7 +110,8 @@ impl<'a> Upload<&'a [f32]> {
 
     /// Returns the local policy in the coordinates of `model`.
     pub fn convert_policy(&self, model: &GlobalModel) -> Result<Mlp, Error> {
-        let policy = Mlp::from_parameters(self.policy.architecture().clone(), self.policy.parameters().to_vec())?;
+        let policy =
+            Mlp::from_parameters(self.policy.get_architecture().clone(), self.policy.get_parameters().to_vec())?;
         Ok(self.summary.coordinates.convert_policy(&policy, &model.header.coordinates))
     }
 }
@@ -168,7 +169,7 @@ pub fn validate_upload(bytes: &[u8], layout: &UploadLayout) -> Result<BTreeMap<S
     for (name, shape) in &layout.shapes {
         tensors.get_values(name, shape)?;
     }
-    if let Some(name) = tensors.tensors().keys().find(|name| !layout.shapes.contains_key(*name)) {
+    if let Some(name) = tensors.get_tensors().keys().find(|name| !layout.shapes.contains_key(*name)) {
         return Err(Error::Malformed(format!("tensor {name:?} is not part of the upload layout")));
     }
     match tensors.find_non_finite() {

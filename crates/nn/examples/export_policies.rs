@@ -22,15 +22,15 @@ fn main() -> anyhow::Result<()> {
         ("silu", create_architecture(&[128, 50, 7]).with_hidden_activation(Activation::Silu)),
     ] {
         let mut network = Mlp::new(architecture, &mut rng)?;
-        network.parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
+        network.get_parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
         let offsets = (0..OBSERVATION_COUNT).map(|_| rng.random_range(-10.0..10.0)).collect();
         let scales = (0..OBSERVATION_COUNT).map(|_| rng.random_range(0.0..0.2)).collect();
         let policy = Policy::new(network, offsets, scales, vec![-5.0, 0.0], vec![45.0, 1.0])?;
         let observations = Matrix::from_fn(ROW_COUNT, OBSERVATION_COUNT, |_, _| rng.random_range(-40.0..40.0));
-        let actions = policy.act(&observations);
+        let actions = policy.compute_actions(&observations);
         let mut tensors = TensorMap::default();
-        tensors.insert("observation", &[ROW_COUNT, OBSERVATION_COUNT], observations.as_slice());
-        tensors.insert("action", &[ROW_COUNT, policy.action_count()], actions.as_slice());
+        tensors.insert_tensor("observation", &[ROW_COUNT, OBSERVATION_COUNT], observations.as_slice());
+        tensors.insert_tensor("action", &[ROW_COUNT, policy.get_action_count()], actions.as_slice());
         std::fs::write(output_directory.join(format!("{name}.onnx")), policy.to_onnx())?;
         std::fs::write(output_directory.join(format!("{name}.safetensors")), tensors.to_bytes())?;
     }

@@ -42,12 +42,12 @@ pub struct Layer {
 }
 
 impl Layer {
-    pub fn weight_range(&self) -> Range<usize> {
+    pub fn get_weight_range(&self) -> Range<usize> {
         self.offset..self.offset + self.input_width * self.output_width
     }
 
-    pub fn bias_range(&self) -> Range<usize> {
-        let start = self.weight_range().end;
+    pub fn get_bias_range(&self) -> Range<usize> {
+        let start = self.get_weight_range().end;
         start..start + self.output_width
     }
 }
@@ -73,7 +73,7 @@ impl Architecture {
     }
 
     /// Checks the limits on depth and width. `input_width` may be 0, which gives a learned constant.
-    pub fn validate(&self) -> Result<(), Error> {
+    pub fn validate_limits(&self) -> Result<(), Error> {
         let refuse = |message| Err(Error::InvalidNetwork(message));
         let depth = self.hidden_widths.len();
         if depth > MAX_HIDDEN_LAYER_COUNT {
@@ -89,11 +89,11 @@ impl Architecture {
     }
 
     pub fn count_parameters(&self) -> usize {
-        self.layers().last().map_or(0, |layer| layer.bias_range().end)
+        self.iterate_layers().last().map_or(0, |layer| layer.get_bias_range().end)
     }
 
     /// The hidden layers, then the output layer.
-    pub fn layers(&self) -> impl Iterator<Item = Layer> {
+    pub fn iterate_layers(&self) -> impl Iterator<Item = Layer> {
         let (mut input_width, mut offset) = (self.input_width, 0);
         (0..=self.hidden_widths.len()).map(move |index| {
             let (output_width, activation) = match self.hidden_widths.get(index) {
@@ -101,7 +101,7 @@ impl Architecture {
                 None => (self.output_width, self.output_activation),
             };
             let layer = Layer { input_width, output_width, activation, offset };
-            (input_width, offset) = (output_width, layer.bias_range().end);
+            (input_width, offset) = (output_width, layer.get_bias_range().end);
             layer
         })
     }

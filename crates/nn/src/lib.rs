@@ -9,16 +9,16 @@
 //!
 //! let mut rng = rand::rngs::StdRng::seed_from_u64(0);
 //! let mut network = Mlp::new(Architecture::new(1, &[16], 1), &mut rng)?;
-//! let mut optimizer = Adam::new(network.parameters().len(), 1e-2);
-//! let mut gradient = vec![0.0; network.parameters().len()];
+//! let mut optimizer = Adam::new(network.get_parameters().len(), 1e-2);
+//! let mut gradient = vec![0.0; network.get_parameters().len()];
 //! let mut tape = Tape::default();
 //! let input = Matrix::from_slice(1, 1, &[0.5]);
 //! for _ in 0..300 {
-//!     let error = network.forward(&input, &mut tape)[(0, 0)] - 3.0;
-//!     network.backward(&mut tape, &Matrix::from_slice(1, 1, &[error]), Some(&mut gradient), None);
-//!     optimizer.apply_gradient(network.parameters_mut(), &gradient);
+//!     let error = network.run_forward(&input, &mut tape)[(0, 0)] - 3.0;
+//!     network.run_backward(&mut tape, &Matrix::from_slice(1, 1, &[error]), Some(&mut gradient), None);
+//!     optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
 //! }
-//! assert!((network.predict(&input, &mut tape)[(0, 0)] - 3.0).abs() < 1e-3);
+//! assert!((network.predict_output(&input, &mut tape)[(0, 0)] - 3.0).abs() < 1e-3);
 //! # Ok::<(), pessimist_nn::Error>(())
 //! ```
 

@@ -36,18 +36,18 @@ impl Matrix {
     }
 
     /// Changes the shape and reuses the allocation. The values are unspecified afterwards.
-    pub fn resize(&mut self, row_count: usize, column_count: usize) {
+    pub fn set_shape(&mut self, row_count: usize, column_count: usize) {
         self.values.resize(row_count * column_count, 0.0);
         (self.row_count, self.column_count) = (row_count, column_count);
     }
 
     #[inline]
-    pub fn row_count(&self) -> usize {
+    pub fn get_row_count(&self) -> usize {
         self.row_count
     }
 
     #[inline]
-    pub fn column_count(&self) -> usize {
+    pub fn get_column_count(&self) -> usize {
         self.column_count
     }
 
@@ -62,42 +62,44 @@ impl Matrix {
     }
 
     #[inline]
-    pub fn row(&self, row: usize) -> &[f32] {
+    pub fn get_row(&self, row: usize) -> &[f32] {
         &self.values[row * self.column_count..][..self.column_count]
     }
 
     #[inline]
-    pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
+    pub fn get_row_mut(&mut self, row: usize) -> &mut [f32] {
         &mut self.values[row * self.column_count..][..self.column_count]
     }
 
     /// Replaces the contents with the first `column_count` values of the rows `indices` of `source`. For a random
     /// minibatch of a large matrix this is faster than copying row by row, because the cache misses overlap.
     pub fn gather_rows(&mut self, source: &Self, indices: &[usize], column_count: usize) {
-        self.resize(indices.len(), column_count);
+        self.set_shape(indices.len(), column_count);
         source.prefetch_rows(indices);
-        self.rows_mut().zip(indices).for_each(|(row, &index)| row.copy_from_slice(&source.row(index)[..column_count]));
+        self.iterate_rows_mut()
+            .zip(indices)
+            .for_each(|(row, &index)| row.copy_from_slice(&source.get_row(index)[..column_count]));
     }
 
     /// Starts loading the rows `indices` into the cache without waiting for them.
     pub fn prefetch_rows(&self, indices: &[usize]) {
-        indices.iter().for_each(|&index| prefetch_values(self.row(index)));
+        indices.iter().for_each(|&index| prefetch_values(self.get_row(index)));
     }
 
-    pub(crate) fn row_range(&self, rows: Range<usize>) -> &[f32] {
+    pub(crate) fn get_row_range(&self, rows: Range<usize>) -> &[f32] {
         &self.values[rows.start * self.column_count..rows.end * self.column_count]
     }
 
-    pub(crate) fn row_range_mut(&mut self, rows: Range<usize>) -> &mut [f32] {
+    pub(crate) fn get_row_range_mut(&mut self, rows: Range<usize>) -> &mut [f32] {
         &mut self.values[rows.start * self.column_count..rows.end * self.column_count]
     }
 
-    pub fn rows(&self) -> impl ExactSizeIterator<Item = &[f32]> {
-        (0..self.row_count).map(|row| self.row(row))
+    pub fn iterate_rows(&self) -> impl ExactSizeIterator<Item = &[f32]> {
+        (0..self.row_count).map(|row| self.get_row(row))
     }
 
     /// Yields nothing if `column_count` is 0.
-    pub fn rows_mut(&mut self) -> impl ExactSizeIterator<Item = &mut [f32]> {
+    pub fn iterate_rows_mut(&mut self) -> impl ExactSizeIterator<Item = &mut [f32]> {
         self.values.chunks_exact_mut(self.column_count.max(1))
     }
 }
@@ -107,13 +109,13 @@ impl Index<(usize, usize)> for Matrix {
 
     #[inline]
     fn index(&self, (row, column): (usize, usize)) -> &f32 {
-        &self.row(row)[column]
+        &self.get_row(row)[column]
     }
 }
 
 impl IndexMut<(usize, usize)> for Matrix {
     #[inline]
     fn index_mut(&mut self, (row, column): (usize, usize)) -> &mut f32 {
-        &mut self.row_mut(row)[column]
+        &mut self.get_row_mut(row)[column]
     }
 }

@@ -18,23 +18,23 @@ pub type MlpView<'a> = Mlp<&'a [f32]>;
 impl Mlp {
     /// Draws weights and biases uniformly from `±1 / sqrt(input_width)`, which is PyTorch's default.
     pub fn new(architecture: Architecture, rng: &mut impl Rng) -> Result<Self, Error> {
-        architecture.validate()?;
+        architecture.validate_limits()?;
         let mut parameters = vec![0.0; architecture.count_parameters()];
-        for layer in architecture.layers() {
+        for layer in architecture.iterate_layers() {
             let bound = (layer.input_width.max(1) as f32).sqrt().recip();
-            parameters[layer.weight_range().start..layer.bias_range().end]
+            parameters[layer.get_weight_range().start..layer.get_bias_range().end]
                 .fill_with(|| rng.random_range(-bound..bound));
         }
         Ok(Self { architecture, parameters })
     }
 
-    pub fn parameters_mut(&mut self) -> &mut [f32] {
+    pub fn get_parameters_mut(&mut self) -> &mut [f32] {
         &mut self.parameters
     }
 
     /// Multiplies the output layer's weights and biases by `factor`, so that training starts near a zero output.
     pub fn scale_output_layer(&mut self, factor: f32) {
-        let start = self.architecture.layers().last().map_or(0, |layer| layer.weight_range().start);
+        let start = self.architecture.iterate_layers().last().map_or(0, |layer| layer.get_weight_range().start);
         self.parameters[start..].iter_mut().for_each(|parameter| *parameter *= factor);
     }
 }
@@ -42,7 +42,7 @@ impl Mlp {
 impl<Parameters: AsRef<[f32]>> Mlp<Parameters> {
     /// Takes a `Vec<f32>` for an owned network or a `&[f32]` for an [`MlpView`].
     pub fn from_parameters(architecture: Architecture, parameters: Parameters) -> Result<Self, Error> {
-        architecture.validate()?;
+        architecture.validate_limits()?;
         let (actual, expected) = (parameters.as_ref().len(), architecture.count_parameters());
         if actual != expected {
             return Err(Error::InvalidNetwork(format!("{actual} parameters, expected {expected}")));
@@ -50,35 +50,41 @@ impl<Parameters: AsRef<[f32]>> Mlp<Parameters> {
         Ok(Self { architecture, parameters })
     }
 
-    pub fn architecture(&self) -> &Architecture {
+    pub fn get_architecture(&self) -> &Architecture {
         &self.architecture
     }
 
-    pub fn parameters(&self) -> &[f32] {
+    pub fn get_parameters(&self) -> &[f32] {
         self.parameters.as_ref()
     }
 
-    /// Computes the output for each row of `input`, and records in `tape` what [`Self::backward`] needs.
-    pub fn forward<'tape>(&self, input: &Matrix, tape: &'tape mut Tape) -> &'tape Matrix {
-        tape.run_forward(&self.architecture, self.parameters(), input, true)
+    /// Computes the output for each row of `input`, and records in `tape` what [`Self::run_backward`] needs.
+    pub fn run_forward<'tape>(&self, input: &Matrix, tape: &'tape mut Tape) -> &'tape Matrix {
+        tape.run_forward(&self.architecture, self.get_parameters(), input, true)
     }
 
-    /// Computes the same output as [`Self::forward`] with `tape` as scratch memory only, which is faster.
-    pub fn predict<'tape>(&self, input: &Matrix, tape: &'tape mut Tape) -> &'tape Matrix {
-        tape.run_forward(&self.architecture, self.parameters(), input, false)
+    /// Computes the same output as [`Self::run_forward`] with `tape` as scratch memory only, which is faster.
+    pub fn predict_output<'tape>(&self, input: &Matrix, tape: &'tape mut Tape) -> &'tape Matrix {
+        tape.run_forward(&self.architecture, self.get_parameters(), input, false)
     }
 
-    /// Backpropagates `output_gradient` through the last [`Self::forward`] call on `tape`, and overwrites the
+    /// Backpropagates `output_gradient` through the last [`Self::run_forward`] call on `tape`, and overwrites the
     /// requested gradients. `parameter_gradient` is the sum over the rows; `input_gradient` is resized to the
     /// input's shape. The call may be repeated with another `output_gradient`.
-    pub fn backward(
+    pub fn run_backward(
         &self,
         tape: &mut Tape,
         output_gradient: &Matrix,
         parameter_gradient: Option<&mut [f32]>,
         input_gradient: Option<&mut Matrix>,
     ) {
-        tape.run_backward(&self.architecture, self.parameters(), output_gradient, parameter_gradient, input_gradient);
+        tape.run_backward(
+            &self.architecture,
+            self.get_parameters(),
+            output_gradient,
+            parameter_gradient,
+            input_gradient,
+        );
     }
 }
 

@@ -32,9 +32,9 @@ impl Policy {
         action_min: Vec<f32>,
         action_max: Vec<f32>,
     ) -> Result<Self, Error> {
-        let architecture = network.architecture();
+        let architecture = network.get_architecture();
         for (name, values, expected) in [
-            ("parameters", network.parameters(), architecture.count_parameters()),
+            ("parameters", network.get_parameters(), architecture.count_parameters()),
             ("observation_offset", &observation_offset, architecture.input_width),
             ("observation_scale", &observation_scale, architecture.input_width),
             ("action_min", &action_min, architecture.output_width),
@@ -53,50 +53,50 @@ impl Policy {
         Ok(Self { metadata: BTreeMap::new(), network, observation_offset, observation_scale, action_min, action_max })
     }
 
-    pub fn network(&self) -> &Mlp {
+    pub fn get_network(&self) -> &Mlp {
         &self.network
     }
 
-    pub fn observation_count(&self) -> usize {
+    pub fn get_observation_count(&self) -> usize {
         self.observation_offset.len()
     }
 
-    pub fn action_count(&self) -> usize {
+    pub fn get_action_count(&self) -> usize {
         self.action_min.len()
     }
 
-    pub fn observation_offset(&self) -> &[f32] {
+    pub fn get_observation_offset(&self) -> &[f32] {
         &self.observation_offset
     }
 
-    pub fn observation_scale(&self) -> &[f32] {
+    pub fn get_observation_scale(&self) -> &[f32] {
         &self.observation_scale
     }
 
-    pub fn action_min(&self) -> &[f32] {
+    pub fn get_action_min(&self) -> &[f32] {
         &self.action_min
     }
 
-    pub fn action_max(&self) -> &[f32] {
+    pub fn get_action_max(&self) -> &[f32] {
         &self.action_max
     }
 
     /// Returns one row of actions for each row of `observations`. A row with a NaN gives NaN actions.
-    pub fn act(&self, observations: &Matrix) -> Matrix {
-        self.act_with_tape(observations, &mut Tape::default())
+    pub fn compute_actions(&self, observations: &Matrix) -> Matrix {
+        self.compute_actions_with_tape(observations, &mut Tape::default())
     }
 
-    /// [`Self::act`] for loops: the network's scratch memory is reused.
-    pub fn act_with_tape(&self, observations: &Matrix, tape: &mut Tape) -> Matrix {
-        assert_eq!(observations.column_count(), self.observation_count(), "observation count");
+    /// [`Self::compute_actions`] for loops: the network's scratch memory is reused.
+    pub fn compute_actions_with_tape(&self, observations: &Matrix, tape: &mut Tape) -> Matrix {
+        assert_eq!(observations.get_column_count(), self.get_observation_count(), "observation count");
         let mut input = observations.clone();
-        for row in input.rows_mut() {
+        for row in input.iterate_rows_mut() {
             for ((value, offset), scale) in row.iter_mut().zip(&self.observation_offset).zip(&self.observation_scale) {
                 *value = (*value - offset) * scale;
             }
         }
-        let mut actions = self.network.predict(&input, tape).clone();
-        for row in actions.rows_mut() {
+        let mut actions = self.network.predict_output(&input, tape).clone();
+        for row in actions.iterate_rows_mut() {
             for ((value, &min), &max) in row.iter_mut().zip(&self.action_min).zip(&self.action_max) {
                 let (center, half_range) = compute_center_and_half_range(min, max);
                 *value = (*value * half_range + center).clamp(min, max);

@@ -25,11 +25,11 @@ pub struct Tensor<'a> {
 }
 
 impl Tensor<'_> {
-    pub fn shape(&self) -> &[usize] {
+    pub fn get_shape(&self) -> &[usize] {
         &self.shape
     }
 
-    pub fn values(&self) -> &[f32] {
+    pub fn get_values(&self) -> &[f32] {
         &self.values
     }
 }
@@ -43,7 +43,7 @@ pub struct TensorMap<'a> {
 
 impl<'a> TensorMap<'a> {
     /// Adds or replaces a tensor. `values` is a `Vec<f32>` or a `&[f32]`.
-    pub fn insert(&mut self, name: impl Into<String>, shape: &[usize], values: impl Into<Cow<'a, [f32]>>) {
+    pub fn insert_tensor(&mut self, name: impl Into<String>, shape: &[usize], values: impl Into<Cow<'a, [f32]>>) {
         let (name, values) = (name.into(), values.into());
         assert_ne!(name, METADATA_KEY, "reserved tensor name");
         assert_eq!(values.len(), shape.iter().product::<usize>(), "value count of tensor {name:?}, shape {shape:?}");
@@ -53,11 +53,11 @@ impl<'a> TensorMap<'a> {
     /// Adds or replaces a tensor of rank 1, such as a network's flat parameters.
     pub fn insert_vector(&mut self, name: impl Into<String>, values: impl Into<Cow<'a, [f32]>>) {
         let values = values.into();
-        self.insert(name, &[values.len()], values);
+        self.insert_tensor(name, &[values.len()], values);
     }
 
     /// The tensors, sorted by name.
-    pub fn tensors(&self) -> &BTreeMap<String, Tensor<'a>> {
+    pub fn get_tensors(&self) -> &BTreeMap<String, Tensor<'a>> {
         &self.tensors
     }
 
@@ -76,7 +76,7 @@ impl<'a> TensorMap<'a> {
 
     /// Borrows tensor `name` as the flat parameters of a network.
     pub fn get_network(&self, name: &str, architecture: &Architecture) -> Result<MlpView<'_>, Error> {
-        architecture.validate()?;
+        architecture.validate_limits()?;
         Mlp::from_parameters(architecture.clone(), self.get_values(name, &[architecture.count_parameters()])?)
     }
 
@@ -103,7 +103,7 @@ impl<'a> TensorMap<'a> {
         let mut header = BTreeMap::from([(METADATA_KEY, json!(self.metadata))]);
         let mut data_length = 0;
         for (name, tensor) in &self.tensors {
-            let offsets = [data_length, data_length + size_of_val(tensor.values())];
+            let offsets = [data_length, data_length + size_of_val(tensor.get_values())];
             header.insert(name, json!({"data_offsets": offsets, "dtype": "F32", "shape": tensor.shape}));
             data_length = offsets[1];
         }

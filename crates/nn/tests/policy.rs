@@ -22,7 +22,7 @@ fn replace_bytes(mut bytes: Vec<u8>, from: &[u8], to: &[u8]) -> Vec<u8> {
 fn actions_are_scaled_and_clamped() {
     let identity = Mlp::from_parameters(Architecture::new(1, &[], 1), vec![1.0, 0.0]).unwrap();
     let policy = Policy::new(identity, vec![10.0], vec![0.25], vec![0.0], vec![40.0]).unwrap();
-    let actions = policy.act(&Matrix::from_slice(5, 1, &[10.0, 12.0, 100.0, -100.0, f32::NAN]));
+    let actions = policy.compute_actions(&Matrix::from_slice(5, 1, &[10.0, 12.0, 100.0, -100.0, f32::NAN]));
     assert_eq!(actions.as_slice()[..4], [20.0, 30.0, 40.0, 0.0]);
     assert!(actions[(4, 0)].is_nan());
 }
@@ -45,7 +45,7 @@ fn invalid_networks_are_refused() {
     {
         assert!(Mlp::new(architecture, &mut StdRng::seed_from_u64(0)).is_err());
     }
-    let network = create_policy(Architecture::new(3, &[4], 2)).network().clone();
+    let network = create_policy(Architecture::new(3, &[4], 2)).get_network().clone();
     let mut value = serde_json::to_value(&network).unwrap();
     assert_eq!(serde_json::from_value::<Mlp>(value.clone()).unwrap(), network);
     value["architecture"]["output_width"] = 3.into();
@@ -95,7 +95,7 @@ fn corrupted_onnx_files_are_refused_or_usable() {
             let mut corrupted = bytes.clone();
             corrupted[index] ^= 1 << bit;
             if let Ok(policy) = Policy::from_onnx(&corrupted) {
-                assert_eq!(policy.act(&Matrix::zeros(1, 3)).column_count(), 2);
+                assert_eq!(policy.compute_actions(&Matrix::zeros(1, 3)).get_column_count(), 2);
             }
         }
     }

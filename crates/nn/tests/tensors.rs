@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 fn create_map() -> TensorMap<'static> {
     let mut map = TensorMap::default();
     map.metadata.extend((0..8).map(|index| (format!("key{index}"), "\"Århus\"\n".to_owned())));
-    map.insert("matrix", &[2, 3], vec![1.0, -2.0, 0.0, 1e-40, f32::MAX, 6.0]);
-    map.insert("scalar", &[], vec![7.0]);
+    map.insert_tensor("matrix", &[2, 3], vec![1.0, -2.0, 0.0, 1e-40, f32::MAX, 6.0]);
+    map.insert_tensor("scalar", &[], vec![7.0]);
     map.insert_vector("empty", vec![]);
     map.insert_vector("network", vec![2.0, 1.0]);
     map
@@ -42,7 +42,7 @@ fn aligned_tensors_are_borrowed_and_others_are_copied() {
         let parsed = TensorMap::from_bytes(bytes).unwrap();
         assert_eq!(parsed, create_map());
         let network = parsed.get_network("network", &Architecture::new(1, &[], 1)).unwrap();
-        let is_borrowed = bytes.as_ptr_range().contains(&network.parameters().as_ptr().cast());
+        let is_borrowed = bytes.as_ptr_range().contains(&network.get_parameters().as_ptr().cast());
         assert_eq!(is_borrowed, bytes.as_ptr().cast::<f32>().is_aligned());
     }
 }
@@ -111,8 +111,8 @@ proptest! {
         let mut bytes = create_map().to_bytes();
         *index.get_mut(&mut bytes) = value;
         if let Ok(map) = TensorMap::from_bytes(&bytes) {
-            for tensor in map.tensors().values() {
-                prop_assert_eq!(tensor.values().len(), tensor.shape().iter().product::<usize>());
+            for tensor in map.get_tensors().values() {
+                prop_assert_eq!(tensor.get_values().len(), tensor.get_shape().iter().product::<usize>());
             }
         }
     }

@@ -114,7 +114,8 @@ impl Form {
     }
 
     pub(crate) fn validate_policy(self, policy: &Policy) -> Result<()> {
-        let (actual, expected) = ((policy.observation_count(), policy.action_count()), self.count_observations());
+        let (actual, expected) =
+            ((policy.get_observation_count(), policy.get_action_count()), self.count_observations());
         ensure!(
             actual == (expected, ACTION_COUNT),
             "the policy maps {} observations to {} actions, but this task has {expected} and {ACTION_COUNT}",

@@ -73,7 +73,8 @@ impl LogSimulator {
         for (loop_index, rows) in split_evenly(row_count, row_count.div_ceil(STEPS_BETWEEN_NIGHTS)).enumerate() {
             let series = format!("night-{night_index:02}-loop-{loop_index:02}");
             self.log_segment(&series, plant, start..start + rows, exploration, |_, observation| {
-                let action = policy.act_with_tape(&Matrix::from_slice(1, observation.len(), observation), &mut tape);
+                let action =
+                    policy.compute_actions_with_tape(&Matrix::from_slice(1, observation.len(), observation), &mut tape);
                 (form, std::array::from_fn(|index| action[(0, index)]))
             });
         }

@@ -84,11 +84,11 @@ fn run_batch(controller: Controller, episodes: &[Episode]) -> Vec<Outcome> {
                 }
             }
             Controller::Policy(policy, form) => {
-                observations.resize(episodes.len(), form.count_observations());
-                for (index, observation) in observations.rows_mut().enumerate() {
+                observations.set_shape(episodes.len(), form.count_observations());
+                for (index, observation) in observations.iterate_rows_mut().enumerate() {
                     form.write_observation(&snapshots[index], setpoints[index], observation);
                 }
-                let actions = policy.act_with_tape(&observations, &mut tape);
+                let actions = policy.compute_actions_with_tape(&observations, &mut tape);
                 for (index, action) in actions.as_slice().as_chunks::<ACTION_COUNT>().0.iter().enumerate() {
                     setpoints[index] = form.convert_to_setpoints(&snapshots[index], *action);
                 }

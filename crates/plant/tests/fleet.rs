@@ -136,7 +136,7 @@ fn policy_log_follows_the_policy_and_the_history() {
     let (history, log) = (fleet.generate_site_log(0), fleet.generate_policy_log(0, 0, &policy, 0.0));
     assert_eq!(log.count_rows(), history.count_rows() / 10);
     assert!(log.segments[0].start_microseconds > history.segments.last().unwrap().start_microseconds);
-    let action = policy.act(&pessimist_nn::Matrix::from_slice(1, 16, log.get_observation(5)));
+    let action = policy.compute_actions(&pessimist_nn::Matrix::from_slice(1, 16, log.get_observation(5)));
     assert_eq!(action.as_slice(), log.get_action(5));
 }
 

@@ -66,7 +66,7 @@ impl LogModel {
     pub fn compute_id(&self) -> String {
         let mut hasher = blake3::Hasher::new();
         hasher.update(format!("{:?}", self.episodes).as_bytes());
-        for parameter in self.models.iter().chain([&self.support]).flat_map(Mlp::parameters) {
+        for parameter in self.models.iter().chain([&self.support]).flat_map(Mlp::get_parameters) {
             hasher.update(&parameter.to_le_bytes());
         }
         format!("log-{VERSION}-{}", &hasher.finalize().to_hex()[..16])
@@ -74,7 +74,7 @@ impl LogModel {
 
     /// Returns the mean penalized reward per step.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
-        let actual = (policy.observation_count(), policy.action_count());
+        let actual = (policy.get_observation_count(), policy.get_action_count());
         let expected = (self.log.observation_count, self.log.action_count);
         ensure!(
             actual == expected,
@@ -96,7 +96,7 @@ impl LogModel {
         let [mut policy_tape, mut model_tape, mut support_tape] = std::array::from_fn(|_| Tape::default());
         let (mut total, mut survivals) = (0.0, vec![1.0; episodes.len()]);
         for step in 0..episodes.iter().map(|episode| episode.step_count).max().unwrap_or(0) {
-            let actions = policy.act_with_tape(&states, &mut policy_tape);
+            let actions = policy.compute_actions_with_tape(&states, &mut policy_tape);
             // Without disturbances an episode may outlast the log, but then nothing is read from the logged row.
             let active_episodes =
                 episodes.iter().enumerate().filter(|(_, episode)| step < episode.step_count).map(|(index, episode)| {
@@ -104,18 +104,19 @@ impl LogModel {
                 });
             for (index, logged_next_state) in active_episodes.clone() {
                 encoding.write_input(
-                    states.row(index),
-                    actions.row(index),
+                    states.get_row(index),
+                    actions.get_row(index),
                     logged_next_state,
-                    model_inputs.row_mut(index),
+                    model_inputs.get_row_mut(index),
                 );
-                encoding.write_state(states.row(index), support_inputs.row_mut(index));
+                encoding.write_state(states.get_row(index), support_inputs.get_row_mut(index));
             }
-            let outputs = model.predict(&model_inputs, &mut model_tape);
-            let supported_ranges = self.support.predict(&support_inputs, &mut support_tape);
+            let outputs = model.predict_output(&model_inputs, &mut model_tape);
+            let supported_ranges = self.support.predict_output(&support_inputs, &mut support_tape);
             for (index, logged_next_state) in active_episodes {
-                let outcome = encoding.apply_output(outputs.row(index), logged_next_state, states.row_mut(index));
-                let distance = measure_distance(encoding, supported_ranges.row(index), actions.row(index));
+                let outcome =
+                    encoding.apply_output(outputs.get_row(index), logged_next_state, states.get_row_mut(index));
+                let distance = measure_distance(encoding, supported_ranges.get_row(index), actions.get_row(index));
                 let penalty = PENALTY_WEIGHT * encoding.get_reward_deviation() * distance;
                 total += survivals[index] * f64::from(outcome.reward - penalty);
                 survivals[index] *= f64::from(1.0 - outcome.terminal_probability);

@@ -36,7 +36,7 @@ pub(super) fn train_network(
     };
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut network = Mlp::new(architecture, &mut rng).expect("the architecture is valid");
-    let mut optimizer = Adam::new(network.parameters().len(), LEARNING_RATE);
+    let mut optimizer = Adam::new(network.get_parameters().len(), LEARNING_RATE);
     optimizer.weight_decay = WEIGHT_DECAY;
     let rows: Vec<_> = log.segments.iter().flat_map(|segment| segment.get_transition_rows()).collect();
     let read_transition = |&row: &usize| Transition {
@@ -48,18 +48,20 @@ pub(super) fn train_network(
 
     let (mut inputs, mut output_gradient) =
         (Matrix::zeros(BATCH_ROW_COUNT, input_width), Matrix::zeros(BATCH_ROW_COUNT, output_width));
-    let (mut gradient, mut tape) = (vec![0.0; network.parameters().len()], Tape::default());
+    let (mut gradient, mut tape) = (vec![0.0; network.get_parameters().len()], Tape::default());
     for step in 0..step_count {
         let batch_rows = rows.choose_iter(&mut rng).expect("the log has transitions").take(BATCH_ROW_COUNT);
         let batch: Vec<_> = batch_rows.map(read_transition).collect();
-        batch.iter().zip(inputs.rows_mut()).for_each(|(transition, input)| write_input(transition, input));
-        let outputs = network.forward(&inputs, &mut tape);
-        for ((transition, output), gradient) in batch.iter().zip(outputs.rows()).zip(output_gradient.rows_mut()) {
+        batch.iter().zip(inputs.iterate_rows_mut()).for_each(|(transition, input)| write_input(transition, input));
+        let outputs = network.run_forward(&inputs, &mut tape);
+        for ((transition, output), gradient) in
+            batch.iter().zip(outputs.iterate_rows()).zip(output_gradient.iterate_rows_mut())
+        {
             write_gradient(transition, output, gradient);
         }
-        network.backward(&mut tape, &output_gradient, Some(&mut gradient), None);
+        network.run_backward(&mut tape, &output_gradient, Some(&mut gradient), None);
         optimizer.learning_rate = LEARNING_RATE * (1.0 - step as f32 / step_count as f32);
-        optimizer.apply_gradient(network.parameters_mut(), &gradient);
+        optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
     }
     network
 }

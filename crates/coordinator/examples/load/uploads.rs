@@ -41,8 +41,8 @@ impl UploadTrainer {
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
         let encode_upload = |(index, site): (usize, &Site)| {
             let mut tensors = TensorMap::default();
-            for (name, tensor) in templates[index % templates.len()].tensors() {
-                tensors.insert(name, tensor.shape(), tensor.values());
+            for (name, tensor) in templates[index % templates.len()].get_tensors() {
+                tensors.insert_tensor(name, tensor.get_shape(), tensor.get_values());
             }
             tensors.metadata = encode_upload_header(&UploadHeader {
                 site: site.id.clone(),

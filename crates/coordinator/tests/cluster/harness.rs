@@ -254,7 +254,7 @@ impl Cluster {
             let seed = site_index + 7 * round.round as usize;
             let values =
                 (0..shape.iter().product()).map(|index: usize| 0.01 + 0.001 * ((index * 31 + seed) % 97) as f32);
-            tensors.insert(name, &shape, values.collect::<Vec<f32>>());
+            tensors.insert_tensor(name, &shape, values.collect::<Vec<f32>>());
         }
         tensors.metadata = encode_upload_header(&UploadHeader {
             site: get_site_id(site_index),

@@ -80,8 +80,8 @@ async fn upload_that_overflows_in_scoring_is_rejected_and_the_round_needs_a_quor
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let mut tensors = cluster.create_tensors(0, &round).await;
-    for (name, tensor) in tensors.tensors().clone() {
-        tensors.insert(name, tensor.shape(), vec![1e38; tensor.values().len()]);
+    for (name, tensor) in tensors.get_tensors().clone() {
+        tensors.insert_tensor(name, tensor.get_shape(), vec![1e38; tensor.get_values().len()]);
     }
     cluster.sites[0].send_upload(&get_site_id(0), 1, tensors.to_bytes().into(), false).await.unwrap();
     cluster.send_upload(1, &round).await;

@@ -19,15 +19,15 @@ pub fn average_policies(input: MergeInput, model: &mut GlobalModel, evidence: &m
     for ((contribution, value), evidence) in input.contributions.iter().zip(values()).zip(evidence.iter_mut()) {
         evidence.weight = 0.0;
         if let Some(policy) = &contribution.scores.policy
-            && policy.architecture() == average.architecture()
+            && policy.get_architecture() == average.get_architecture()
         {
             evidence.weight = (temperature * (value - max) / deviation).max(-30.0).exp();
             total_weight += evidence.weight;
-            blend_parameters(average.parameters_mut(), policy.parameters(), evidence.weight / total_weight);
+            blend_parameters(average.get_parameters_mut(), policy.get_parameters(), evidence.weight / total_weight);
         }
     }
     evidence.iter_mut().for_each(|evidence| evidence.weight /= total_weight.max(f32::MIN_POSITIVE));
-    blend_parameters(model.network.parameters_mut(), average.parameters(), input.step_scale);
+    blend_parameters(model.network.get_parameters_mut(), average.get_parameters(), input.step_scale);
 }
 
 /// Keeps the best of the parent's policy and a few local ones. The sites take turns, since a check can be slow.

@@ -102,12 +102,12 @@ fn combine_critics(
     evidence: &mut [SiteEvidence],
 ) -> Vec<CombinedEstimate> {
     let MergeInput { probes, contributions, .. } = input;
-    let (settings, action_count) = (&probes.settings, probes.actions.column_count());
+    let (settings, action_count) = (&probes.settings, probes.actions.get_column_count());
     let get_trust = |site: &Contribution| records.get(site.site).map_or(1.0, SiteRecord::get_trust);
     let trusted: Vec<&Contribution> = contributions.iter().filter(|site| get_trust(site) > 0.0).collect();
     let get_distance =
         |probe| compute_quantile(trusted.iter().map(|site| site.scores.state_distances[probe]), NEAREST_QUANTILE);
-    let fleet_distances: Vec<f32> = (0..probes.actions.row_count()).into_par_iter().map(get_distance).collect();
+    let fleet_distances: Vec<f32> = (0..probes.actions.get_row_count()).into_par_iter().map(get_distance).collect();
 
     let power = (contributions.len() as f32 / SITES_PER_POWER).clamp(2.5, MAX_STATE_WEIGHT_POWER);
     let power = if settings.is_ablated(Ablation::StateWeights) { 0.0 } else { power };

@@ -91,7 +91,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         if (scores.estimates.len(), scores.state_distances.len(), scores.summary.influences.len())
             != (
                 probes.actions.as_slice().len(),
-                probes.actions.row_count(),
+                probes.actions.get_row_count(),
                 probes.parent.count_observations() * probes.parent.count_actions(),
             )
         {
@@ -109,7 +109,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
     let mut evidence: Vec<SiteEvidence> = contributions.iter().map(create_evidence).collect();
 
     match probes.settings.method {
-        _ if probes.observations.row_count() == 0 => {}
+        _ if probes.observations.get_row_count() == 0 => {}
         Method::SingleSite => baselines::select_local_policy(input, &mut model, &mut evidence),
         _ if !model.header.is_started => start::start_policy(input, &mut model, generator),
         Method::Fedavg | Method::Fedora if input.position.is_warmup() => {}

@@ -17,12 +17,12 @@ pub const CANDIDATE_COUNT: usize = 6;
 pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut Generator) {
     let MergeInput { probes, contributions, .. } = input;
     let action_count = model.count_actions();
-    let medians = Matrix::from_fn(probes.actions.row_count(), action_count, |probe, action| {
+    let medians = Matrix::from_fn(probes.actions.get_row_count(), action_count, |probe, action| {
         let estimates = contributions.iter().map(|site| &site.scores.estimates[probe * action_count + action]);
         probes.actions[(probe, action)] + compute_median(estimates.map(|estimate| estimate.offset))
     });
     let mut policy = model.network.clone();
-    let fit = Fit::new(2 * probes.settings.policy_step_count, scale_learning_rate(8e-3, policy.architecture()));
+    let fit = Fit::new(2 * probes.settings.policy_step_count, scale_learning_rate(8e-3, policy.get_architecture()));
     fit.fit_targets(&mut policy, &probes.observations, &medians, generator);
 
     if let Some(check) = input.check {

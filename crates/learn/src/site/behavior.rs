@@ -24,15 +24,19 @@ pub fn fit_behavior(transitions: &Transitions, columns: &Columns, echoes: &[bool
         let visible: Vec<usize> =
             (0..observation_count).filter(|index| !echoes[index * action_count + action]).collect();
         let part = fit_action(transitions, columns, action, &visible, generator);
-        for (depth, (source, target)) in part.architecture().layers().zip(architecture.layers()).enumerate() {
+        for (depth, (source, target)) in
+            part.get_architecture().iterate_layers().zip(architecture.iterate_layers()).enumerate()
+        {
             let is_output = depth == architecture.hidden_widths.len();
             let first_input = if depth == 0 { 0 } else { action * source.input_width };
-            for (unit, weights) in part.parameters()[source.weight_range()].chunks_exact(source.input_width).enumerate()
+            for (unit, weights) in
+                part.get_parameters()[source.get_weight_range()].chunks_exact(source.input_width).enumerate()
             {
                 let row = if is_output { unit * action_count + action } else { action * source.output_width + unit };
-                let start = target.weight_range().start + row * target.input_width + first_input;
+                let start = target.get_weight_range().start + row * target.input_width + first_input;
                 parameters[start..][..weights.len()].copy_from_slice(weights);
-                parameters[target.bias_range().start + row] = part.parameters()[source.bias_range().start + unit];
+                parameters[target.get_bias_range().start + row] =
+                    part.get_parameters()[source.get_bias_range().start + unit];
             }
         }
     }
@@ -48,8 +52,8 @@ fn fit_action(
     generator: &mut Generator,
 ) -> Mlp {
     let mut network = create_network(create_behavior_architecture(columns.observation_count, 1), generator);
-    let input_layer = network.architecture().layers().next().expect("a network has a layer");
-    for row in network.parameters_mut()[input_layer.weight_range()].chunks_exact_mut(input_layer.input_width) {
+    let input_layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+    for row in network.get_parameters_mut()[input_layer.get_weight_range()].chunks_exact_mut(input_layer.input_width) {
         row.iter_mut().enumerate().filter(|(input, _)| !visible.contains(input)).for_each(|(_, weight)| *weight = 0.0);
     }
     let observations = transitions.get_observations(columns.observation_count, visible);
@@ -89,14 +93,14 @@ pub fn clone_policy(
             targets = remove_persistent_deviations(&actions, &predictions, transitions, action_limits);
         }
         let learning_rate =
-            scale_learning_rate(1e-2 * (1.0 - pass as f32 / CLONING_PASS_COUNT as f32), network.architecture());
+            scale_learning_rate(1e-2 * (1.0 - pass as f32 / CLONING_PASS_COUNT as f32), network.get_architecture());
         Fit::new(step_count, learning_rate).train_network(
             &mut network,
             &observations,
             &actions,
             generator,
             |row, output, gradient| {
-                for (index, &target) in targets.row(row).iter().enumerate() {
+                for (index, &target) in targets.get_row(row).iter().enumerate() {
                     gradient[index] = compute_action_error(output[index], target, action_limits[index]);
                 }
             },
@@ -113,7 +117,7 @@ fn remove_persistent_deviations(
     action_limits: &[[f32; 2]],
 ) -> Matrix {
     let mut targets = actions.clone();
-    let list_rows = || (1..actions.row_count()).filter(|row| transitions.successors[row - 1] == Successor::NextRow);
+    let list_rows = || (1..actions.get_row_count()).filter(|row| transitions.successors[row - 1] == Successor::NextRow);
     for (action, &[min, max]) in action_limits.iter().enumerate() {
         let get_deviation = |row| actions[(row, action)] - predictions[(row, action)];
         let covariance = compute_mean(list_rows().map(|row| get_deviation(row) * get_deviation(row - 1)));

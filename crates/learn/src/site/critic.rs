@@ -60,7 +60,7 @@ impl Critic {
     ) -> Targets {
         let (bootstrap, max_norm) = (Bootstrap::choose(simulator), max_norm.min(CLIP_FACTOR * self.typical_norm));
         let targets = compute_targets(simulator, steps, &self.value.get_raw_network(), bootstrap, max_norm);
-        self.typical_norm = compute_mean(targets.values.rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
+        self.typical_norm = compute_mean(targets.values.iterate_rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
         self.fit_values(&targets, bootstrap, fit, generator);
         self.fit_slopes(&targets, simulator, fit, generator);
         targets
@@ -73,7 +73,7 @@ impl Critic {
         self.value.set_output_scaling(scaling);
         // A value that is differentiated has to be accurate, so it gets more steps and the whole network.
         let (step_count, column_count) = match bootstrap {
-            Bootstrap::PredictedDerivative => (fit.step_count.div_ceil(2), values.column_count()),
+            Bootstrap::PredictedDerivative => (fit.step_count.div_ceil(2), values.get_column_count()),
             Bootstrap::DifferentiatedValue => (fit.step_count * 3 / 2, 1),
         };
         Fit { step_count, ..fit }.fit_targets(
@@ -87,7 +87,7 @@ impl Critic {
     /// Regresses each slope target on the state and on the exploration noise, whose coefficient is the curvature.
     fn fit_slopes(&mut self, targets: &Targets, simulator: &Simulator, fit: Fit, generator: &mut Generator) {
         let Columns { observation_count, action_count, .. } = *simulator.columns;
-        let get_column = |matrix: &Matrix, action| matrix.rows().map(|row| row[action]).collect::<Vec<f32>>();
+        let get_column = |matrix: &Matrix, action| matrix.iterate_rows().map(|row| row[action]).collect::<Vec<f32>>();
         let measure_slopes =
             |action| 1.5 * compute_mean(get_column(&targets.slopes, action).into_iter().map(f32::abs)) + 1e-6;
         let measure_noise = |action| compute_root_mean_square(get_column(&targets.noise, action)).max(1e-3);
@@ -101,8 +101,10 @@ impl Critic {
         if !simulator.settings.is_ablated(Ablation::CriticJitter) {
             observations.as_mut_slice().iter_mut().for_each(|value| *value += INPUT_JITTER * sample_normal(generator));
         }
-        let fit =
-            Fit { learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.architecture()), ..fit };
+        let fit = Fit {
+            learning_rate: scale_learning_rate(fit.learning_rate, self.advantage.network.get_architecture()),
+            ..fit
+        };
         fit.train_network(
             &mut self.advantage.network,
             &observations,

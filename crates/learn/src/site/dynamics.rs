@@ -48,9 +48,9 @@ pub struct Residuals {
 impl Trend {
     pub fn fit(transitions: &Transitions, columns: &Columns, settings: &Settings, generator: &mut Generator) -> Self {
         let reward_column = columns.controlled.len();
-        let mean_reward = compute_mean(transitions.outcomes.rows().map(|outcome| outcome[reward_column]));
+        let mean_reward = compute_mean(transitions.outcomes.iterate_rows().map(|outcome| outcome[reward_column]));
         let mut baseline = create_network(create_architecture(columns.observation_count, &[64, 64], 1), generator);
-        *baseline.parameters_mut().last_mut().expect("the output has a bias") = mean_reward;
+        *baseline.get_parameters_mut().last_mut().expect("the output has a bias") = mean_reward;
         let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
         if !columns.disturbances.is_empty() && !settings.is_ablated(Ablation::RewardBaseline) {
             let fit = Fit::new((transitions.count_rows() / 32).clamp(100, 1500), 5e-3);
@@ -81,12 +81,15 @@ impl Trend {
 
     /// Returns a network that takes model inputs, from one that takes features.
     pub fn fold_whitening(&self, network: &Mlp) -> Mlp {
-        let layer = network.architecture().layers().next().expect("a network has a layer");
-        let weights =
-            Matrix::from_slice(layer.output_width, layer.input_width, &network.parameters()[layer.weight_range()]);
+        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        let weights = Matrix::from_slice(
+            layer.output_width,
+            layer.input_width,
+            &network.get_parameters()[layer.get_weight_range()],
+        );
         let mut folded = network.clone();
         // The whitening matrix is symmetric.
-        folded.parameters_mut()[layer.weight_range()]
+        folded.get_parameters_mut()[layer.get_weight_range()]
             .copy_from_slice(predict_rows(&self.whitening, &weights).as_slice());
         folded
     }
@@ -96,7 +99,9 @@ impl Trend {
         let baselines = predict_rows(&self.baseline, &disturbances).as_slice().to_vec();
         let mut values = predict_rows(&self.linear, &transitions.inputs);
         let reward_column = columns.controlled.len();
-        for (row, (residuals, outcome)) in values.rows_mut().zip(transitions.outcomes.rows()).enumerate() {
+        for (row, (residuals, outcome)) in
+            values.iterate_rows_mut().zip(transitions.outcomes.iterate_rows()).enumerate()
+        {
             residuals.iter_mut().zip(outcome).for_each(|(residual, outcome)| *residual = outcome - *residual);
             residuals[reward_column] -= baselines[row];
             if transitions.successors[row] == Successor::Terminal {
@@ -118,9 +123,10 @@ impl Trend {
 /// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
 /// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
 fn fit_whitening(inputs: &Matrix, floor: f64) -> Mlp {
-    let (width, stride) = (inputs.column_count(), inputs.row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
-    let samples =
-        DMatrix::from_fn(inputs.row_count() / stride, width, |row, column| f64::from(inputs[(row * stride, column)]));
+    let (width, stride) = (inputs.get_column_count(), inputs.get_row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
+    let samples = DMatrix::from_fn(inputs.get_row_count() / stride, width, |row, column| {
+        f64::from(inputs[(row * stride, column)])
+    });
     let mut spectrum = (samples.transpose() * &samples / samples.nrows() as f64).symmetric_eigen();
 
     spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).sqrt());
@@ -130,11 +136,11 @@ fn fit_whitening(inputs: &Matrix, floor: f64) -> Mlp {
 
 /// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.
 fn fit_linear_model(transitions: &Transitions, baselines: &[f32]) -> Mlp {
-    let (input_width, output_width) = (transitions.inputs.column_count(), transitions.outcomes.column_count());
+    let (input_width, output_width) = (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count());
     let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
     let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
     let get_input =
-        |index: usize, column: usize| transitions.inputs.row(rows[index]).get(column).map_or(1.0, |&x| x.into());
+        |index: usize, column: usize| transitions.inputs.get_row(rows[index]).get(column).map_or(1.0, |&x| x.into());
     let inputs: DMatrix<f64> = DMatrix::from_fn(rows.len(), input_width + 1, get_input);
     let outcomes = DMatrix::from_fn(rows.len(), output_width, |index, column| {
         let baseline = if column + 1 == output_width { baselines[rows[index]] } else { 0.0 };
@@ -152,10 +158,12 @@ fn fit_linear_model(transitions: &Transitions, baselines: &[f32]) -> Mlp {
 
 /// Returns a network whose outputs are the residuals and then the logit of termination.
 pub fn create_residual_network(transitions: &Transitions, widths: &[usize], generator: &mut Generator) -> Mlp {
-    let (input_width, output_width) = (transitions.inputs.column_count(), transitions.outcomes.column_count() + 1);
+    let (input_width, output_width) =
+        (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count() + 1);
     let mut network = create_network(create_architecture(input_width, widths, output_width), generator);
     let terminal_rate = transitions.get_terminal_rate().clamp(1e-12, 0.999);
-    *network.parameters_mut().last_mut().expect("the output has a bias") = (terminal_rate / (1.0 - terminal_rate)).ln();
+    *network.get_parameters_mut().last_mut().expect("the output has a bias") =
+        (terminal_rate / (1.0 - terminal_rate)).ln();
     network
 }
 
@@ -175,12 +183,12 @@ pub fn train_residual_network(
     fit: Fit,
     generator: &mut Generator,
 ) {
-    let reward_column = residuals.values.column_count() - 1;
+    let reward_column = residuals.values.get_column_count() - 1;
     // The reward gets a third of the loss however many observations there are.
     let reward_weight = 0.5 * reward_column.max(2) as f32;
     let has_terminals = transitions.get_terminal_rate() > 0.0;
     fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
-        for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.row(row)) {
+        for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.get_row(row)) {
             *gradient = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }
         gradient[reward_column] *= reward_weight;

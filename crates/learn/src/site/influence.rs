@@ -66,12 +66,14 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
     rows.sort_unstable();
     let (inputs, targets) = build_examples(log, &rows);
     let training_count = rows.len() * 3 / 4;
-    let training_inputs = Matrix::from_fn(training_count, inputs.column_count(), |row, column| inputs[(row, column)]);
+    let training_inputs =
+        Matrix::from_fn(training_count, inputs.get_column_count(), |row, column| inputs[(row, column)]);
 
     // The outputs are the action, the changes, and one coefficient for each change and action.
-    let (target_count, change_count) = (targets.column_count(), DELAYS.len() * observation_count);
+    let (target_count, change_count) = (targets.get_column_count(), DELAYS.len() * observation_count);
     let output_count = target_count + change_count * action_count;
-    let mut network = create_network(create_architecture(inputs.column_count(), &[64, 64], output_count), generator);
+    let mut network =
+        create_network(create_architecture(inputs.get_column_count(), &[64, 64], output_count), generator);
     let explain_change = |errors: &[f32], coefficients: &[f32]| -> f32 {
         coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
     };
@@ -83,7 +85,11 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
         generator,
         |row, output, gradient| {
             let (errors, coefficient_gradients) = gradient.split_at_mut(target_count);
-            errors.iter_mut().zip(output).zip(targets.row(row)).for_each(|((error, x), target)| *error = x - target);
+            errors
+                .iter_mut()
+                .zip(output)
+                .zip(targets.get_row(row))
+                .for_each(|((error, x), target)| *error = x - target);
             let coefficients = output[target_count..].chunks_exact(action_count);
             let gradients = coefficient_gradients.chunks_exact_mut(action_count);
             for ((coefficients, gradients), change_error) in coefficients.zip(gradients).zip(&errors[action_count..]) {
@@ -97,13 +103,18 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
     let held_out_count = rows.len() - training_count;
     let (mut gains, mut variances) =
         (Matrix::zeros(change_count, action_count), vec![0.05 * held_out_count as f32; change_count]);
-    let held_out = Matrix::from_fn(held_out_count, inputs.column_count(), |row, at| inputs[(training_count + row, at)]);
-    for (output, target) in predict_rows(&network, &held_out).rows().zip(targets.rows().skip(training_count)) {
+    let held_out =
+        Matrix::from_fn(held_out_count, inputs.get_column_count(), |row, at| inputs[(training_count + row, at)]);
+    for (output, target) in
+        predict_rows(&network, &held_out).iterate_rows().zip(targets.iterate_rows().skip(training_count))
+    {
         let errors: Vec<f32> = output.iter().zip(target).map(|(output, target)| output - target).collect();
         for (change, coefficients) in output[target_count..].chunks_exact(action_count).enumerate() {
             let error = errors[action_count + change];
             let residual = error - explain_change(&errors, coefficients);
-            for ((gain, coefficient), action_error) in gains.row_mut(change).iter_mut().zip(coefficients).zip(&errors) {
+            for ((gain, coefficient), action_error) in
+                gains.get_row_mut(change).iter_mut().zip(coefficients).zip(&errors)
+            {
                 *gain += (residual + coefficient * action_error).powi(2) - residual.powi(2);
             }
             variances[change] += error.powi(2);

@@ -129,7 +129,7 @@ impl Night {
             self.improve_policy(&round, &mut policy, &visited_states, generator);
         }
         // A global policy from a run with other widths does not fit this run's upload layout.
-        if policy.architecture() == self.state.policy.architecture() {
+        if policy.get_architecture() == self.state.policy.get_architecture() {
             self.state.policy = policy;
         }
         self.state.pending_fit = (position.index_in_run + 1 < position.round_count).then(|| PendingFit {
@@ -208,10 +208,11 @@ impl Night {
             let steps = simulator.run_rollouts(round.should_stop, generator);
             // One standard deviation of the state is worth at most a few of the reward in each step of the horizon.
             let targets = twin.critic.fit_rollouts(&simulator, &steps, 2.0 * task_horizon, fit, generator);
-            values.push(compute_mean(targets.values.rows().map(|row| row[0])));
-            for _ in 0..targets.states.row_count().min(SAMPLE_SIZE / 2) {
-                observations
-                    .extend(&targets.states.row(generator.random_range(0..targets.states.row_count()))[..width]);
+            values.push(compute_mean(targets.values.iterate_rows().map(|row| row[0])));
+            for _ in 0..targets.states.get_row_count().min(SAMPLE_SIZE / 2) {
+                observations.extend(
+                    &targets.states.get_row(generator.random_range(0..targets.states.get_row_count()))[..width],
+                );
             }
         }
         let observations = Matrix::from_vec(observations.len() / width, width, observations);

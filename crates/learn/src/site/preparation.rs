@@ -50,7 +50,7 @@ impl Dataset {
         let (mut ranges, stride) = (limits.to_vec(), self.transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
 
         for &observation in columns.controlled.iter().filter(|_| !columns.disturbances.is_empty()) {
-            let values = || self.transitions.inputs.rows().step_by(stride).map(|row| row[observation]);
+            let values = || self.transitions.inputs.iterate_rows().step_by(stride).map(|row| row[observation]);
             let [low, high] = limits[observation];
             let margin = MAX_MARGIN * (high - low);
             ranges[observation] = [

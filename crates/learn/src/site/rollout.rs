@@ -73,8 +73,11 @@ pub struct Simulator<'a> {
 
 /// Copies the first `width` columns.
 pub fn take_columns(matrix: &Matrix, width: usize) -> Matrix {
-    let mut columns = Matrix::zeros(matrix.row_count(), width);
-    columns.rows_mut().zip(matrix.rows()).for_each(|(target, source)| target.copy_from_slice(&source[..width]));
+    let mut columns = Matrix::zeros(matrix.get_row_count(), width);
+    columns
+        .iterate_rows_mut()
+        .zip(matrix.iterate_rows())
+        .for_each(|(target, source)| target.copy_from_slice(&source[..width]));
     columns
 }
 
@@ -92,27 +95,30 @@ impl Simulator<'_> {
         let innovation = (1.0 - NOISE_CORRELATION.powi(2)).sqrt();
         let now = self.transitions.inputs[(self.transitions.count_rows() - 1, columns.get_recency())];
         while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
-            for (input, &row) in logged_inputs.rows_mut().zip(&rows) {
-                input.copy_from_slice(self.transitions.inputs.row(row));
+            for (input, &row) in logged_inputs.iterate_rows_mut().zip(&rows) {
+                input.copy_from_slice(self.transitions.inputs.get_row(row));
             }
             let mut inputs = logged_inputs.clone();
-            inputs.rows_mut().zip(states.rows()).for_each(|(input, state)| input[..state_width].copy_from_slice(state));
+            inputs
+                .iterate_rows_mut()
+                .zip(states.iterate_rows())
+                .for_each(|(input, state)| input[..state_width].copy_from_slice(state));
             for value in noise.as_mut_slice() {
                 *value = NOISE_CORRELATION * *value + innovation * sample_normal(generator);
             }
-            inputs.rows_mut().for_each(|input| input[columns.get_recency()] = now);
+            inputs.iterate_rows_mut().for_each(|input| input[columns.get_recency()] = now);
             let mut step = Step { inputs, noise: noise.clone(), ..Step::default() };
 
             self.choose_commands(&mut step, &mut tapes);
             self.apply_commands(&mut step);
             self.advance_states(&mut step, &logged_inputs, &rows, &mut tapes, generator);
-            for (index, (row, state)) in rows.iter_mut().zip(states.rows_mut()).enumerate() {
+            for (index, (row, state)) in rows.iter_mut().zip(states.iterate_rows_mut()).enumerate() {
                 if step.restarts[index] {
                     *row = self.choose_start_row(generator);
-                    state.copy_from_slice(&self.transitions.inputs.row(*row)[..state_width]);
+                    state.copy_from_slice(&self.transitions.inputs.get_row(*row)[..state_width]);
                 } else {
                     *row += 1;
-                    state.copy_from_slice(step.next_states.row(index));
+                    state.copy_from_slice(step.next_states.get_row(index));
                 }
             }
             steps.push(step);
@@ -132,9 +138,11 @@ impl Simulator<'_> {
     /// Limits the policy's actions to the logged behavior's support, and adds `step.noise`, which it scales.
     fn choose_commands(&self, step: &mut Step, [tape, behavior_tape, _]: &mut [Tape; 3]) {
         let observations = take_columns(&step.inputs, self.columns.observation_count);
-        step.commands = self.policy.predict(&observations, tape).clone();
-        let behaviors = self.behavior.predict(&observations, behavior_tape);
-        for ((commands, noise), behavior) in step.commands.rows_mut().zip(step.noise.rows_mut()).zip(behaviors.rows()) {
+        step.commands = self.policy.predict_output(&observations, tape).clone();
+        let behaviors = self.behavior.predict_output(&observations, behavior_tape);
+        for ((commands, noise), behavior) in
+            step.commands.iterate_rows_mut().zip(step.noise.iterate_rows_mut()).zip(behaviors.iterate_rows())
+        {
             for (action, &[min, max]) in self.action_limits.iter().enumerate() {
                 let (mean, deviation) = (behavior[action], read_behavior_deviation(behavior, action));
                 let radius = self.settings.support_limit * deviation;
@@ -153,7 +161,9 @@ impl Simulator<'_> {
     /// Writes the effective actions into `step.inputs`.
     fn apply_commands(&self, step: &mut Step) {
         let sources = step.sources.chunks_exact_mut(self.columns.action_count);
-        for ((input, commands), sources) in step.inputs.rows_mut().zip(step.commands.rows()).zip(sources) {
+        for ((input, commands), sources) in
+            step.inputs.iterate_rows_mut().zip(step.commands.iterate_rows()).zip(sources)
+        {
             input[self.columns.get_actions()].copy_from_slice(commands);
             for (index, saturation) in self.saturations.iter().enumerate() {
                 let (column, [min, max]) =
@@ -188,14 +198,15 @@ impl Simulator<'_> {
         let Step { inputs, next_states, rewards, restarts, .. } = step;
         let (columns, reward_column) = (self.columns, self.columns.controlled.len());
         let barrier = self.get_barrier();
-        let predictions = self.network.predict(inputs, tape);
-        let logged_predictions = self.network.predict(logged_inputs, logged_tape);
-        let trends = self.linear.predict(inputs, linear_tape);
+        let predictions = self.network.predict_output(inputs, tape);
+        let logged_predictions = self.network.predict_output(logged_inputs, logged_tape);
+        let trends = self.linear.predict_output(inputs, linear_tape);
         *next_states = take_columns(inputs, columns.count_state_columns());
 
-        for (index, (state, &row)) in next_states.rows_mut().zip(rows).enumerate() {
-            let (input, prediction, trend) = (inputs.row(index), predictions.row(index), trends.row(index));
-            let (logged_prediction, logged_residual) = (logged_predictions.row(index), self.residuals.values.row(row));
+        for (index, (state, &row)) in next_states.iterate_rows_mut().zip(rows).enumerate() {
+            let (input, prediction, trend) = (inputs.get_row(index), predictions.get_row(index), trends.get_row(index));
+            let (logged_prediction, logged_residual) =
+                (logged_predictions.get_row(index), self.residuals.values.get_row(row));
             let successor = self.transitions.successors[row];
             let error_weight = f32::from(successor != Successor::Terminal);
             let get_outcome = |column: usize| {

@@ -39,7 +39,7 @@ impl Saturation {
 
 /// Returns the bounds of `observation`: a logged extreme that many rows share, or else the task's `limits`.
 fn find_bounds(transitions: &Transitions, observation: usize, limits: [f32; 2]) -> [f32; 2] {
-    let values: Vec<f32> = transitions.inputs.rows().map(|row| row[observation]).collect();
+    let values: Vec<f32> = transitions.inputs.iterate_rows().map(|row| row[observation]).collect();
     let extremes = [values.iter().copied().fold(f32::MAX, f32::min), values.iter().copied().fold(f32::MIN, f32::max)];
     let is_bound = |extreme: f32| values.iter().filter(|&&value| value == extreme).count() >= MIN_BOUND_ROW_COUNT;
     [0, 1].map(|side| if is_bound(extremes[side]) { extremes[side] } else { limits[side] })
@@ -56,7 +56,7 @@ pub fn apply_saturations(transitions: &mut Transitions, columns: &Columns, limit
                 .filter_map(|action| fit_saturation(transitions, columns, bounds, outcome, action)),
         );
     }
-    for input in transitions.inputs.rows_mut() {
+    for input in transitions.inputs.iterate_rows_mut() {
         for saturation in &saturations {
             let column = columns.get_actions().start + saturation.action;
             input[column] = saturation.limit_action(input, input[column]);
@@ -76,7 +76,7 @@ fn fit_saturation(
     let ([low, high], stride) = (bounds, transitions.count_rows().div_ceil(8192));
     let (mut gram, mut products, mut squares) = (Matrix3::<f64>::zeros(), Vector3::zeros(), 0.0);
     for row in (0..transitions.count_rows()).step_by(stride) {
-        let (input, change) = (transitions.inputs.row(row), transitions.outcomes[(row, outcome)]);
+        let (input, change) = (transitions.inputs.get_row(row), transitions.outcomes[(row, outcome)]);
         let is_interior = (low + 1e-3..high - 1e-3).contains(&(input[observation] + change));
         if is_interior && transitions.successors[row] != Successor::Terminal {
             let features = Vector3::new(input[observation], input[columns.get_actions().start + action], 1.0).cast();

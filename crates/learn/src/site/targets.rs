@@ -48,13 +48,13 @@ impl Bootstrap {
     }
 
     fn predict_values(self, value_network: &Mlp, states: &Matrix, columns: &Columns, tape: &mut Tape) -> Matrix {
-        let mut values = value_network.forward(states, tape).clone();
+        let mut values = value_network.run_forward(states, tape).clone();
         if self == Self::DifferentiatedValue {
             let selector =
-                Matrix::from_fn(values.row_count(), values.column_count(), |_, column| f32::from(column == 0));
+                Matrix::from_fn(values.get_row_count(), values.get_column_count(), |_, column| f32::from(column == 0));
             let mut gradients = Matrix::default();
-            value_network.backward(tape, &selector, None, Some(&mut gradients));
-            for (value, gradient) in values.rows_mut().zip(gradients.rows()) {
+            value_network.run_backward(tape, &selector, None, Some(&mut gradients));
+            for (value, gradient) in values.iterate_rows_mut().zip(gradients.iterate_rows()) {
                 let sources = columns.controlled.iter().copied().chain(columns.get_memory());
                 value[1..].iter_mut().zip(sources).for_each(|(derivative, column)| *derivative = gradient[column]);
             }
@@ -85,8 +85,8 @@ pub fn compute_targets(
     let mut later_values: Option<Matrix> = None;
     for (time, step) in steps.iter().enumerate().rev() {
         let mut next_values = bootstrap.predict_values(value_network, &step.next_states, columns, &mut tape);
-        let later_rows = later_values.iter().flat_map(Matrix::rows);
-        for ((next, later), &restarts) in next_values.rows_mut().zip(later_rows).zip(&step.restarts) {
+        let later_rows = later_values.iter().flat_map(Matrix::iterate_rows);
+        for ((next, later), &restarts) in next_values.iterate_rows_mut().zip(later_rows).zip(&step.restarts) {
             if !restarts {
                 next[0] += VALUE_LAMBDA * (later[0] - next[0]);
                 next[1..].iter_mut().zip(&later[1..]).for_each(|(next, later)| *next += lambda * (later - *next));
@@ -94,7 +94,7 @@ pub fn compute_targets(
         }
         let (mut values, slopes) = backpropagate_dynamics(simulator, step, next_values, &mut tape);
         backpropagate_actions(simulator, step, &slopes, &mut values, &mut tape);
-        for row in values.rows_mut() {
+        for row in values.iterate_rows_mut() {
             let norm = compute_norm(&row[1..]);
             if norm > max_norm {
                 row[1..].iter_mut().for_each(|value| *value *= max_norm / norm);
@@ -119,18 +119,18 @@ pub fn compute_targets(
 fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix, tape: &mut Tape) -> (Matrix, Matrix) {
     let (columns, count) = (simulator.columns, step.rewards.len());
     let reward_column = columns.controlled.len();
-    let predictions = simulator.network.forward(&step.inputs, tape);
+    let predictions = simulator.network.run_forward(&step.inputs, tape);
     let barrier = simulator.get_barrier();
     let mut outcome_gradient = Matrix::zeros(count, reward_column + 1);
     let mut network_gradient = Matrix::zeros(count, reward_column + 2);
-    for (index, value) in values.rows_mut().enumerate() {
+    for (index, value) in values.iterate_rows_mut().enumerate() {
         let terminal_probability = compute_terminal_probability(predictions[(index, reward_column + 1)]);
         let retention = simulator.discount * (1.0 - terminal_probability);
         value.iter_mut().for_each(|value| *value *= retention);
         for (derivative, &observation) in value[1..].iter_mut().zip(&columns.controlled) {
             *derivative -= barrier * simulator.compute_excess(observation, step.next_states[(index, observation)]);
         }
-        let (outcome, network) = (outcome_gradient.row_mut(index), network_gradient.row_mut(index));
+        let (outcome, network) = (outcome_gradient.get_row_mut(index), network_gradient.get_row_mut(index));
         outcome[..reward_column].copy_from_slice(&value[1..=reward_column]);
         outcome[reward_column] = 1.0;
         for ((network, outcome), deviation) in network.iter_mut().zip(&*outcome).zip(&simulator.residuals.deviations) {
@@ -141,13 +141,15 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
         value[0] += step.rewards[index];
     }
     let (mut input_gradient, mut linear_gradient) = (Matrix::default(), Matrix::default());
-    simulator.network.backward(tape, &network_gradient, None, Some(&mut input_gradient));
-    simulator.linear.forward(&step.inputs, tape);
-    simulator.linear.backward(tape, &outcome_gradient, None, Some(&mut linear_gradient));
+    simulator.network.run_backward(tape, &network_gradient, None, Some(&mut input_gradient));
+    simulator.linear.run_forward(&step.inputs, tape);
+    simulator.linear.run_backward(tape, &outcome_gradient, None, Some(&mut linear_gradient));
     input_gradient.as_mut_slice().iter_mut().zip(linear_gradient.as_slice()).for_each(|(sum, term)| *sum += term);
 
     let mut slopes = Matrix::zeros(count, columns.action_count);
-    for ((value, slope), gradient) in values.rows_mut().zip(slopes.rows_mut()).zip(input_gradient.rows_mut()) {
+    for ((value, slope), gradient) in
+        values.iterate_rows_mut().zip(slopes.iterate_rows_mut()).zip(input_gradient.iterate_rows_mut())
+    {
         let (controlled, memory) = value[1..].split_at_mut(reward_column);
         for ((value, column), &(source, rate)) in memory.iter_mut().zip(columns.get_memory()).zip(&columns.memory) {
             gradient[source] += rate * *value;
@@ -164,19 +166,24 @@ fn backpropagate_actions(simulator: &Simulator, step: &Step, slopes: &Matrix, va
     let columns = simulator.columns;
     let observations = take_columns(&step.inputs, columns.observation_count);
     let get_gradient = |source: Source, width| {
-        Matrix::from_fn(slopes.row_count(), width, |row, action| {
+        Matrix::from_fn(slopes.get_row_count(), width, |row, action| {
             let is_source =
                 action < columns.action_count && step.sources[row * columns.action_count + action] == source;
             if is_source { slopes[(row, action)] } else { 0.0 }
         })
     };
     let (mut gradients, mut behavior_gradients) = (Matrix::default(), Matrix::default());
-    simulator.policy.forward(&observations, tape);
-    simulator.policy.backward(tape, &get_gradient(Source::Policy, columns.action_count), None, Some(&mut gradients));
+    simulator.policy.run_forward(&observations, tape);
+    simulator.policy.run_backward(
+        tape,
+        &get_gradient(Source::Policy, columns.action_count),
+        None,
+        Some(&mut gradients),
+    );
     if step.sources.contains(&Source::Behavior) {
         let gradient = get_gradient(Source::Behavior, 2 * columns.action_count);
-        simulator.behavior.forward(&observations, tape);
-        simulator.behavior.backward(tape, &gradient, None, Some(&mut behavior_gradients));
+        simulator.behavior.run_forward(&observations, tape);
+        simulator.behavior.run_backward(tape, &gradient, None, Some(&mut behavior_gradients));
         gradients.as_mut_slice().iter_mut().zip(behavior_gradients.as_slice()).for_each(|(sum, term)| *sum += term);
     }
 
@@ -192,7 +199,7 @@ fn backpropagate_actions(simulator: &Simulator, step: &Step, slopes: &Matrix, va
             gradients[(row, saturation.observation)] += slopes[at] * saturation.get_limit_slope();
         }
     }
-    for (value, gradient) in values.rows_mut().zip(gradients.rows()) {
+    for (value, gradient) in values.iterate_rows_mut().zip(gradients.iterate_rows()) {
         value[1..].iter_mut().zip(&columns.controlled).for_each(|(value, &column)| *value += gradient[column]);
     }
 }

@@ -51,11 +51,11 @@ fn run_rollout(log: &Log, bias_change: f32) -> (Vec<Step>, Targets, Transitions)
     let settings = Settings { rollout_count: 1, rollout_length: 20, support_limit: 100.0, ..Settings::default() };
     let ((transitions, columns), generator) = (build_transitions(log), &mut create_generator(0, "model", 0));
     let trend = Trend::fit(&transitions, &columns, &settings, generator);
-    let architecture = create_residual_network(&transitions, &[16], generator).architecture().clone();
+    let architecture = create_residual_network(&transitions, &[16], generator).get_architecture().clone();
     let mut network = Mlp::new(architecture, generator).unwrap();
     network.scale_output_layer(0.3);
     // The last bias is the logit of termination.
-    *network.parameters_mut().last_mut().unwrap() = -30.0;
+    *network.get_parameters_mut().last_mut().unwrap() = -30.0;
     let policy = vec![POLICY[0], POLICY[1], POLICY[2] + bias_change];
     let simulator = Simulator {
         columns: &columns,
@@ -89,7 +89,8 @@ fn sum_discounted(values: impl DoubleEndedIterator<Item = f32>) -> f32 {
 fn a_rollout_of_the_logged_policy_reproduces_the_log_in_any_model() {
     let log = generate_log(5000, 0.0, 9.0);
     let (steps, _, transitions) = run_rollout(&log, 0.0);
-    let start_row = transitions.inputs.rows().position(|input| input[..2] == steps[0].inputs.row(0)[..2]).unwrap();
+    let start_row =
+        transitions.inputs.iterate_rows().position(|input| input[..2] == steps[0].inputs.get_row(0)[..2]).unwrap();
     // Only the recency input differs from the log.
     for (row, step) in (start_row..).zip(&steps) {
         assert!((step.inputs[(0, 1)] - log.get_observation(row)[1]).abs() < 0.02, "level in row {row}");

@@ -114,7 +114,7 @@ impl Transitions {
             segment_starts.push(successors.len());
             let mut memory = Vec::new();
             for row in segment.get_transition_rows() {
-                let (input, outcome) = (inputs.row_mut(successors.len()), outcomes.row_mut(successors.len()));
+                let (input, outcome) = (inputs.get_row_mut(successors.len()), outcomes.get_row_mut(successors.len()));
                 let (observation, actions) = (0..columns.observation_count, columns.get_actions());
                 input[observation.clone()].copy_from_slice(log.get_observation(row));
                 coordinates.observation.normalize_rows(&mut input[observation]);
@@ -140,7 +140,7 @@ impl Transitions {
                 *last = if segment.is_terminal { Successor::Terminal } else { Successor::Unknown };
             }
         }
-        for (row, input) in inputs.rows_mut().enumerate() {
+        for (row, input) in inputs.iterate_rows_mut().enumerate() {
             // The power gives the newest rows the finest resolution, and the offset centers the column.
             input[columns.get_recency()] =
                 f32::from(columns.has_recency) * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
@@ -149,7 +149,7 @@ impl Transitions {
         let sizes = compute_column_root_mean_squares(&inputs);
         let change_deviations: Vec<f32> =
             sizes[columns.get_disturbance_changes()].iter().map(|size| 3.0 * size + 1e-6).collect();
-        for input in inputs.rows_mut() {
+        for input in inputs.iterate_rows_mut() {
             let changes = input[columns.get_disturbance_changes()].iter_mut();
             changes.zip(&change_deviations).for_each(|(change, deviation)| *change /= deviation);
         }
@@ -168,7 +168,7 @@ impl Transitions {
     /// Returns the observations, with zeros in all but the `visible` columns.
     pub fn get_observations(&self, observation_count: usize, visible: &[usize]) -> Matrix {
         let mut observations = Matrix::zeros(self.count_rows(), observation_count);
-        for (observation, input) in observations.rows_mut().zip(self.inputs.rows()) {
+        for (observation, input) in observations.iterate_rows_mut().zip(self.inputs.iterate_rows()) {
             visible.iter().for_each(|&column| observation[column] = input[column]);
         }
         observations

@@ -70,7 +70,8 @@ pub fn generate_log(seed: u64, row_count: usize, margin: f32, reward_factor: f32
 /// Returns the mean cost on new demand. An operator with margin `m` costs about `m^2 + 0.5`.
 pub fn measure_cost(policy: &Policy) -> f32 {
     let mut cost = 0.0;
-    let choose_action = |state: &[f32; 2], _: &mut ChaCha8Rng| policy.act(&Matrix::from_slice(1, 2, state))[(0, 0)];
+    let choose_action =
+        |state: &[f32; 2], _: &mut ChaCha8Rng| policy.compute_actions(&Matrix::from_slice(1, 2, state))[(0, 0)];
     simulate(999, 2000, choose_action, |_, _, reward| cost -= reward / 2000.0);
     cost
 }
@@ -126,5 +127,9 @@ impl Fleet {
 
 pub fn change_tensor(upload: &mut TensorMap, name: &str, change_value: impl Fn(f32) -> f32) {
     let tensor = upload.get_tensor(name).unwrap().clone();
-    upload.insert(name, tensor.shape(), tensor.values().iter().map(|&value| change_value(value)).collect::<Vec<_>>());
+    upload.insert_tensor(
+        name,
+        tensor.get_shape(),
+        tensor.get_values().iter().map(|&value| change_value(value)).collect::<Vec<_>>(),
+    );
 }

@@ -40,7 +40,7 @@ fn the_policy_stays_near_the_data() {
     // The optimum is 10 standard deviations below the logged setpoints.
     let logs: Vec<Log> = (0..3).map(|seed| generate_log(seed, 3000, 40.0, 1.0)).collect();
     let policy = Fleet::new(&create_task(), &logs, create_settings()).run_night(20, |_, _| ()).model.get_policy();
-    let margin = policy.act(&Matrix::from_slice(1, 2, &[80.0, 112.0]))[(0, 0)] - 80.0;
+    let margin = policy.compute_actions(&Matrix::from_slice(1, 2, &[80.0, 112.0]))[(0, 0)] - 80.0;
     assert!((24.0..38.0).contains(&margin), "margin {margin}");
 }
 
@@ -62,7 +62,7 @@ fn finite_garbage_from_a_minority_is_harmless() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
     let candidate = fleet.run_night(16, |site, upload| {
         if let Some(&value) = [0.0, 1e-30, 0.01, 3e38].get(site) {
-            let names: Vec<String> = upload.tensors().keys().cloned().collect();
+            let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
             names.iter().for_each(|name| change_tensor(upload, name, |_| value));
         }
     });
@@ -77,7 +77,7 @@ fn finite_garbage_from_a_minority_is_harmless() {
 #[test]
 fn uploads_of_zeros_still_merge() {
     let candidate = Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(4, |_, upload| {
-        let names: Vec<String> = upload.tensors().keys().cloned().collect();
+        let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
         names.iter().for_each(|name| change_tensor(upload, name, |_| 0.0));
     });
     assert!(measure_cost(&candidate.model.get_policy()).is_finite());
@@ -137,7 +137,7 @@ fn the_policy_learns_to_avoid_termination() {
     let policy = Fleet::new(&task, &logs, create_settings()).run_night(16, |_, _| ()).model.get_policy();
     for mut position in [-0.7, 0.7] {
         for _ in 0..200 {
-            position = advance(position, policy.act(&Matrix::from_slice(1, 1, &[position]))[(0, 0)]);
+            position = advance(position, policy.compute_actions(&Matrix::from_slice(1, 1, &[position]))[(0, 0)]);
             assert!(position.abs() < 1.0, "position {position}");
         }
     }

@@ -17,7 +17,7 @@ pub fn measure(
     let uploads = (0..head_count as u64).into_par_iter().map(|seed| {
         let network = Mlp::new(head.clone(), &mut SmallRng::seed_from_u64(seed))?;
         let mut tensors = TensorMap::default();
-        tensors.insert_vector("critic", network.parameters());
+        tensors.insert_vector("critic", network.get_parameters());
         Ok(tensors.to_bytes())
     });
     let uploads: Vec<Vec<u8>> = uploads.collect::<anyhow::Result<_>>()?;
@@ -34,7 +34,7 @@ pub fn measure(
     let start = Instant::now();
     let values = uploads.par_iter().with_max_len(1).map(|bytes| {
         let tensors = TensorMap::from_bytes(bytes)?;
-        Ok(tensors.get_network("critic", head)?.predict(&probes, &mut Tape::new(precision)).clone())
+        Ok(tensors.get_network("critic", head)?.predict_output(&probes, &mut Tape::new(precision)).clone())
     });
     std::hint::black_box(values.collect::<anyhow::Result<Vec<Matrix>>>()?);
     let seconds = start.elapsed().as_secs_f64();

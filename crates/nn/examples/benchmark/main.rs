@@ -56,7 +56,7 @@ enum Benchmark {
 }
 
 fn count_weights(architecture: &Architecture) -> usize {
-    architecture.layers().map(|layer| layer.weight_range().len()).sum()
+    architecture.iterate_layers().map(|layer| layer.get_weight_range().len()).sum()
 }
 
 fn main() -> anyhow::Result<()> {

@@ -31,10 +31,10 @@ pub fn measure(architecture: Architecture, precision: Precision, step_count: usi
     let width = architecture.input_width;
     let [inputs, probes] =
         [ROW_COUNT, PROBE_COUNT].map(|row_count| Matrix::from_fn(row_count, width, |_, _| rng.random_range(-1.0..1.0)));
-    let targets: Vec<f32> = inputs.rows().map(compute_value).collect();
+    let targets: Vec<f32> = inputs.iterate_rows().map(compute_value).collect();
     let learning_rate = 0.5 / architecture.hidden_widths.iter().fold(64, |largest, &width| width.max(largest)) as f32;
     let mut network = Mlp::new(architecture, &mut rng)?;
-    let mut gradient = vec![0.0; network.parameters().len()];
+    let mut gradient = vec![0.0; network.get_parameters().len()];
     let mut optimizer = Adam::new(gradient.len(), learning_rate);
     let (mut tape, mut batch, mut best_rate) = (Tape::new(precision), Matrix::default(), 0.0_f64);
     let start = Instant::now();
@@ -42,19 +42,22 @@ pub fn measure(architecture: Architecture, precision: Precision, step_count: usi
         let step_start = Instant::now();
         let indices: [usize; BATCH_SIZE] = std::array::from_fn(|_| rng.random_range(0..ROW_COUNT));
         batch.gather_rows(&inputs, &indices, width);
-        let mut errors = network.forward(&batch, &mut tape).clone();
+        let mut errors = network.run_forward(&batch, &mut tape).clone();
         errors.as_mut_slice().iter_mut().zip(indices).for_each(|(value, index)| *value -= targets[index]);
-        network.backward(&mut tape, &errors, Some(&mut gradient), None);
+        network.run_backward(&mut tape, &errors, Some(&mut gradient), None);
         optimizer.learning_rate = learning_rate * (1.0 - step as f32 / step_count as f32);
-        optimizer.apply_gradient(network.parameters_mut(), &gradient);
+        optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
         best_rate = best_rate.max(step_start.elapsed().as_secs_f64().recip());
     }
     let rate = step_count as f64 / start.elapsed().as_secs_f64();
 
     let mut stepped = probes.clone();
-    stepped.rows_mut().for_each(|row| row[OBSERVATION_COUNT] += ACTION_STEP);
-    let expected: Vec<f32> =
-        stepped.rows().zip(probes.rows()).map(|(to, from)| compute_value(to) - compute_value(from)).collect();
+    stepped.iterate_rows_mut().for_each(|row| row[OBSERVATION_COUNT] += ACTION_STEP);
+    let expected: Vec<f32> = stepped
+        .iterate_rows()
+        .zip(probes.iterate_rows())
+        .map(|(to, from)| compute_value(to) - compute_value(from))
+        .collect();
     let [(f32_differences, f32_slopes), (bf16_differences, bf16_slopes)] =
         [Precision::F32, Precision::Bf16].map(|precision| estimate_advantages(&network, &probes, &stepped, precision));
     let scale = compute_rms_difference(&expected, &[0.0; PROBE_COUNT]);
@@ -72,9 +75,9 @@ pub fn measure(architecture: Architecture, precision: Precision, step_count: usi
 /// Returns the advantages as differences of outputs, and as the input gradient times the step.
 fn estimate_advantages(network: &Mlp, probes: &Matrix, stepped: &Matrix, precision: Precision) -> (Vec<f32>, Vec<f32>) {
     let (mut tape, mut input_gradient) = (Tape::new(precision), Matrix::default());
-    let mut differences = network.predict(stepped, &mut tape).as_slice().to_vec();
-    differences.iter_mut().zip(network.forward(probes, &mut tape).as_slice()).for_each(|(to, from)| *to -= from);
+    let mut differences = network.predict_output(stepped, &mut tape).as_slice().to_vec();
+    differences.iter_mut().zip(network.run_forward(probes, &mut tape).as_slice()).for_each(|(to, from)| *to -= from);
     let steps = Matrix::from_vec(PROBE_COUNT, 1, vec![ACTION_STEP; PROBE_COUNT]);
-    network.backward(&mut tape, &steps, None, Some(&mut input_gradient));
-    (differences, input_gradient.rows().map(|row| row[OBSERVATION_COUNT]).collect())
+    network.run_backward(&mut tape, &steps, None, Some(&mut input_gradient));
+    (differences, input_gradient.iterate_rows().map(|row| row[OBSERVATION_COUNT]).collect())
 }

@@ -27,13 +27,13 @@ struct TrainedNetwork {
 impl TrainedNetwork {
     fn new(architecture: Architecture, rng: &mut SmallRng) -> Result<Self, Error> {
         let online = Mlp::new(architecture, rng)?;
-        let gradient = vec![0.0; online.parameters().len()];
+        let gradient = vec![0.0; online.get_parameters().len()];
         Ok(Self { target: online.clone(), online, optimizer: Adam::new(gradient.len(), LEARNING_RATE), gradient })
     }
 
     fn descend(&mut self, tape: &mut Tape, output_gradient: &Matrix) {
-        self.online.backward(tape, output_gradient, Some(&mut self.gradient), None);
-        self.optimizer.apply_gradient(self.online.parameters_mut(), &self.gradient);
+        self.online.run_backward(tape, output_gradient, Some(&mut self.gradient), None);
+        self.optimizer.apply_gradient(self.online.get_parameters_mut(), &self.gradient);
     }
 }
 
@@ -74,10 +74,11 @@ impl Trainer {
 
     /// Counts the matrix products only, averaged over a pair of steps.
     pub fn count_flops_per_step(&self) -> usize {
-        let [actor, critic] = [&self.actor, &self.critics[0]].map(|network| network.online.architecture());
+        let [actor, critic] = [&self.actor, &self.critics[0]].map(|network| network.online.get_architecture());
         // Training is three products a layer, except that the first layer needs no input gradient.
         let count_training = |network: &Architecture| {
-            3 * count_weights(network) - network.layers().next().map_or(0, |layer| layer.weight_range().len())
+            3 * count_weights(network)
+                - network.iterate_layers().next().map_or(0, |layer| layer.get_weight_range().len())
         };
         let critic_update = count_weights(actor) + 2 * count_weights(critic) + 2 * count_training(critic);
         let actor_update = count_training(actor) + 2 * count_weights(critic);
@@ -90,7 +91,7 @@ impl Trainer {
         let critic_loss = self.update_critics();
         self.update_actor();
         for network in self.critics.iter_mut().chain([&mut self.actor]) {
-            blend_parameters(network.target.parameters_mut(), network.online.parameters(), TARGET_RATE);
+            blend_parameters(network.target.get_parameters_mut(), network.online.get_parameters(), TARGET_RATE);
         }
         critic_loss
     }
@@ -100,22 +101,22 @@ impl Trainer {
         self.inputs.gather_rows(&self.log, &indices, INPUT_WIDTH);
         self.observations.gather_rows(&self.log, &indices.map(|index| index + 1), OBSERVATION_COUNT);
         let rewards = indices.map(|index| self.log[(index, INPUT_WIDTH)]);
-        let next_actions = self.actor.target.predict(&self.observations, &mut self.actor_tape);
+        let next_actions = self.actor.target.predict_output(&self.observations, &mut self.actor_tape);
         concatenate_columns(&self.observations, next_actions, &mut self.policy_inputs);
-        for action in self.policy_inputs.rows_mut().flat_map(|row| &mut row[OBSERVATION_COUNT..]) {
+        for action in self.policy_inputs.iterate_rows_mut().flat_map(|row| &mut row[OBSERVATION_COUNT..]) {
             let noise = NOISE_SCALE * self.rng.sample::<f32, _>(StandardNormal);
             *action = (*action + noise.clamp(-NOISE_LIMIT, NOISE_LIMIT)).clamp(-1.0, 1.0);
         }
         let mut targets = [f32::INFINITY; BATCH_SIZE];
         for critic in &self.critics {
-            let values = critic.target.predict(&self.policy_inputs, &mut self.critic_tape).as_slice();
+            let values = critic.target.predict_output(&self.policy_inputs, &mut self.critic_tape).as_slice();
             for ((target, value), reward) in targets.iter_mut().zip(values).zip(rewards) {
                 *target = target.min(reward + DISCOUNT * value);
             }
         }
         let mut loss = 0.0;
         for critic in &mut self.critics {
-            let mut errors = critic.online.forward(&self.inputs, &mut self.critic_tape).clone();
+            let mut errors = critic.online.run_forward(&self.inputs, &mut self.critic_tape).clone();
             for (value, target) in errors.as_mut_slice().iter_mut().zip(targets) {
                 loss += (*value - target).powi(2) / BATCH_SIZE as f32;
                 *value = 2.0 * (*value - target) / BATCH_SIZE as f32;
@@ -126,16 +127,16 @@ impl Trainer {
     }
 
     fn update_actor(&mut self) {
-        for (observation, input) in self.observations.rows_mut().zip(self.inputs.rows()) {
+        for (observation, input) in self.observations.iterate_rows_mut().zip(self.inputs.iterate_rows()) {
             observation.copy_from_slice(&input[..OBSERVATION_COUNT]);
         }
-        let actions = self.actor.online.forward(&self.observations, &mut self.actor_tape);
+        let actions = self.actor.online.run_forward(&self.observations, &mut self.actor_tape);
         concatenate_columns(&self.observations, actions, &mut self.policy_inputs);
         let critic = &self.critics[0].online;
-        let values = critic.forward(&self.policy_inputs, &mut self.critic_tape);
+        let values = critic.run_forward(&self.policy_inputs, &mut self.critic_tape);
         let weight = -VALUE_WEIGHT / values.as_slice().iter().map(|value| value.abs()).sum::<f32>();
         let value_gradient = Matrix::from_vec(BATCH_SIZE, 1, vec![weight; BATCH_SIZE]);
-        critic.backward(&mut self.critic_tape, &value_gradient, None, Some(&mut self.input_gradient));
+        critic.run_backward(&mut self.critic_tape, &value_gradient, None, Some(&mut self.input_gradient));
         let action_gradient = Matrix::from_fn(BATCH_SIZE, ACTION_COUNT, |row, action| {
             let index = (row, OBSERVATION_COUNT + action);
             let cloning_error = self.policy_inputs[index] - self.inputs[index];
@@ -146,7 +147,9 @@ impl Trainer {
 }
 
 fn concatenate_columns(observations: &Matrix, actions: &Matrix, inputs: &mut Matrix) {
-    for ((input, observation), action) in inputs.rows_mut().zip(observations.rows()).zip(actions.rows()) {
+    for ((input, observation), action) in
+        inputs.iterate_rows_mut().zip(observations.iterate_rows()).zip(actions.iterate_rows())
+    {
         input[..OBSERVATION_COUNT].copy_from_slice(observation);
         input[OBSERVATION_COUNT..INPUT_WIDTH].copy_from_slice(action);
     }

@@ -26,7 +26,7 @@ impl Policy {
     /// Serializes the policy with input `observation` `[N, observations]` and output `action` `[N, actions]`.
     /// Equal policies give equal bytes.
     pub fn to_onnx(&self) -> Vec<u8> {
-        let architecture = serde_json::json!(self.network().architecture()).to_string();
+        let architecture = serde_json::json!(self.get_network().get_architecture()).to_string();
         // Protobuf has no end marker, so the required entry goes last: a truncated file then always lacks it.
         let metadata = self
             .metadata
@@ -66,8 +66,8 @@ impl Policy {
             tensors.flat_map(|tensor| decode_floats(&tensor.raw_data)).collect()
         };
         let mut network = Mlp::from_parameters(architecture.clone(), read_values("layer"))?;
-        for layer in architecture.layers() {
-            let weights = &mut network.parameters_mut()[layer.weight_range()];
+        for layer in architecture.iterate_layers() {
+            let weights = &mut network.get_parameters_mut()[layer.get_weight_range()];
             weights.copy_from_slice(&transpose(weights, layer.input_width, layer.output_width));
         }
         let mut policy = Self::new(
@@ -88,22 +88,22 @@ impl Policy {
 fn build_graph(policy: &Policy) -> schema::Graph {
     let mut graph = schema::Graph {
         name: "policy".into(),
-        input: vec![describe_batch(INPUT_NAME, policy.observation_count())],
-        output: vec![describe_batch(OUTPUT_NAME, policy.action_count())],
+        input: vec![describe_batch(INPUT_NAME, policy.get_observation_count())],
+        output: vec![describe_batch(OUTPUT_NAME, policy.get_action_count())],
         ..Default::default()
     };
-    let shape = [policy.observation_count()];
-    append_node(&mut graph, "Sub", &[("observation_offset", &shape, policy.observation_offset())]);
-    append_node(&mut graph, "Mul", &[("observation_scale", &shape, policy.observation_scale())]);
+    let shape = [policy.get_observation_count()];
+    append_node(&mut graph, "Sub", &[("observation_offset", &shape, policy.get_observation_offset())]);
+    append_node(&mut graph, "Mul", &[("observation_scale", &shape, policy.get_observation_scale())]);
 
-    let parameters = policy.network().parameters();
-    for (index, layer) in policy.network().architecture().layers().enumerate() {
+    let parameters = policy.get_network().get_parameters();
+    for (index, layer) in policy.get_network().get_architecture().iterate_layers().enumerate() {
         let [weight, bias] = ["weight", "bias"].map(|name| format!("layer{index}.{name}"));
         let shape = [layer.output_width];
         // `[input, output]` is the layout that `Gemm` takes without attributes.
-        let weights = transpose(&parameters[layer.weight_range()], layer.output_width, layer.input_width);
+        let weights = transpose(&parameters[layer.get_weight_range()], layer.output_width, layer.input_width);
         let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &weights);
-        append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.bias_range()])]);
+        append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.get_bias_range()])]);
         match layer.activation {
             Activation::Identity => {}
             Activation::Relu => append_node(&mut graph, "Relu", &[]),
@@ -117,15 +117,15 @@ fn build_graph(policy: &Policy) -> schema::Graph {
         }
     }
 
-    let limits = policy.action_min().iter().zip(policy.action_max());
+    let limits = policy.get_action_min().iter().zip(policy.get_action_max());
     let (centers, half_ranges): (Vec<_>, Vec<_>) =
         limits.map(|(&min, &max)| compute_center_and_half_range(min, max)).unzip();
-    let shape = [policy.action_count()];
+    let shape = [policy.get_action_count()];
     append_node(&mut graph, "Mul", &[("action_half_range", &shape, &half_ranges)]);
     append_node(&mut graph, "Add", &[("action_center", &shape, &centers)]);
     // `Clip` takes only scalar limits.
-    append_node(&mut graph, "Max", &[("action_min", &shape, policy.action_min())]);
-    append_node(&mut graph, "Min", &[("action_max", &shape, policy.action_max())]);
+    append_node(&mut graph, "Max", &[("action_min", &shape, policy.get_action_min())]);
+    append_node(&mut graph, "Min", &[("action_max", &shape, policy.get_action_max())]);
     graph.node.last_mut().expect("nodes were appended").output = vec![OUTPUT_NAME.into()];
     graph
 }

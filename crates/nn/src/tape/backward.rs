@@ -22,12 +22,12 @@ impl Tape {
         mut input_gradient: Option<&mut Matrix>,
     ) {
         assert!(
-            self.is_recorded && architecture.layers().eq(self.layouts.iter().map(|layout| layout.layer)),
+            self.is_recorded && architecture.iterate_layers().eq(self.layouts.iter().map(|layout| layout.layer)),
             "backward requires that the last pass on the tape was this network's forward"
         );
-        let row_count = self.output.row_count();
+        let row_count = self.output.get_row_count();
         assert_eq!(
-            (output_gradient.row_count(), output_gradient.column_count()),
+            (output_gradient.get_row_count(), output_gradient.get_column_count()),
             (row_count, architecture.output_width),
             "shape of output_gradient"
         );
@@ -36,7 +36,7 @@ impl Tape {
             sums.fill(0.0);
         }
         if let Some(input_gradient) = &mut input_gradient {
-            input_gradient.resize(row_count, architecture.input_width);
+            input_gradient.set_shape(row_count, architecture.input_width);
         }
         self.packed.pack_weights(&self.layouts, parameters, Direction::Backward);
 
@@ -47,12 +47,12 @@ impl Tape {
             for panel_index in group.clone() {
                 let rows = panel_index * panel_width..row_count.min((panel_index + 1) * panel_width);
                 let delta_index = if parameter_gradient.is_some() { panel_index - group_start } else { 0 };
-                let input_gradient = input_gradient.as_mut().map(|matrix| matrix.row_range_mut(rows.clone()));
+                let input_gradient = input_gradient.as_mut().map(|matrix| matrix.get_row_range_mut(rows.clone()));
                 self.propagate_panel(
                     parameters,
                     panel_index,
                     delta_index,
-                    output_gradient.row_range(rows),
+                    output_gradient.get_row_range(rows),
                     input_gradient,
                 );
             }
@@ -96,7 +96,7 @@ impl Tape {
                 None => return,
             };
             let (output, input) = split_panel(deltas, &layout.input, &layout.output);
-            let weights = &parameters[layer.weight_range()];
+            let weights = &parameters[layer.get_weight_range()];
             let product = Product { weights, row_stride: 1, term_stride: layer.input_width, input, output, epilogue };
             match &layout.bf16 {
                 Some(bf16) => self.packed.multiply(bf16, layer_index, kernels.panel_width, product),
@@ -121,12 +121,12 @@ impl Tape {
         for layout in &self.layouts {
             let layer = layout.layer;
             let (output_deltas, inputs) = (select_rows(deltas, &layout.output), select_rows(values, &layout.input));
-            let weight_sums = &mut sums[layer.weight_range()];
+            let weight_sums = &mut sums[layer.get_weight_range()];
             match &layout.bf16 {
                 Some(bf16) => self.packed.add_weight_gradient(kernels, bf16, output_deltas, inputs, weight_sums),
                 None => (kernels.add_weight_gradient)(output_deltas, inputs, weight_sums),
             }
-            (kernels.add_row_sums)(output_deltas, &mut sums[layer.bias_range()]);
+            (kernels.add_row_sums)(output_deltas, &mut sums[layer.get_bias_range()]);
         }
     }
 }

@@ -26,7 +26,7 @@ impl PackedOperands {
         self.weights.resize_with(layouts.len().max(self.weights.len()), AlignedBuffer::default);
         for (LayerLayout { layer, bf16, .. }, buffer) in layouts.iter().zip(&mut self.weights) {
             let Some(kernels) = bf16 else { continue };
-            let weights = &parameters[layer.weight_range()];
+            let weights = &parameters[layer.get_weight_range()];
             match direction {
                 Direction::Forward => {
                     let half = layer.input_width.div_ceil(2);

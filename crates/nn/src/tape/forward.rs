@@ -15,28 +15,28 @@ impl Tape {
         input: &Matrix,
         is_recorded: bool,
     ) -> &Matrix {
-        assert_eq!(input.column_count(), architecture.input_width, "input.column_count");
+        assert_eq!(input.get_column_count(), architecture.input_width, "input.column_count");
         self.layouts.clear();
         self.layouts.extend(compute_layouts(architecture, &self.kernels, self.precision));
         self.is_recorded = is_recorded;
-        self.output.resize(input.row_count(), architecture.output_width);
+        self.output.set_shape(input.get_row_count(), architecture.output_width);
         self.packed.pack_weights(&self.layouts, parameters, Direction::Forward);
 
         let panel_width = self.kernels.panel_width;
         let output_range = self.get_last_layout().output.clone();
         let panel_length = self.get_panel_length();
-        let panel_count = input.row_count().div_ceil(panel_width);
+        let panel_count = input.get_row_count().div_ceil(panel_width);
         let values = self.values.reserve_slice(panel_length * if is_recorded { panel_count } else { 1 });
         for panel_index in 0..panel_count {
-            let rows = panel_index * panel_width..input.row_count().min((panel_index + 1) * panel_width);
+            let rows = panel_index * panel_width..input.get_row_count().min((panel_index + 1) * panel_width);
             let panel = &mut values[if is_recorded { panel_index * panel_length } else { 0 }..][..panel_length];
-            (self.kernels.load_panel)(input.row_range(rows.clone()), &mut panel[self.layouts[0].input.clone()]);
+            (self.kernels.load_panel)(input.get_row_range(rows.clone()), &mut panel[self.layouts[0].input.clone()]);
             for (layer_index, layout) in self.layouts.iter().enumerate() {
                 let layer = layout.layer;
                 let floor = if layer.activation == Activation::Relu { 0.0 } else { f32::NEG_INFINITY };
                 let (input, output) = split_panel(panel, &layout.input, &layout.output);
-                let epilogue = Epilogue::Bias { biases: &parameters[layer.bias_range()], floor };
-                let weights = &parameters[layer.weight_range()];
+                let epilogue = Epilogue::Bias { biases: &parameters[layer.get_bias_range()], floor };
+                let weights = &parameters[layer.get_weight_range()];
                 let product =
                     Product { weights, row_stride: layer.input_width, term_stride: 1, input, output, epilogue };
                 match &layout.bf16 {
@@ -50,7 +50,7 @@ impl Tape {
                     Activation::Silu => (self.kernels.apply_silu)(values, is_recorded.then_some(derivatives)),
                 }
             }
-            (self.kernels.store_panel)(&panel[output_range.clone()], self.output.row_range_mut(rows));
+            (self.kernels.store_panel)(&panel[output_range.clone()], self.output.get_row_range_mut(rows));
         }
         &self.output
     }

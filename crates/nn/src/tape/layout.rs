@@ -30,7 +30,7 @@ pub fn compute_layouts(
     let Kernels { panel_width, bf16, .. } = *kernels;
     let mut input = 0..architecture.input_width * panel_width;
     let mut end = input.end;
-    architecture.layers().enumerate().map(move |(index, layer)| {
+    architecture.iterate_layers().enumerate().map(move |(index, layer)| {
         let length = layer.output_width * panel_width;
         let output = end..end + length;
         let is_smooth = matches!(layer.activation, Activation::Tanh | Activation::Silu);

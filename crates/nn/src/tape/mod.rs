@@ -63,11 +63,11 @@ impl Tape {
     }
 
     /// The output of the last `forward` or `predict` call.
-    pub fn output(&self) -> &Matrix {
+    pub fn get_output(&self) -> &Matrix {
         &self.output
     }
 
-    /// Returns [`Self::output`] without a copy.
+    /// Returns [`Self::get_output`] without a copy.
     pub fn into_output(self) -> Matrix {
         self.output
     }

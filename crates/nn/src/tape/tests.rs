@@ -20,8 +20,8 @@ fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
 }
 
 fn evaluate_reference(architecture: &Architecture, parameters: &[f64], input: &[f64]) -> Vec<f64> {
-    architecture.layers().fold(input.to_vec(), |input, layer| {
-        let (weights, biases) = (&parameters[layer.weight_range()], &parameters[layer.bias_range()]);
+    architecture.iterate_layers().fold(input.to_vec(), |input, layer| {
+        let (weights, biases) = (&parameters[layer.get_weight_range()], &parameters[layer.get_bias_range()]);
         let output: Vec<f64> = (0..layer.output_width)
             .map(|row| biases[row] + compute_dot_product(&weights[row * input.len()..], &input))
             .collect();
@@ -67,7 +67,7 @@ impl Case {
     fn new(architecture: &Architecture, row_count: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(row_count as u64);
         let mut network = Mlp::new(architecture.clone(), &mut rng).unwrap();
-        network.parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
+        network.get_parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
         let mut sample_matrix = |width| Matrix::from_fn(row_count, width, |_, _| rng.random_range(-1.0..1.0));
         Self {
             network,
@@ -78,17 +78,24 @@ impl Case {
 
     /// Returns the output, the parameter gradient and the input gradient.
     fn run(&self, tape: &mut Tape) -> [Vec<f32>; 3] {
-        let output = self.network.forward(&self.input, tape).as_slice().to_vec();
+        let output = self.network.run_forward(&self.input, tape).as_slice().to_vec();
         let (mut parameter_gradient, mut input_gradient) =
-            (vec![f32::NAN; self.network.parameters().len()], Matrix::default());
-        self.network.backward(tape, &self.output_gradient, Some(&mut parameter_gradient), Some(&mut input_gradient));
+            (vec![f32::NAN; self.network.get_parameters().len()], Matrix::default());
+        self.network.run_backward(
+            tape,
+            &self.output_gradient,
+            Some(&mut parameter_gradient),
+            Some(&mut input_gradient),
+        );
         [output, parameter_gradient, input_gradient.as_slice().to_vec()]
     }
 
     fn run_reference(&self) -> [Vec<f64>; 3] {
-        let (architecture, parameters) = (self.network.architecture(), widen(self.network.parameters()));
+        let (architecture, parameters) = (self.network.get_architecture(), widen(self.network.get_parameters()));
         let (mut output, mut parameter_gradient, mut input_gradient) = (vec![], vec![0.0; parameters.len()], vec![]);
-        for (input, output_gradient) in self.input.rows().map(widen).zip(self.output_gradient.rows().map(widen)) {
+        for (input, output_gradient) in
+            self.input.iterate_rows().map(widen).zip(self.output_gradient.iterate_rows().map(widen))
+        {
             let compute_loss = |parameters: &[f64], input: &[f64]| {
                 compute_dot_product(&evaluate_reference(architecture, parameters, input), &output_gradient)
             };
@@ -140,13 +147,13 @@ fn partial_passes_equal_the_full_pass() {
     for (set, mut tape) in create_tapes(Precision::F32).chain(create_tapes(Precision::Bf16)) {
         let [output, parameter_gradient, input_gradient] = case.run(&mut tape);
         let (mut parameters_only, mut inputs_only) = (vec![0.0; parameter_gradient.len()], Matrix::default());
-        case.network.backward(&mut tape, &case.output_gradient, Some(&mut parameters_only), None);
-        case.network.backward(&mut tape, &case.output_gradient, None, Some(&mut inputs_only));
+        case.network.run_backward(&mut tape, &case.output_gradient, Some(&mut parameters_only), None);
+        case.network.run_backward(&mut tape, &case.output_gradient, None, Some(&mut inputs_only));
         assert_eq!(parameters_only, parameter_gradient, "{set:?}");
         assert_eq!(inputs_only.as_slice(), input_gradient, "{set:?}");
-        assert_eq!(case.network.predict(&case.input, &mut tape).as_slice(), output, "{set:?}");
-        let last_row = Matrix::from_slice(1, 6, case.input.row(299));
-        assert_eq!(case.network.predict(&last_row, &mut tape).as_slice(), &output[598..], "{set:?}");
+        assert_eq!(case.network.predict_output(&case.input, &mut tape).as_slice(), output, "{set:?}");
+        let last_row = Matrix::from_slice(1, 6, case.input.get_row(299));
+        assert_eq!(case.network.predict_output(&last_row, &mut tape).as_slice(), &output[598..], "{set:?}");
     }
 }
 
@@ -170,7 +177,8 @@ fn x86_forward_passes_are_bit_identical() {
     let architecture = Architecture::new(22, &[300, 64], 2).with_output_activation(Activation::Tanh);
     let case = Case::new(&architecture, 100);
     let tapes = create_tapes(Precision::F32).filter(|(set, _)| *set != InstructionSet::Portable);
-    let outputs: Vec<_> = tapes.map(|(_, mut tape)| case.network.predict(&case.input, &mut tape).clone()).collect();
+    let outputs: Vec<_> =
+        tapes.map(|(_, mut tape)| case.network.predict_output(&case.input, &mut tape).clone()).collect();
     assert!(outputs.windows(2).all(|pair| pair[0] == pair[1]));
 }
 
@@ -182,7 +190,7 @@ fn tanh_is_accurate_and_bounded() {
         (-12_000..=12_000).map(|index| index as f32 / 1000.0).chain([f32::MIN, f32::INFINITY]).collect();
     let expected: Vec<f64> = widen(&points).into_iter().map(f64::tanh).collect();
     for (set, mut tape) in create_tapes(Precision::F32) {
-        let actual = network.predict(&Matrix::from_slice(points.len(), 1, &points), &mut tape).as_slice();
+        let actual = network.predict_output(&Matrix::from_slice(points.len(), 1, &points), &mut tape).as_slice();
         assert_close(actual, &expected, 5e-7, &format!("{set:?}"));
         assert!(actual.iter().all(|value| value.abs() <= 1.0));
     }
@@ -193,7 +201,7 @@ fn nan_input_reaches_only_its_own_output() {
     let mut case = Case::new(&Architecture::new(4, &[64, 64], 1).with_output_activation(Activation::Tanh), 70);
     case.input[(3, 2)] = f32::NAN;
     for (set, mut tape) in create_tapes(Precision::F32).chain(create_tapes(Precision::Bf16)) {
-        let output = case.network.predict(&case.input, &mut tape);
+        let output = case.network.predict_output(&case.input, &mut tape);
         assert!((0..70).all(|row| output[(row, 0)].is_nan() == (row == 3)), "{set:?}");
     }
 }
@@ -202,6 +210,6 @@ fn nan_input_reaches_only_its_own_output() {
 #[should_panic(expected = "backward requires")]
 fn backward_after_predict_panics() {
     let (case, mut tape) = (Case::new(&Architecture::new(2, &[3], 1), 4), Tape::default());
-    case.network.predict(&case.input, &mut tape);
-    case.network.backward(&mut tape, &case.output_gradient, None, None);
+    case.network.predict_output(&case.input, &mut tape);
+    case.network.run_backward(&mut tape, &case.output_gradient, None, None);
 }

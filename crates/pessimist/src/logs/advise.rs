@@ -36,8 +36,9 @@ pub struct Arguments {
 pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     let site = load_site_config(arguments.config.as_deref())?;
     let (task, policy, coverage) = load_policy(arguments, &site)?;
-    let compute_action =
-        |observation: &[f32]| policy.act(&Matrix::from_slice(1, observation.len(), observation)).row(0).to_vec();
+    let compute_action = |observation: &[f32]| {
+        policy.compute_actions(&Matrix::from_slice(1, observation.len(), observation)).get_row(0).to_vec()
+    };
     let advisor = Advisor::new(&task, &site.format, &site.limits, coverage, &compute_action)?;
     let result = if arguments.live {
         write_advice(advisor.follow_stream(std::io::stdin().lock())?, &task, arguments)
@@ -69,7 +70,8 @@ fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task
         let policy = Policy::from_onnx(&std::fs::read(&policy_path)?)?;
         ensure!(
             policy.metadata.get("task_hash") == Some(&task.compute_hash())
-                && (policy.observation_count(), policy.action_count()) == (task.observations.len(), task.actions.len()),
+                && (policy.get_observation_count(), policy.get_action_count())
+                    == (task.observations.len(), task.actions.len()),
             "it was not trained for the task in {}",
             task_path.display()
         );

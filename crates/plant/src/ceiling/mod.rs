@@ -51,7 +51,7 @@ pub fn train_ceiling(settings: &CeilingSettings) -> Result<Policy> {
         .with_output_activation(Activation::Tanh);
     let mut network = Mlp::new(architecture, &mut create_rng(0, Purpose::CeilingTraining, 0))?;
     network.scale_output_layer(0.1);
-    let mut optimizer = Adam::new(network.parameters().len(), settings.learning_rate);
+    let mut optimizer = Adam::new(network.get_parameters().len(), settings.learning_rate);
     let mut tapes: Vec<Vec<Tape>> = (0..BATCHES_PER_ITERATION).map(|_| create_tapes()).collect();
     for iteration in 0..settings.iteration_count {
         let compute_batch_gradient = |(batch_index, tapes): (usize, &mut Vec<Tape>)| {
@@ -59,13 +59,13 @@ pub fn train_ceiling(settings: &CeilingSettings) -> Result<Policy> {
             compute_cost_gradient(&network, &episodes, LOOKAHEAD_STEPS, tapes)
         };
         let gradients: Vec<Vec<f32>> = tapes.par_iter_mut().enumerate().map(compute_batch_gradient).collect();
-        let mut gradient = vec![0.0; network.parameters().len()];
+        let mut gradient = vec![0.0; network.get_parameters().len()];
         gradients.iter().for_each(|batch_gradient| add_values(&mut gradient, batch_gradient));
         // A unit norm keeps one episode with an unstable loop from dominating Adam's moments.
         let norm = gradient.iter().map(|value| value * value).sum::<f32>().sqrt();
         gradient.iter_mut().for_each(|value| *value /= norm);
         optimizer.learning_rate = settings.learning_rate * (1.0 - iteration as f32 / settings.iteration_count as f32);
-        optimizer.apply_gradient(network.parameters_mut(), &gradient);
+        optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
     }
     create_policy(network)
 }
@@ -101,17 +101,17 @@ fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: u
         let snapshots: Vec<_> = (episodes.iter().zip(&states))
             .map(|(episode, state)| Snapshot::new(&episode.plant, &episode.conditions[step], *state))
             .collect();
-        for (row, snapshot) in input.rows_mut().zip(&snapshots) {
+        for (row, snapshot) in input.iterate_rows_mut().zip(&snapshots) {
             row.copy_from_slice(&compute_input(snapshot));
         }
-        let output = network.forward(&input, tape).clone();
-        let next_states = (snapshots.iter().zip(output.rows()))
+        let output = network.run_forward(&input, tape).clone();
+        let next_states = (snapshots.iter().zip(output.iterate_rows()))
             .map(|(snapshot, row)| snapshot.apply_setpoints(convert_output(snapshot, |index| row[index])).next_state)
             .collect();
         history.push((std::mem::replace(&mut states, next_states), output));
     }
 
-    let mut gradient = vec![0.0; network.parameters().len()];
+    let mut gradient = vec![0.0; network.get_parameters().len()];
     let (mut step_gradient, mut input_gradient) = (gradient.clone(), Matrix::default());
     let mut output_gradient = Matrix::zeros(episodes.len(), ACTION_COUNT);
     // For each episode, the gradient of all later costs in the state.
@@ -128,13 +128,13 @@ fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: u
             let cost = transition.avoidable_cost
                 + compute_dot_product(&flatten_state(transition.next_state), &adjoints[index]);
             adjoints[index].copy_from_slice(&cost.partials[..STATE_COUNT]);
-            output_gradient.row_mut(index).copy_from_slice(&cost.partials[STATE_COUNT..]);
+            output_gradient.get_row_mut(index).copy_from_slice(&cost.partials[STATE_COUNT..]);
             inputs.push(compute_input(&snapshot));
         }
         let parameter_gradient = (step + lookahead_steps < history.len()).then_some(&mut step_gradient[..]);
-        network.backward(&mut tapes[step], &output_gradient, parameter_gradient, Some(&mut input_gradient));
+        network.run_backward(&mut tapes[step], &output_gradient, parameter_gradient, Some(&mut input_gradient));
         add_values(&mut gradient, &step_gradient);
-        for ((adjoint, input), row) in adjoints.iter_mut().zip(&inputs).zip(input_gradient.rows()) {
+        for ((adjoint, input), row) in adjoints.iter_mut().zip(&inputs).zip(input_gradient.iterate_rows()) {
             add_values(adjoint, &compute_dot_product(input, row).partials[..STATE_COUNT]);
         }
     }
@@ -187,14 +187,14 @@ mod tests {
         let gradient = compute_cost_gradient(&network, &episodes, 0, &mut create_tapes());
         let compute_cost = |parameter_index: usize, change: f32| {
             let mut network = network.clone();
-            network.parameters_mut()[parameter_index] += change;
+            network.get_parameters_mut()[parameter_index] += change;
             let mut total_cost = 0.0;
             for episode in &episodes {
                 let (mut state, mut tape) = (episode.initial_state, Tape::default());
                 for conditions in &episode.conditions {
                     let snapshot = Snapshot::new(&episode.plant, conditions, state);
                     let input = Matrix::from_slice(1, STANDARD_OBSERVATION_COUNT, &compute_input(&snapshot));
-                    let output = network.predict(&input, &mut tape);
+                    let output = network.predict_output(&input, &mut tape);
                     let transition = snapshot.apply_setpoints(convert_output(&snapshot, |index| output[(0, index)]));
                     total_cost += f64::from(transition.avoidable_cost);
                     state = transition.next_state;
