@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::{Command, Queries};
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 
 use crate::network::{NodeReport, Transport};
 use crate::startup::{apply_initial_entries, create_membership};
-use crate::storage::{DataDirectory, Database, FaultLatch, StorageResult, run_blocking};
+use crate::storage::{DataDirectory, Database, FaultLatch, StorageResult};
 use crate::types::{Cluster, Entry, Identity, Proposal, generate_id};
 use crate::{Config, Error, LedgerView};
 
@@ -88,14 +88,10 @@ async fn check_no_leader(config: &Config) -> Result<Vec<NodeReport>, Error> {
     }
 }
 
-fn get_unix_milliseconds() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
 /// The clock orders two restores of the same backup, which know nothing of each other.
 fn create_cluster(ledger: &LedgerView, reports: &[NodeReport]) -> StorageResult<Cluster> {
     let known_epochs = reports.iter().filter_map(|report| report.cluster).map(|cluster| cluster.epoch);
-    let epoch = (known_epochs.fold(ledger.get_state()?.epoch, u64::max) + 1).max(get_unix_milliseconds() / 1000);
+    let epoch = (known_epochs.fold(ledger.get_state()?.epoch, u64::max) + 1).max(get_now_ms() / 1000);
     Ok(Cluster { id: generate_id(), epoch })
 }
 
@@ -112,7 +108,7 @@ fn create_epoch(
     let mut replicas: BTreeMap<_, _> = others.map(|peer| (generate_id(), peer.clone())).collect();
     replicas.insert(node_id, config.node.clone());
     let membership = create_membership(BTreeSet::from([node_id]), replicas);
-    let command = Command::StartEpoch { epoch: cluster.epoch, now_ms: get_unix_milliseconds() };
+    let command = Command::StartEpoch { epoch: cluster.epoch, now_ms: get_now_ms() };
     directory.create_storage(Identity { cluster, node_id }, Some(ledger), |state_machine| {
         state_machine.apply_entries(entries)?;
         let origin_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();

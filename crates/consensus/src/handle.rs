@@ -1,8 +1,9 @@
 //! The public handle of a node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use pessimist_ledger::{Command, Response};
+use pessimist_ledger::{Command, NodeId, Response};
 use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -72,6 +73,11 @@ impl Consensus {
         self.node.status.subscribe()
     }
 
+    /// Lengthens a timeout of a call to another node while the links are slow.
+    pub fn scale_timeout(&self, duration: Duration) -> Duration {
+        self.node.transport.scale_timeout(duration)
+    }
+
     /// Commits `command` through the leader, at most once, and returns when this node has applied it.
     pub async fn propose(&self, command: Command) -> Result<Response, Error> {
         let command = pessimist_ledger::encode(&command).into();
@@ -118,6 +124,14 @@ impl Consensus {
             tracing::warn!(name, cause, "cannot confirm the copies after a removal");
         }
         Ok(())
+    }
+
+    /// Asks the voter `successor` to take over. It has no effect unless this node is the leader.
+    pub async fn transfer_leadership(&self, successor: NodeId) -> Result<(), Error> {
+        self.run_in_session(|_, session| async move {
+            session.raft.trigger().transfer_leader(successor).await.map_err(Error::from_unavailable)
+        })
+        .await
     }
 
     async fn change_membership(&self, call: Call) -> Result<(), Error> {

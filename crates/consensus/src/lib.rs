@@ -8,13 +8,17 @@
 //! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
 //! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch.
 //!
-//! `supervisor` runs these steps, and repeats them after a storage fault.
+//! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
+
+// The futures of `supervisor` nest deeper than the default limit.
+#![recursion_limit = "256"]
 
 mod config;
 mod epoch;
 mod error;
 mod handle;
 mod joining;
+mod latency;
 mod membership;
 mod monitor;
 mod network;

@@ -15,6 +15,8 @@ use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
 use crate::{Config, Error, Phase, Role, Status, rules};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Also the longest election timeout. `latency` multiplies it on slow links.
+pub const LEADER_LEASE: Duration = Duration::from_millis(1200);
 const CALLER_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What the node can currently report and serve.

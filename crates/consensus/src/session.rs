@@ -83,10 +83,10 @@ impl Session {
         last_contact.elapsed()
     }
 
-    async fn wait_for_isolation(&self) {
+    async fn wait_for_isolation(&self, node: &Node) {
         loop {
             sleep(ISOLATION_CHECK_INTERVAL).await;
-            if self.update_last_contact() > ISOLATION_TIMEOUT {
+            if self.update_last_contact() > node.transport.scale_timeout(ISOLATION_TIMEOUT) {
                 return;
             }
         }
@@ -132,7 +132,7 @@ impl Session {
         };
         tokio::select! {
             result = timeout(CALL_TIMEOUT, attempts) => result.unwrap_or(Err(last_error)),
-            () = self.wait_for_isolation() => Err(Error::from_unavailable("this node has no contact with a quorum of replicas")),
+            () = self.wait_for_isolation(node) => Err(Error::from_unavailable("this node has no contact with a quorum of replicas")),
         }
     }
 

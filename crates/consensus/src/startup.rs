@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::NodeId;
+use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
 use crate::node::{Node, State};
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
-use crate::storage::{StateMachine, StorageResult, run_blocking};
+use crate::storage::{StateMachine, StorageResult};
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, generate_id};
 use crate::{Config, Peer, Phase, Role};
 

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use openraft::SnapshotPolicy;
+use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
 use crate::network::RaftClientFactory;
-use crate::node::{HEARTBEAT_INTERVAL, Node, State};
-use crate::poll::poll_nodes;
+use crate::node::{HEARTBEAT_INTERVAL, LEADER_LEASE, Node, State};
+use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
-use crate::storage::{Fault, Storage, StorageResult, run_blocking};
+use crate::storage::{Fault, Storage, StorageResult};
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, joining, monitor, recovery, startup};
+use crate::{Consensus, Phase, Status, joining, latency, monitor, recovery, startup};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
@@ -31,6 +32,8 @@ pub enum Restart {
     Discard(String),
     /// The node is neither a member nor admitted. It keeps its state, and asks again.
     Removed(Identity),
+    /// openraft reads its timeouts only when it starts.
+    TimeoutsChanged,
 }
 
 impl From<Fault> for Restart {
@@ -40,11 +43,11 @@ impl From<Fault> for Restart {
 }
 
 /// See `journal/leader-failover.md` for the timeouts. A follower campaigns after the maximum plus a random timeout.
-fn create_raft_config(may_campaign: bool) -> openraft::Config {
-    let election_timeout_max = 1_200;
+fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
+    let election_timeout_max = lease.as_millis() as u64;
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
-        election_timeout_min: 800,
+        election_timeout_min: election_timeout_max * 2 / 3,
         election_timeout_max,
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
@@ -68,12 +71,15 @@ pub async fn supervise_node(consensus: &Consensus) {
         let mut has_fence = false;
         loop {
             let Err(restart) = run_node(consensus, &mut has_fence).await;
-            // A write that failed for lack of space was never acknowledged, so the disk has forgotten nothing.
-            has_fence &= matches!(restart, Restart::Fault(Fault::DiskFull));
+            // These leave the disk with all that it acknowledged, which excludes a write that failed for lack of space.
+            has_fence &= matches!(restart, Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged);
             prepare_restart(node, restart).await;
         }
     };
-    consensus.stop_requested.run_until_cancelled(run_forever).await;
+    consensus
+        .stop_requested
+        .run_until_cancelled(futures::future::join(run_forever, latency::adapt_timeouts(node)))
+        .await;
     close_node(node, Phase::Stopped).await;
 }
 
@@ -99,6 +105,7 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
         recovery::recover_node(node, &storage).await?;
         *has_fence = true;
     }
+    let mut timeout_factor = node.transport.timeout_factor.subscribe();
     let session = Arc::new(Session::new(storage.clone(), start_raft(node, &storage).await?));
     node.replace_state(State::Running(session.clone()));
     let take_part = async {
@@ -113,6 +120,7 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
         biased;
         fault = storage.faults.wait_for_fault() => Err(fault.into()),
         restart = monitor::publish_status(node, &session) => Err(restart),
+        _ = timeout_factor.changed() => Err(Restart::TimeoutsChanged),
         result = take_part => result,
         never = monitor::manage_elections(node, &session) => Ok(never),
     }
@@ -121,7 +129,7 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
 async fn start_raft(node: &Arc<Node>, storage: &Storage) -> StorageResult<Raft> {
     let network = RaftClientFactory { node: node.clone(), cluster: storage.identity.cluster };
     let (log, state_machine) = (storage.log.clone(), storage.state_machine.clone());
-    let config = Arc::new(create_raft_config(node.may_campaign(storage)));
+    let config = Arc::new(create_raft_config(node.may_campaign(storage), node.transport.scale_timeout(LEADER_LEASE)));
     let result = Raft::new(storage.identity.node_id, config, network, log, state_machine).await;
     // Unless an I/O error was recorded, openraft found that the log and the ledger contradict each other.
     result.map_err(|error| storage.faults.wait_for_fault().now_or_never().unwrap_or(Fault::Corrupt(error.to_string())))
@@ -138,6 +146,7 @@ async fn close_node(node: &Node, phase: Phase) {
 
 async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
     match restart {
+        Restart::TimeoutsChanged => close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await,
         Restart::Removed(identity) => {
             close_node(node, Phase::Removed).await;
             wait_for_admission(node, identity).await;
@@ -150,6 +159,7 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
                 Box::pin(prepare_restart(node, Fault::Other(fault.to_string()).into())).await;
             }
         }
+        Restart::Fault(Fault::InUse) => sleep(POLL_INTERVAL).await,
         Restart::Fault(Fault::DiskFull) => {
             close_node(node, Phase::DiskFull).await;
             sleep(RETRY_DELAY).await;

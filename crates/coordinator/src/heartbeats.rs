@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pessimist_ledger::{Site, SiteActivity, SiteId, SiteProgress};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{SiteHealth, SiteReport};
 use serde::{Deserialize, Serialize};
-
-use crate::state::get_now_ms;
 
 /// Longer text from a site is cut, which bounds the table's memory.
 const MAX_TEXT_BYTES: usize = 1000;

@@ -10,6 +10,7 @@ use pessimist_ledger::{
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, UploadQuery, decode_upload_header};
 
 use crate::api::find_authorized_site;
@@ -17,7 +18,7 @@ use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::run_context::RunContext;
 use crate::scoring::create_rejection;
-use crate::state::{Coordinator, get_now_ms, propose_for, run_blocking};
+use crate::state::{Coordinator, propose_for};
 
 impl Coordinator {
     /// Takes an upload from the site that holds `certificate`. The caller has passed a read barrier.

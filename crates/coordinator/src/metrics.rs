@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use pessimist_consensus::LedgerView;
 use pessimist_ledger::{Queries, RunStatus, SiteStatus, StoreResult};
+use pessimist_protocol::runtime::get_now_ms;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -15,7 +16,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::state::{Coordinator, get_now_ms};
+use crate::state::Coordinator;
 
 /// How many of the latest runs are searched for one that succeeded.
 const RECENT_RUN_COUNT: usize = 100;
@@ -191,9 +192,7 @@ fn add_run_metrics(scrape: &mut Scrape, ledger: &LedgerView) -> StoreResult<()> 
         "1 if the last run failed",
         last_run.map(|run| f64::from(run.status == RunStatus::Failed)),
     );
-    let successful_run = runs
-        .iter()
-        .find(|run| matches!(run.status, RunStatus::Completed | RunStatus::DeadlineReached) && run.published_count > 0);
+    let successful_run = runs.iter().find(|run| run.has_succeeded());
     let success_time = convert_to_seconds(successful_run.and_then(|run| run.finished_at_ms).unwrap_or(0));
     scrape.add_gauge(
         "run_success_timestamp_seconds",

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::{Settings, UploadLayout, get_upload_layout};
 use pessimist_ledger::{Hash, Queries, RunSpec};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::RunParameters;
 use pessimist_task::{Log, LogFormat, Task, import_log, read_text_file};
 use tokio::sync::OnceCell;
 
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, run_blocking};
+use crate::state::Coordinator;
 
 pub struct RunContext {
     pub spec: RunSpec,

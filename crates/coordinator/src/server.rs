@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use pessimist_consensus::{Consensus, Peer, Role};
 use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
-use pessimist_protocol::tls::{self, TlsListener, bind_listener};
+use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::task::JoinSet;
 
 use crate::blob::BlobStore;
@@ -41,7 +41,7 @@ pub async fn run_coordinator(
     let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
     tracing::info!(name = coordinator.config.name, %address, "coordinator started");
 
-    let service = api::create_router(coordinator.clone()).into_make_service_with_connect_info::<tls::Peer>();
+    let router = api::create_router(coordinator.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(api::signal_long_polls(coordinator.clone()));
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
@@ -57,7 +57,7 @@ pub async fn run_coordinator(
     // Requests in progress are not awaited: nothing was promised for them, and clients repeat them on another node.
     let result = tokio::select! {
         () = shutdown => Ok(()),
-        result = axum::serve(listener, service) => result.context("the HTTP server failed"),
+        never = api::serve_connections(listener, router) => match never {},
         // A leader without its driver would stall the run, whereas a node that exits is replaced.
         outcome = tasks.join_next() => Err(anyhow!("a background task ended: {outcome:?}")),
     };

@@ -1,5 +1,6 @@
 //! What the tasks of one node share, and their access to the ledger.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView, Phase};
 use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
+use pessimist_protocol::runtime::convert_to_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
 use tokio::sync::watch;
 
@@ -36,6 +38,8 @@ pub struct Coordinator {
     pub ingest_buffers: BufferPool,
     pub read_buffers: BufferPool,
     pub version_blobs: RecentCache<Hash, Bytes>,
+    /// The models that were served since the last repair pass, which verifies their files.
+    pub served_models: Mutex<HashSet<Hash>>,
     /// Keyed by (epoch, run), since a restore can reuse a run number.
     pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
     pub peers: Peers,
@@ -45,21 +49,9 @@ pub struct Coordinator {
     pub scorer: Scorer,
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
+    /// The last (run, round) in which this node passed the leadership on, and how often it did.
+    pub handovers: Mutex<((u64, u64), u32)>,
     pub metrics: Metrics,
-}
-
-/// Returns the Unix time in milliseconds.
-pub fn get_now_ms() -> u64 {
-    convert_to_ms(jiff::Timestamp::now())
-}
-
-pub fn convert_to_ms(timestamp: jiff::Timestamp) -> u64 {
-    timestamp.as_millisecond().max(0) as u64
-}
-
-/// Runs blocking or CPU-bound work outside the async workers. A panic becomes an error.
-pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(operation).await?
 }
 
 /// Proposes a command and unwraps the `Response` variant that it is documented to return.
@@ -96,10 +88,12 @@ impl Coordinator {
             ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
             read_buffers: BufferPool::new(READ_BUDGET_BYTES),
             version_blobs: RecentCache::new(6),
+            served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
             heartbeats: Heartbeats::default(),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
+            handovers: Mutex::default(),
             metrics: Metrics::default(),
         })
     }

@@ -149,6 +149,14 @@ pub enum Command {
         force: bool,
         now_ms: u64,
     },
+
+    /// Rejects an upload that cannot be scored, so that it no longer counts toward the open round's quorum. Does
+    /// nothing if the upload is sealed or resolved.
+    RejectUpload {
+        site: SiteId,
+        round: u64,
+        rejection: Rejection,
+    },
 }
 
 /// A candidate that passed the gate. `used` and `rejected` must partition the sealed uploads.

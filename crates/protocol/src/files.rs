@@ -1,4 +1,4 @@
-//! Atomic file replacement.
+//! Durable file operations.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
@@ -18,7 +18,12 @@ pub fn write_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<(
         file.write_all(contents)?;
         file.as_file().sync_data()?;
         file.persist(path)?;
-        File::open(directory)?.sync_all()
+        sync_directory(directory)
     };
     write().map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))
+}
+
+/// Makes the creation, renaming and deletion of the entries of `directory` durable.
+pub fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
 }

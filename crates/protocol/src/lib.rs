@@ -5,6 +5,7 @@
 mod client;
 pub mod files;
 pub mod pki;
+pub mod runtime;
 pub mod tls;
 pub mod wire;
 

@@ -23,6 +23,9 @@ use tokio_rustls::server::TlsStream;
 use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Closes the connection of a peer that takes no byte of a response for this long.
+#[cfg(target_os = "linux")]
+const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 const ALERT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
@@ -184,6 +187,8 @@ async fn authenticate_peer(
     // Without keepalive, the connection of a site that lost power would stay open forever.
     let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
     socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok()?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT)).ok()?;
     match tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
         Ok(stream) => {
             let certificate = CertificateInfo::from_der(stream.get_ref().1.peer_certificates()?.first()?).ok()?;

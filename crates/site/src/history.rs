@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use pessimist_protocol::files::sync_directory;
 use pessimist_protocol::pki::Credentials;
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +89,7 @@ impl HistoryWriter {
         let mut writer = Self { file: Arc::new(file), length };
         if length == 0 {
             writer.append_lines(&[Header::new(credentials)])?;
-            File::open(data_directory)?.sync_all()?;
+            sync_directory(data_directory)?;
         }
         Ok(writer)
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Release};
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, sync_directory, write_atomically};
 
 const MAGIC: &[u8; 8] = b"PSMSITE1";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
@@ -73,7 +73,7 @@ impl Storage {
             let is_new = !path.exists();
             write_file(&path)
                 .and_then(|file| file.sync_data())
-                .and_then(|()| if is_new { File::open(&self.directory)?.sync_all() } else { Ok(()) })
+                .and_then(|()| if is_new { sync_directory(&self.directory) } else { Ok(()) })
         } else {
             let temporary_path = path.with_extension("tmp");
             write_file(&temporary_path).and_then(|_| fs::rename(&temporary_path, &path))

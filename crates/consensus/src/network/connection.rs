@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
+use pessimist_protocol::runtime::run_blocking;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
@@ -15,7 +16,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use crate::Error;
-use crate::storage::{Fault, LedgerView, Row, StagedLedger, run_blocking};
+use crate::storage::{Fault, LedgerView, Row, StagedLedger, StorageResult};
 
 const PROTOCOL_VERSION: u8 = 1;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -60,7 +61,7 @@ impl Connection {
             };
             view.visit_chunks(send_chunk)?;
             send_chunk(Vec::new());
-            Ok(())
+            StorageResult::Ok(())
         });
         let send_chunks = async move {
             while let Some(message) = receiver.recv().await {

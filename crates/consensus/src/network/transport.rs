@@ -11,6 +11,7 @@ use pessimist_ledger::NodeId;
 use pessimist_protocol::pki::{Credentials, NODE_SERVER_NAME};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -29,6 +30,8 @@ const TRANSFER_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transport {
+    /// The factor on the timeouts of calls and of Raft, which `latency` sets.
+    pub timeout_factor: watch::Sender<u32>,
     connector: TlsConnector,
     own_address: Option<String>,
     idle_connections: Mutex<HashMap<String, Vec<(Instant, Connection)>>>,
@@ -42,6 +45,7 @@ pub struct Transport {
 impl Transport {
     pub fn new(credentials: &Credentials, own_address: Option<String>) -> Self {
         Self {
+            timeout_factor: watch::Sender::new(1),
             own_address,
             connector: Arc::new(pessimist_protocol::tls::create_client_config(credentials)).into(),
             idle_connections: Mutex::default(),
@@ -49,6 +53,10 @@ impl Transport {
             #[cfg(test)]
             faults: Default::default(),
         }
+    }
+
+    pub fn scale_timeout(&self, duration: Duration) -> Duration {
+        duration.saturating_mul(*self.timeout_factor.borrow())
     }
 
     pub fn record_address(&self, id: NodeId, peer: &Peer) {
@@ -66,6 +74,8 @@ impl Transport {
                 return Ok(connection);
             }
         }
+        #[cfg(test)]
+        self.faults.wait_for_round_trips(2).await;
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let server_name = NODE_SERVER_NAME.try_into().expect("the constant is a DNS name");
@@ -114,13 +124,19 @@ impl Transport {
         call: Call,
         duration: Duration,
     ) -> Result<T, Error> {
-        let result = self.send_request(address, &Request::Call { target, call }, duration).await;
+        let result = self.send_request(address, &Request::Call { target, call }, self.scale_timeout(duration)).await;
         result.map_err(|error| describe_error(address, &error))?
     }
 
     pub async fn fetch_report(&self, address: &str) -> io::Result<NodeReport> {
-        let reply = self.send_request::<NodeReport>(address, &Request::GetReport, REPORT_TIMEOUT).await?;
+        let reply =
+            self.send_request::<NodeReport>(address, &Request::GetReport, self.scale_timeout(REPORT_TIMEOUT)).await?;
         reply.inspect(|report| self.record_address(report.node_id, &report.peer)).map_err(io::Error::other)
+    }
+
+    /// Tells whether the node answers within `duration`, which is not scaled.
+    pub async fn send_probe(&self, address: &str, duration: Duration) -> bool {
+        self.send_request::<NodeReport>(address, &Request::GetReport, duration).await.is_ok()
     }
 
     async fn start_transfer(&self, address: &str, request: &Request, duration: Duration) -> Result<Connection, Error> {
@@ -138,7 +154,7 @@ impl Transport {
         view: LedgerView,
     ) -> Result<SnapshotResponse<TypeConfig>, Error> {
         let request = Request::InstallSnapshot { target, vote, meta };
-        let mut connection = self.start_transfer(address, &request, TRANSFER_START_TIMEOUT).await?;
+        let mut connection = self.start_transfer(address, &request, self.scale_timeout(TRANSFER_START_TIMEOUT)).await?;
         connection.send_ledger(view).await?;
         let reply = timeout(TRANSFER_REPLY_TIMEOUT, connection.receive_message()).await;
         reply.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| describe_error(address, &error))?

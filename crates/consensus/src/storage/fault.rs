@@ -15,6 +15,9 @@ pub enum Fault {
     /// A failure that every replica could have, such as a command that this build cannot decode, must be `Other`.
     #[error("the Raft state is corrupt: {0}")]
     Corrupt(String),
+    /// A call that began before the storage was closed still holds it.
+    #[error("the storage is still open")]
+    InUse,
     /// The node reopens its storage, which verifies all checksums.
     #[error("{0}")]
     Other(String),
@@ -34,10 +37,17 @@ impl From<io::Error> for Fault {
     }
 }
 
+impl From<tokio::task::JoinError> for Fault {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Other(error.to_string())
+    }
+}
+
 impl From<redb::Error> for Fault {
     fn from(error: redb::Error) -> Self {
         match error {
             redb::Error::Io(error) => error.into(),
+            redb::Error::DatabaseAlreadyOpen => Self::InUse,
             redb::Error::Corrupted(cause) => Self::Corrupt(cause),
             error => Self::Other(error.to_string()),
         }
@@ -89,11 +99,4 @@ impl FaultLatch {
         let first_fault = receiver.wait_for(Option::is_some).await.expect("self holds the sender");
         first_fault.clone().expect("the predicate held")
     }
-}
-
-/// Runs disk I/O off the Raft thread.
-pub async fn run_blocking<T: Send + 'static>(
-    function: impl FnOnce() -> StorageResult<T> + Send + 'static,
-) -> StorageResult<T> {
-    tokio::task::spawn_blocking(function).await.unwrap_or_else(|error| Err(Fault::Other(error.to_string())))
 }

@@ -14,8 +14,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
+use pessimist_protocol::files::sync_directory;
 
-pub use self::fault::{Fault, FaultLatch, StorageResult, run_blocking};
+pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::LogStore;
 pub use self::state_machine::{Snapshot, SnapshotData, StagedLedger, StateMachine};
 pub use self::table::{Database, Row};
@@ -131,7 +132,7 @@ fn remove_directory(path: &Path) -> StorageResult<()> {
 }
 
 fn sync_parent_directory(path: &Path) -> StorageResult<()> {
-    Ok(File::open(path.parent().expect("path is inside a directory"))?.sync_all()?)
+    Ok(sync_directory(path.parent().expect("path is inside a directory"))?)
 }
 
 #[derive(Clone)]

@@ -11,11 +11,12 @@ use futures::{Stream, StreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
+use pessimist_protocol::runtime::run_blocking;
 use redb::Durability;
 use serde_bytes::ByteBuf;
 use tempfile::TempPath;
 
-use super::fault::{FaultLatch, StorageResult, run_blocking};
+use super::fault::{FaultLatch, StorageResult};
 use super::table::{Database, Row, put_row};
 use super::view::{LedgerView, LedgerWriter};
 use super::{TEMPORARY_PREFIX, sync_parent_directory};

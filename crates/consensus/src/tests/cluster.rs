@@ -174,6 +174,12 @@ impl TestCluster {
         }
     }
 
+    pub fn set_round_trip(&self, duration: Duration) {
+        for consensus in self.nodes.iter().flatten() {
+            consensus.node.transport.faults.round_trip.send_replace(duration);
+        }
+    }
+
     pub fn heal_network(&self) {
         for consensus in self.nodes.iter().flatten() {
             consensus.node.transport.faults.blocked_requests.send_replace(BTreeSet::new());

@@ -8,6 +8,7 @@ mod recovery;
 mod replication;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tokio::sync::watch;
 
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 pub struct NetworkFaults {
     blocked_requests: watch::Sender<BTreeSet<String>>,
     blocked_replies: watch::Sender<BTreeSet<String>>,
+    round_trip: watch::Sender<Duration>,
 }
 
 impl NetworkFaults {
@@ -23,7 +25,15 @@ impl NetworkFaults {
         self.blocked_requests.subscribe().wait_for(|blocked| !blocked.contains(address)).await.unwrap();
     }
 
+    pub async fn wait_for_round_trips(&self, count: u32) {
+        let duration = *self.round_trip.borrow() * count;
+        if !duration.is_zero() {
+            tokio::time::sleep(duration).await;
+        }
+    }
+
     pub async fn wait_until_reply_passes(&self, address: &str) {
+        self.wait_for_round_trips(1).await;
         self.blocked_replies.subscribe().wait_for(|blocked| !blocked.contains(address)).await.unwrap();
     }
 }

@@ -8,6 +8,7 @@ use pessimist_protocol::pki;
 
 use super::cluster::{TestCluster, read_sites, register_site};
 use crate::network::{Call, Transport};
+use crate::node::LEADER_LEASE;
 use crate::supervisor::{CHECKPOINT_ENTRY_COUNT, RETAINED_ENTRY_COUNT};
 use crate::types::{Cluster, Identity, Proposal};
 use crate::{Consensus, Error};
@@ -74,6 +75,24 @@ async fn leader_that_cannot_receive_is_replaced() {
     cluster.commit_site(order[1], "site").await;
     cluster.heal_network();
     cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+#[tokio::test]
+async fn majority_on_links_slower_than_the_lease_elects_a_leader_and_later_regains_its_timeouts() {
+    let cluster = TestCluster::start(5).await;
+    cluster.commit_site(0, "before").await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.set_round_trip(Duration::from_millis(1500));
+    order[..2].iter().for_each(|&index| cluster.isolate_node(index));
+    cluster.commit_site(order[2], "during").await;
+    assert_eq!(cluster.read_sites(order[3]).await.len(), 2);
+
+    cluster.set_round_trip(Duration::ZERO);
+    cluster.heal_network();
+    let is_unscaled = |node: &Consensus| node.scale_timeout(LEADER_LEASE) == LEADER_LEASE;
+    let are_all_unscaled = async || cluster.nodes.iter().flatten().all(is_unscaled).then_some(());
+    cluster.wait_until("the usual timeouts return", are_all_unscaled).await;
+    cluster.assert_sites_everywhere(&["before", "during"]).await;
 }
 
 #[tokio::test]

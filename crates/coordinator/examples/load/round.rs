@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use pessimist_ledger::{Receipt, RejectionReason, Round, SiteProgress, UploadStatus};
 use pessimist_protocol::Client;
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, PollRequest};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
@@ -75,7 +76,7 @@ pub async fn measure_round(
     // By then every site has its connection, and the leader has its heartbeat.
     let mut start_delay = Duration::from_secs(1);
     if let Some(start_at_ms) = start_at_ms {
-        let delay_ms = start_at_ms.checked_sub(jiff::Timestamp::now().as_millisecond() as u64);
+        let delay_ms = start_at_ms.checked_sub(get_now_ms());
         start_delay = Duration::from_millis(delay_ms.context("training took longer than --preparation-seconds")?);
     }
     let (first_term, leader) = (get_term(operator).await?, operator.get_status().await?.leader);

@@ -8,6 +8,7 @@ use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
+use pessimist_protocol::runtime::{convert_to_ms, get_now_ms};
 use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, TokenReply, TokenRequest};
 use utoipa_axum::routes;
 
@@ -15,7 +16,7 @@ use super::access::{OperatorCaller, RenewalCaller, TokenCaller};
 use super::poll::list_addresses;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, convert_to_ms, get_now_ms};
+use crate::state::Coordinator;
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(create_token)).routes(routes!(enrol_site)).routes(routes!(renew_certificate))

@@ -11,6 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role};
 use pessimist_ledger::{Queries, RoundTiming, export_ledger};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
 use tokio::io::AsyncSeekExt;
 use tokio_util::io::ReaderStream;
@@ -19,7 +20,6 @@ use utoipa_axum::routes;
 use super::access::{MonitoringCaller, OperatorCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::run_blocking;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -69,7 +69,7 @@ async fn check_readiness(State(coordinator): CoordinatorState) -> Result<StatusC
     responses((status = OK, description = "OpenMetrics text", body = String, content_type = "application/openmetrics-text")),
 )]
 async fn get_metrics(State(coordinator): CoordinatorState, _: MonitoringCaller) -> Result<impl IntoResponse> {
-    let text = run_blocking(move || Ok(coordinator.encode_metrics())).await?;
+    let text = run_blocking(move || Ok::<_, Error>(coordinator.encode_metrics())).await?;
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
@@ -121,7 +121,7 @@ async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller
     let file = run_blocking(move || {
         let file = tempfile::tempfile_in(&coordinator.config.data_directory)?;
         coordinator.read_ledger(|ledger| Ok(export_ledger(ledger, &file)))??;
-        Ok(file)
+        Ok::<_, Error>(file)
     });
     let mut file = tokio::fs::File::from_std(file.await?);
     file.seek(io::SeekFrom::Start(0)).await?;

@@ -15,6 +15,7 @@ use pessimist_ledger::{Hash, Queries};
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
+use crate::driver::TrialRequest;
 use crate::error::Result;
 use crate::peers::{CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
@@ -26,6 +27,7 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_versions))
         .route("/v1/internal/scores", post(compute_scores))
+        .route("/v1/internal/trial", post(run_trial))
 }
 
 async fn answer_ping(
@@ -86,4 +88,12 @@ async fn compute_scores(
         Ok(scores) => scores.into_response(),
         Err(rejection) => (StatusCode::ACCEPTED, Json(rejection)).into_response(),
     })
+}
+
+async fn run_trial(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Json(request): Json<TrialRequest>,
+) -> Result<Json<f64>> {
+    coordinator.run_trial(request).await.map(Json)
 }

@@ -3,6 +3,7 @@
 mod access;
 mod certificates;
 mod cluster;
+mod connections;
 mod internal;
 mod middleware;
 mod openapi;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 pub use access::find_authorized_site;
 use axum::Router;
 use axum::extract::State;
+pub use connections::serve_connections;
 use pessimist_protocol::wire::MAX_PAGE_SIZE;
 pub use poll::signal_long_polls;
 use utoipa_axum::router::OpenApiRouter;

@@ -4,13 +4,14 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Queries, Release};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{HoldRequest, PageQuery, ReleaseRequest};
 use utoipa_axum::routes;
 
 use super::access::OperatorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::Result;
-use crate::state::{get_now_ms, propose_for};
+use crate::state::propose_for;
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(list_releases, release_version)).routes(routes!(set_release_hold))

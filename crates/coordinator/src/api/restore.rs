@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteHistory, Version};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList};
 use utoipa_axum::routes;
 
@@ -12,7 +13,7 @@ use super::access::{OperatorCaller, SiteCaller};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, get_now_ms};
+use crate::state::Coordinator;
 
 /// A site supplies the manifest that states a model's size, so that size needs a bound of its own.
 const MAX_MODEL_BYTES: u64 = 256 << 20;

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
 
@@ -11,7 +12,7 @@ use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
 use crate::run_context::create_run_spec;
-use crate::state::{get_now_ms, propose_for};
+use crate::state::propose_for;
 
 pub fn create_routes() -> Routes {
     Routes::new()

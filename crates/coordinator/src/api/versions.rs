@@ -7,6 +7,7 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{MergedUpload, Queries, Version};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{DownloadQuery, ErrorCode, ManifestList, PageQuery};
 use utoipa_axum::routes;
 
@@ -14,7 +15,7 @@ use super::access::ReadCaller;
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, run_blocking};
+use crate::state::Coordinator;
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -30,6 +31,7 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
     let hash = coordinator.get_version(version)?.manifest.model_hash;
     let model = coordinator.read_ledger(|ledger| ledger.get_blob(hash))?;
     model.ok_or_else(|| Error::from_missing_item(format!("since a restore, the model of version {version}")))?;
+    coordinator.served_models.lock().insert(hash);
     coordinator.load_version_blob(hash).await
 }
 

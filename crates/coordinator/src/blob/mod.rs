@@ -66,9 +66,8 @@ impl From<io::Error> for BlobError {
     }
 }
 
-/// Runs file I/O on tokio's blocking pool.
-async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> Result<T, BlobError> + Send + 'static,
-) -> Result<T, BlobError> {
-    tokio::task::spawn_blocking(operation).await.map_err(io::Error::from)?
+impl From<tokio::task::JoinError> for BlobError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Io(error.into())
+    }
 }

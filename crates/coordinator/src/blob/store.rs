@@ -10,11 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_ledger::Hash;
+use pessimist_protocol::files::sync_directory;
+use pessimist_protocol::runtime::run_blocking;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
 use super::writer::BLOCK_BYTES;
-use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob, run_blocking};
+use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob};
 
 /// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
 const MAX_WRITER_COUNT: usize = 8;
@@ -140,7 +142,7 @@ impl BlobStore {
     /// Reads a whole blob and checks its hash.
     pub async fn read_blob(&self, key: BlobKey, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
         let store = self.clone();
-        let size_bytes = run_blocking(move || Ok(store.open_file(key)?.metadata()?.len())).await?;
+        let size_bytes = run_blocking(move || Ok::<_, BlobError>(store.open_file(key)?.metadata()?.len())).await?;
         let mut buffer = pool.acquire_buffer(size_bytes).await;
         let store = self.clone();
         run_blocking(move || {
@@ -201,8 +203,4 @@ impl BlobStore {
         self.0.corrupt_count.fetch_add(1, Ordering::Release);
         Err(BlobError::NotFound(key.hash))
     }
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }

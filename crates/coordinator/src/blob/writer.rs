@@ -3,20 +3,17 @@
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use pessimist_ledger::Hash;
+use pessimist_protocol::runtime::run_blocking;
 use tempfile::NamedTempFile;
 
-use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob, run_blocking};
+use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};
 
 /// BLAKE3 is 3.6 times slower on TLS-record-sized updates than on blocks of this size.
 pub(super) const BLOCK_BYTES: usize = 256 << 10;
-
-/// A body that delivers no byte for this long is abandoned. The client can resume it.
-const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An incomplete blob. Dropping it deletes its file.
 pub struct BlobWriter {
@@ -74,7 +71,7 @@ impl BlobWriter {
         Ok(())
     }
 
-    /// Appends `body` until it ends, fails, stalls or `interruption` completes. After `Incomplete`, the writer can
+    /// Appends `body` until it ends, fails or `interruption` completes. After `Incomplete`, the writer can
     /// take another body that starts at its offset.
     pub async fn append_body<E>(
         &mut self,
@@ -82,7 +79,7 @@ impl BlobWriter {
         interruption: impl Future<Output = ()>,
     ) -> Result<(), BlobError> {
         let mut body = std::pin::pin!(body.take_until(interruption));
-        while let Ok(Some(Ok(chunk))) = tokio::time::timeout(BODY_IDLE_TIMEOUT, body.next()).await {
+        while let Some(Ok(chunk)) = body.next().await {
             self.append_chunk(chunk).await?;
         }
         if self.offset < self.size_bytes {
@@ -99,7 +96,7 @@ impl BlobWriter {
             output.hasher.update(&block);
             output.file.write_all(&block)?;
             block.clear();
-            Ok((Some(output), block))
+            Ok::<_, BlobError>((Some(output), block))
         };
         (self.output, self.block) = run_blocking(write_block).await?;
         Ok(())

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Baselines, Command};
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::DriverPhase;
 
 use super::Driver;
 use crate::error::{Error, Result};
-use crate::state::{get_now_ms, run_blocking};
+use crate::run_context::RunContext;
 
 /// Without baselines no round can be gated, so the run fails after this many failed checks in a row.
 const MAX_CHECK_ATTEMPT_COUNT: usize = 3;
@@ -21,14 +22,9 @@ impl Driver {
     pub(super) async fn create_initial_version(&self, run: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
         let context = self.coordinator.get_run_context(run).await?;
-        let (reference, check) = (context.get_reference_log().await?, context.get_reference_check().await?);
-        let bytes = run_blocking(move || {
-            let model = GlobalModel::create_initial(&context.task, reference.log.as_ref(), &context.settings);
-            Ok(Bytes::from(model.map_err(Error::from_invalid_input)?.to_bytes()))
-        })
-        .await?;
+        let (check, bytes) = (context.get_reference_check().await?, create_initial_model(context).await?);
         let (model, score) =
-            tokio::try_join!(self.coordinator.store_version_blob(bytes.clone()), score_model(&check, bytes))?;
+            tokio::try_join!(self.coordinator.store_version_blob(bytes.clone()), score_with_retries(&check, bytes))?;
         Ok(Command::PublishInitialVersion {
             run,
             model,
@@ -49,17 +45,28 @@ impl Driver {
 
     async fn score_version(&self, check: &Arc<ReferenceCheck>, version: u64) -> Result<f64> {
         let model_hash = self.coordinator.get_version(version)?.manifest.model_hash;
-        score_model(check, self.coordinator.load_version_blob(model_hash).await?).await
+        score_with_retries(check, self.coordinator.load_version_blob(model_hash).await?).await
     }
 }
 
-async fn score_model(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {
+pub(super) async fn create_initial_model(context: Arc<RunContext>) -> Result<Bytes> {
+    let reference = context.get_reference_log().await?;
+    run_blocking(move || {
+        let model = GlobalModel::create_initial(&context.task, reference.log.as_ref(), &context.settings);
+        Ok(model.map_err(Error::from_invalid_input)?.to_bytes().into())
+    })
+    .await
+}
+
+pub(super) async fn score_model(check: Arc<ReferenceCheck>, model: Bytes) -> anyhow::Result<f64> {
+    run_blocking(move || check.score_policy(&GlobalModel::from_bytes(&model)?.get_policy())).await
+}
+
+async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {
     let mut attempt_count = 0;
     loop {
-        let (check, model) = (check.clone(), model.clone());
-        let score_policy = move || check.score_policy(&GlobalModel::from_bytes(&model)?.get_policy());
         attempt_count += 1;
-        match tokio::task::spawn_blocking(score_policy).await.unwrap_or_else(|panic| Err(panic.into())) {
+        match score_model(check.clone(), model.clone()).await {
             Ok(score) => return Ok(score),
             Err(error) if attempt_count == MAX_CHECK_ATTEMPT_COUNT => {
                 return Err(Error::from_invalid_input(

@@ -11,12 +11,12 @@ use pessimist_ledger::{
     check_gate,
 };
 use pessimist_nn::Policy;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
-use tokio::task::spawn_blocking;
 
-use super::Driver;
+use super::baselines::score_model;
+use super::{Driver, TrialRequest};
 use crate::error::{Error, Result};
-use crate::state::get_now_ms;
 
 /// A sealed round's uploads, split by whether they could be scored.
 #[derive(Default)]
@@ -56,7 +56,7 @@ impl Driver {
         let sites: Vec<SiteId> = usable.iter().map(|(receipt, _)| receipt.site.clone()).collect();
         let job = (collector.round_scores.clone(), round.clone(), check.clone());
         let merge_job = move || merge_uploads(&job.0.probes, &usable, &job.1, context.spec.round_count, &job.2);
-        let candidate = match spawn_blocking(merge_job).await.unwrap_or_else(|panic| Err(panic.into())) {
+        let candidate = match run_blocking(merge_job).await {
             Ok(candidate) => candidate,
             Err(error) => return Ok(refuse_round(RefusalReason::MergeFailed, format!("{error:#}"), None)),
         };
@@ -65,15 +65,20 @@ impl Driver {
         // The blobs are stored during the check. Those of a refused candidate are never served, and are swept.
         self.set_phase(DriverPhase::Checking);
         let model_bytes = Bytes::from(candidate.model.to_bytes());
+        let model_hash = Hash::compute(&model_bytes);
         let (score, model, merge_state) = tokio::join!(
-            self.score_candidate(&check, Hash::compute(&model_bytes), candidate.model.get_policy()),
+            self.score_candidate(&check, model_hash, model_bytes.clone()),
             coordinator.store_version_blob(model_bytes),
             coordinator.store_version_blob(candidate.merge_state.to_bytes().into()),
         );
         coordinator.metrics.record_phase("checking", start);
         let score = match score? {
             Ok(score) => score,
-            Err(error) => return Ok(refuse_round(RefusalReason::CheckFailed, format!("{error:#}"), None)),
+            Err(error) => {
+                let detail = format!("{error:#}");
+                self.try_handover(TrialRequest { run: round.run, model_hash: Some(model_hash) }, &detail).await?;
+                return Ok(refuse_round(RefusalReason::CheckFailed, detail, None));
+            }
         };
         let baselines = coordinator.read_ledger(|ledger| ledger.get_run(round.run))?.and_then(|run| run.baselines);
         let baselines = baselines.ok_or_else(|| Error::new(ErrorCode::Conflict, "the run has no baselines"))?;
@@ -107,15 +112,14 @@ impl Driver {
         &self,
         check: &Arc<ReferenceCheck>,
         model_hash: Hash,
-        policy: Policy,
+        model: Bytes,
     ) -> Result<anyhow::Result<f64>> {
         if let Some(score) =
             self.coordinator.read_ledger(|ledger| ledger.get_cached_score(check.get_id(), model_hash))?
         {
             return Ok(Ok(score));
         }
-        let check = check.clone();
-        Ok(spawn_blocking(move || check.score_policy(&policy)).await.unwrap_or_else(|panic| Err(panic.into())))
+        Ok(score_model(check.clone(), model).await)
     }
 }
 

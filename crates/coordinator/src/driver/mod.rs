@@ -4,18 +4,23 @@
 //! therefore continues in any phase, and a deposed one can only propose commands that are valid or refused.
 
 mod baselines;
+mod handover;
 mod merge;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{Action, Command, Planner, PlannerInput, Queries, Response, Round, RoundStatus, RunStatus};
+use pessimist_ledger::{
+    Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus, RunStatus,
+};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
+pub use self::handover::TrialRequest;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
 use crate::scoring::ScoreCollector;
-use crate::state::{Coordinator, get_now_ms, wait_for_change};
+use crate::state::{Coordinator, wait_for_change};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -72,6 +77,9 @@ impl Driver {
         match (result, active_run) {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
+                if error.get_code() == ErrorCode::InvalidRequest {
+                    self.try_handover(TrialRequest { run, model_hash: None }, &error.to_string()).await?;
+                }
                 let detail = Some(format!("on node {}: {error}", self.coordinator.config.name));
                 self.commit_command(Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() })
                     .await
@@ -109,6 +117,7 @@ impl Driver {
                     tokio::time::timeout(delay, wait_for_change(&mut status)).await.ok();
                     Ok(None)
                 }
+                Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await.map(Some),
                 Action::Propose(command) => Ok(Some(command)),
                 Action::CreateInitialVersion { run } => self.create_initial_version(run).await.map(Some),
                 Action::ScoreBaselines { run, previous, best } => {
@@ -165,6 +174,22 @@ impl Driver {
         record.ok_or_else(|| Error::from_missing_item(format!("round {round}")))
     }
 
+    fn list_round_receipts(&self, round: u64) -> Result<Vec<Receipt>> {
+        let mut receipts = self.coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?;
+        receipts.retain(|receipt| receipt.target_round <= round);
+        Ok(receipts)
+    }
+
+    /// Seals only a quorum of scored uploads. Otherwise one site's unusable upload could get every round refused.
+    async fn prepare_seal(&self, round: u64) -> Result<Command> {
+        self.set_phase(DriverPhase::Scoring);
+        let (record, receipts) = (self.get_round(round)?, self.list_round_receipts(round)?);
+        Ok(match self.get_collector(&record).await?.find_unusable_upload(receipts, record.quorum_size as usize).await {
+            Some((Receipt { site, round, .. }, rejection)) => Command::RejectUpload { site, round, rejection },
+            None => Command::SealRound { round, now_ms: get_now_ms() },
+        })
+    }
+
     /// Requests each upload's scores as soon as it is committed. The merge requests whatever this has missed.
     async fn score_arrivals(&self) {
         let mut status = self.coordinator.consensus.watch_status();
@@ -182,9 +207,8 @@ impl Driver {
         };
         let collector = self.get_collector(&self.get_round(round)?).await?;
         let start = Instant::now();
-        let receipts = self.coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?;
-        for receipt in receipts.iter().filter(|receipt| receipt.target_round <= round) {
-            drop(collector.request_scores(receipt));
+        for receipt in self.list_round_receipts(round)? {
+            drop(collector.request_scores(&receipt));
         }
         // The scan is linear in the roster. The pause keeps it under 5% of a core, however many uploads arrive.
         tokio::time::sleep(start.elapsed().min(Duration::from_millis(5)) * 20).await;

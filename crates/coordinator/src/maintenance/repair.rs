@@ -10,12 +10,13 @@ use std::time::Duration;
 use futures::future::Either;
 use futures::{StreamExt, stream};
 use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, count_required_copies};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::peers::{collect_successes, compute_hedge_delay};
-use crate::state::{Coordinator, run_blocking};
+use crate::state::Coordinator;
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 /// How often every version blob is read and checked against its hash.
@@ -136,7 +137,7 @@ pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Fetches each new version as it is published, and replaces files that a read has found corrupt.
+/// Fetches each new version as it is published, and replaces corrupt or missing files that were read or served.
 pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
     // Every version before `next_version` had a file when `corrupt_count` was read.
     let (mut next_version, mut corrupt_count) = (0, 0);
@@ -146,7 +147,14 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
             let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
             latest_version = state.latest_version;
             let mut keys = coordinator.list_held_uploads()?;
+            let served_models = std::mem::take(&mut *coordinator.served_models.lock());
             if !coordinator.is_worker() {
+                // A model that is served from memory is not read from the disk, so no request would find its damage.
+                for hash in served_models {
+                    if coordinator.blobs.confirm_copy(BlobKey::for_version(hash)).await.is_err() {
+                        next_version = 0;
+                    }
+                }
                 let found_count = coordinator.blobs.get_corrupt_count();
                 if std::mem::replace(&mut corrupt_count, found_count) < found_count {
                     next_version = 0;

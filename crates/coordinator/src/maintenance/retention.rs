@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::{Queries, UploadStatus};
+use pessimist_protocol::runtime::run_blocking;
 
 use crate::StorageConfig;
 use crate::blob::RoundUsage;
-use crate::error::Result;
-use crate::state::{Coordinator, run_blocking};
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
 
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const VERSION_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
@@ -98,7 +99,7 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
             Ok(())
         })?;
         marker.blobs.mark_version_blobs(&hashes);
-        Ok(hashes)
+        Ok::<_, Error>(hashes)
     })
     .await?;
     coordinator.wait_for_read_barrier().await?;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Peer;
 use crate::blob::BlobKey;
+use crate::driver::TrialRequest;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::scoring::{ScoreOutcome, ScoreRequest};
@@ -18,7 +19,6 @@ use crate::scoring::{ScoreOutcome, ScoreRequest};
 /// Hedging bypasses a slow node much sooner. These timeouts only end a request that has no alternative.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const WORK_TIMEOUT: Duration = Duration::from_secs(600);
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PingQuery {
@@ -45,8 +45,8 @@ pub struct CopyReply {
 }
 
 impl Peer {
-    pub async fn send_ping(&self, max_age_ms: u64) -> Result<PingReply> {
-        self.fetch_json(self.build_request(Method::GET, "ping", PING_TIMEOUT).query(&PingQuery { max_age_ms })).await
+    pub async fn send_ping(&self, max_age_ms: u64, timeout: Duration) -> Result<PingReply> {
+        self.fetch_json(self.build_request(Method::GET, "ping", timeout).query(&PingQuery { max_age_ms })).await
     }
 
     /// Stores a durable copy on the node, and returns the node's current ID.
@@ -77,6 +77,11 @@ impl Peer {
             (StatusCode::OK, scores) => Ok(Ok(scores)),
             (_, rejection) => self.parse_json(&rejection).map(Err),
         }
+    }
+
+    /// Returns the score that the node's own reference check gives.
+    pub async fn request_trial(&self, request: &TrialRequest) -> Result<f64> {
+        self.fetch_json(self.build_request(Method::POST, "trial", WORK_TIMEOUT).json(request)).await
     }
 
     fn build_request(&self, method: Method, route: &str, timeout: Duration) -> RequestBuilder {

@@ -47,9 +47,8 @@ impl Health {
         (!self.is_reachable(), Instant::now() < *self.penalized_until.lock())
     }
 
-    async fn wait_until_overdue(&self, hedge_delay: Duration) {
-        let mut receiver = self.is_reachable.subscribe();
-        tokio::time::timeout(hedge_delay, receiver.wait_for(|is_reachable| !is_reachable)).await.ok();
+    pub async fn wait_until_unreachable(&self) {
+        self.is_reachable.subscribe().wait_for(|is_reachable| !is_reachable).await.ok();
     }
 }
 
@@ -71,7 +70,7 @@ pub async fn collect_successes<T, E>(
                 let mut attempt = Box::pin(attempt);
                 tokio::select! {
                     result = &mut attempt => return Either::Left(result),
-                    () = health.wait_until_overdue(hedge_delay) => health.add_penalty(),
+                    _ = tokio::time::timeout(hedge_delay, health.wait_until_unreachable()) => health.add_penalty(),
                 }
                 Either::Right(attempt)
             });

@@ -11,6 +11,7 @@ use super::Peer;
 use crate::state::{Coordinator, wait_for_change};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
     let mut status = coordinator.consensus.watch_status();
@@ -36,7 +37,8 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
         let start = Instant::now();
         // The margin covers the request's delay. A heartbeat that is still missed is replaced by the site's next one.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + PING_INTERVAL).as_millis() as u64);
-        let result = peer.send_ping(max_age_ms).await.and_then(|reply| match &reply.health.name {
+        let timeout = coordinator.consensus.scale_timeout(PING_TIMEOUT);
+        let result = peer.send_ping(max_age_ms, timeout).await.and_then(|reply| match &reply.health.name {
             name if *name == peer.name => Ok(reply),
             name => Err(peer.create_error(ErrorCode::Unavailable, format!("node {name} answers at its address"))),
         });

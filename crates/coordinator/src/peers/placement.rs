@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Either;
 use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::{Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, run_blocking};
+use crate::state::Coordinator;
 
 /// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
 pub fn compute_hedge_delay(size_bytes: u64) -> Duration {

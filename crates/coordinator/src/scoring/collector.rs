@@ -22,7 +22,7 @@ use crate::state::Coordinator;
 /// A node that answers pings gets this long before another holder is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// How long a sealed round waits for an upload whose holders are all unreachable.
+/// How long the driver waits for an upload whose holders are all unreachable.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout also passes while this process is paused, so several more attempts must fail after it.
 const MAX_OVERDUE_FAILURE_COUNT: u32 = 8;
@@ -35,8 +35,8 @@ pub struct ScoreCollector {
     key: ProbeKey,
     pub round_scores: Arc<RoundScores>,
     tasks: Mutex<HashMap<Hash, Shared<BoxFuture<'static, Outcome>>>>,
-    /// When the merge began to wait. Until then, no upload is given up.
-    sealed_at: Arc<OnceLock<Instant>>,
+    /// When the driver began to wait for the scores. Until then, no upload is given up.
+    awaited_since: Arc<OnceLock<Instant>>,
 }
 
 impl ScoreCollector {
@@ -65,7 +65,7 @@ impl ScoreCollector {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;
-        Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), sealed_at: Arc::default() })
+        Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), awaited_since: Arc::default() })
     }
 
     /// Starts scoring `receipt`, unless that has begun.
@@ -73,7 +73,7 @@ impl ScoreCollector {
         let spawn_task = || {
             let request =
                 ScoreRequest { probes: self.key.clone(), upload: BlobKey::for_upload(receipt.round, receipt.hash) };
-            let task = tokio::spawn(obtain_scores(self.coordinator.clone(), request, self.sealed_at.clone()));
+            let task = tokio::spawn(obtain_scores(self.coordinator.clone(), request, self.awaited_since.clone()));
             let reject_panic = |error: tokio::task::JoinError| {
                 Err(Rejection { reason: RejectionReason::Malformed, detail: Some(error.to_string()) })
             };
@@ -82,9 +82,21 @@ impl ScoreCollector {
         self.tasks.lock().entry(receipt.hash).or_insert_with(spawn_task).clone()
     }
 
+    /// Waits until `required_count` of `receipts` have scores, or until one cannot be scored, and returns that one.
+    pub async fn find_unusable_upload(
+        &self,
+        receipts: Vec<Receipt>,
+        required_count: usize,
+    ) -> Option<(Receipt, Rejection)> {
+        self.awaited_since.get_or_init(Instant::now);
+        let request_outcome = |receipt| self.request_scores(&receipt).map(|outcome| Some((receipt, outcome.err()?)));
+        let outcomes: FuturesUnordered<_> = receipts.into_iter().map(request_outcome).collect();
+        outcomes.take(required_count).filter_map(std::future::ready).next().await
+    }
+
     /// Waits for the outcome of each sealed upload, and returns them in the same order.
     pub async fn collect_scores(&self, sealed_receipts: &[Receipt]) -> Vec<Outcome> {
-        self.sealed_at.get_or_init(Instant::now);
+        self.awaited_since.get_or_init(Instant::now);
         join_all(sealed_receipts.iter().map(|receipt| self.request_scores(receipt))).await
     }
 }
@@ -92,18 +104,18 @@ impl ScoreCollector {
 async fn obtain_scores(
     coordinator: Arc<Coordinator>,
     request: ScoreRequest,
-    sealed_at: Arc<OnceLock<Instant>>,
+    awaited_since: Arc<OnceLock<Instant>>,
 ) -> Outcome {
-    let mut failure_count = 0;
+    let (start, mut failure_count) = (Instant::now(), 0);
     loop {
         let error = match ask_holders(&coordinator, &request).await {
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
         let is_lost = error.get_code() == ErrorCode::NotFound;
-        let is_overdue = sealed_at.get().is_some_and(|sealed_at| sealed_at.elapsed() > UNREACHABLE_TIMEOUT);
+        let is_overdue = awaited_since.get().is_some_and(|&since| since.max(start).elapsed() > UNREACHABLE_TIMEOUT);
         failure_count += u32::from(is_overdue);
-        if (is_lost && sealed_at.get().is_some()) || failure_count > MAX_OVERDUE_FAILURE_COUNT {
+        if (is_lost && awaited_since.get().is_some()) || failure_count > MAX_OVERDUE_FAILURE_COUNT {
             tracing::error!(hash = %request.upload.hash, %error, "an acknowledged upload is lost");
             return Err(Rejection { reason: RejectionReason::BytesLost, detail: Some(error.to_string()) });
         }

@@ -16,6 +16,7 @@ pub use collector::ScoreCollector;
 use parking_lot::Mutex;
 use pessimist_learn::{GlobalModel, MergeState, Probes, score_upload};
 use pessimist_ledger::{Hash, Rejection, RejectionReason};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
@@ -23,7 +24,7 @@ use tokio::sync::{OnceCell, Semaphore, oneshot};
 use crate::blob::{BlobKey, BufferPool};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, run_blocking};
+use crate::state::Coordinator;
 
 /// The nice value of scoring threads. An acknowledgement or a Raft heartbeat is more urgent than a score.
 const SCORING_NICE_VALUE: i32 = 10;

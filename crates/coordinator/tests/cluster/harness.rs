@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig, run_coordinator};
-use pessimist_ledger::{Hash, Round, RoundStatus, RoundTiming, Run, SiteId, Upload, UploadHeader};
+use pessimist_ledger::{Hash, RejectionReason, Round, RoundStatus, RoundTiming, Run, SiteId, Upload, UploadHeader};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::tls::create_http_client_builder;
@@ -244,6 +244,11 @@ impl Cluster {
         let find_run =
             async || Some(self.operator.get_run(run).await.unwrap()).filter(|run| run.finished_at_ms.is_some());
         wait_until("the run finishes", find_run).await
+    }
+
+    pub async fn wait_until_rejected(&self, site_index: usize, round: u64) -> RejectionReason {
+        let get_reason = async || self.operator.get_upload(&get_site_id(site_index), round).await.unwrap().reason;
+        wait_until("the upload is rejected", get_reason).await
     }
 
     /// Returns valid tensors for `round`, which differ by site and round.

@@ -1,6 +1,7 @@
 //! Lost and corrupt copies, membership changes, and deletion.
 
-use std::fs;
+use std::path::PathBuf;
+use std::{fs, io};
 
 use bytes::Bytes;
 use pessimist_ledger::{Hash, RejectionReason, RoundStatus};
@@ -40,6 +41,27 @@ async fn every_replica_gets_every_version_and_repairs_corrupt_files() {
     assert_eq!(Hash::compute(&model.unwrap()), hashes[0]);
     wait_for_models(&cluster, holder, &hashes).await;
     wait_until("the upload is repaired", async || cluster.list_holders(&upload).contains(&holder).then_some(())).await;
+}
+
+#[tokio::test]
+async fn model_that_is_served_from_memory_is_repaired_on_the_disk() {
+    let cluster = Cluster::start(1).await;
+    cluster.start_run(2).await;
+    cluster.complete_round(1).await;
+    let hashes = list_model_hashes(&cluster).await;
+    wait_for_models(&cluster, 0, &hashes).await;
+    let download_model = async || {
+        let model =
+            cluster.call_available_node(&cluster.sites[0], 0, "GET", "/v1/versions/0/model", Bytes::new()).await;
+        assert_eq!(Hash::compute(&model.unwrap()), hashes[0]);
+    };
+    download_model().await;
+    let damages: [fn(PathBuf) -> io::Result<()>; 2] = [|path| fs::write(path, "corrupt"), fs::remove_file];
+    for damage_file in damages {
+        damage_file(cluster.get_model_path(0, hashes[0])).unwrap();
+        download_model().await;
+        wait_for_models(&cluster, 0, &hashes).await;
+    }
 }
 
 #[tokio::test]
@@ -94,8 +116,11 @@ async fn upload_without_any_copy_is_rejected_as_lost() {
     fs::write(cluster.get_upload_path(0, &upload), "corrupt").unwrap();
     cluster.start_node(0);
 
-    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Refused);
-    assert_eq!(cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap().reason, Some(RejectionReason::BytesLost));
+    let round = cluster.wait_until_opened(1).await;
+    cluster.send_upload(1, &round).await;
+    assert_eq!(cluster.wait_until_rejected(0, 1).await, RejectionReason::BytesLost);
+    cluster.send_upload(2, &round).await;
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! The round driver: publication, the gate, failures of the reference command, and failover.
 
+use std::fs;
 use std::time::Duration;
 
 use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
@@ -82,6 +83,25 @@ async fn invalid_run_inputs_are_named() {
     let run = cluster.wait_until_finished(cluster.start_run(1).await.run).await;
     assert_eq!(run.status, RunStatus::Failed);
     assert!(run.detail.unwrap().contains("no simulator"));
+}
+
+#[tokio::test]
+async fn check_that_is_broken_only_on_the_leader_fails_neither_the_run_nor_a_round() {
+    let cluster = Cluster::start_with(3, 0, 1, |config| {
+        let task_directory = config.task_directory.join(&config.name);
+        fs::write(task_directory.join("check.sh"), "test ! -e broken && echo 100").unwrap();
+        config.task_directory = task_directory;
+    })
+    .await;
+    let break_leader =
+        async || fs::write(cluster.configs[cluster.find_leader().await].task_directory.join("broken"), "");
+    break_leader().await.unwrap();
+    let parameters = RunParameters { task_text: Some(TASK_TEXT.into()), ..Cluster::create_run_parameters(1) };
+    let run = cluster.operator.start_run(parameters, None).await.unwrap();
+    cluster.wait_until_opened(1).await;
+    break_leader().await.unwrap();
+    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
+    assert!(cluster.wait_until_finished(run.run).await.has_succeeded());
 }
 
 async fn wait_for_hanging_check(cluster: &Cluster) -> usize {

@@ -75,8 +75,8 @@ async fn defective_uploads_are_recorded_with_their_reason() {
 }
 
 #[tokio::test]
-async fn upload_that_overflows_in_scoring_is_rejected_and_the_round_needs_a_quorum_without_it() {
-    let cluster = Cluster::start(2).await;
+async fn upload_that_overflows_in_scoring_is_rejected_and_does_not_count_toward_the_seal() {
+    let cluster = Cluster::start(3).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let mut tensors = cluster.create_tensors(0, &round).await;
@@ -85,11 +85,11 @@ async fn upload_that_overflows_in_scoring_is_rejected_and_the_round_needs_a_quor
     }
     cluster.sites[0].send_upload(&get_site_id(0), 1, tensors.to_bytes().into(), false).await.unwrap();
     cluster.send_upload(1, &round).await;
+    assert_eq!(cluster.wait_until_rejected(0, 1).await, RejectionReason::NonFinite);
 
-    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Refused);
-    let reasons: Vec<_> =
-        cluster.operator.list_round_uploads(1).await.unwrap().into_iter().map(|upload| upload.reason).collect();
-    assert_eq!(reasons, [Some(RejectionReason::NonFinite), Some(RejectionReason::RoundRefused)]);
+    cluster.send_upload(2, &round).await;
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
+    assert_eq!(cluster.operator.get_upload(&get_site_id(1), 1).await.unwrap().version, Some(1));
 }
 
 #[tokio::test]

@@ -112,6 +112,7 @@ impl Ledger<'_> {
                 return self.adopt_version(manifest, model).map(Response::Version);
             }
             Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
+            Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
         }
         Ok(Response::Done)
     }

@@ -172,15 +172,33 @@ impl Ledger<'_> {
     /// Rejects the uploads of a site that leaves the roster. A merge that used one of them must be repeated.
     pub(super) fn reject_site_uploads(&mut self, site: &SiteId, reason: RejectionReason) -> Outcome<()> {
         for (queue, counted_in) in [(WAITING, RoundStatus::Open), (SEALED, RoundStatus::Sealed)] {
-            let Some(receipt) = queue.get(self.store, site)? else { continue };
-            self.resolve_upload(queue, &receipt, reason.into())?;
-            if let Some(mut round) = self.find_active_round()?
-                && round.status == counted_in
-                && receipt.target_round <= round.round
-            {
-                round.reported_count -= 1;
-                ROUNDS.put(self.store, &round.round, &round)?;
+            if let Some(receipt) = queue.get(self.store, site)? {
+                self.withdraw_upload(queue, counted_in, &receipt, reason.into())?;
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn reject_waiting_upload(&mut self, site: &SiteId, round: u64, rejection: Rejection) -> Outcome<()> {
+        let receipt = WAITING.get(self.store, site)?.filter(|receipt| receipt.round == round);
+        receipt.map_or(Ok(()), |receipt| self.withdraw_upload(WAITING, RoundStatus::Open, &receipt, rejection))
+    }
+
+    /// Rejects an upload of `queue`, which the active round counts while it has the status `counted_in`.
+    fn withdraw_upload(
+        &mut self,
+        queue: Table<SiteId, Receipt>,
+        counted_in: RoundStatus,
+        receipt: &Receipt,
+        rejection: Rejection,
+    ) -> Outcome<()> {
+        self.resolve_upload(queue, receipt, Resolution::Rejected(rejection))?;
+        if let Some(mut round) = self.find_active_round()?
+            && round.status == counted_in
+            && receipt.target_round <= round.round
+        {
+            round.reported_count -= 1;
+            ROUNDS.put(self.store, &round.round, &round)?;
         }
         Ok(())
     }

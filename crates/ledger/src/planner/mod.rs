@@ -148,9 +148,7 @@ impl Planner {
             let merge_ms = sealed_at_ms.map_or(0, |sealed_at_ms| now_ms.saturating_sub(sealed_at_ms));
             *clock = RoundClock { round: round.round, opened_at_ms: now_ms, merge_ms, ..RoundClock::default() };
         }
-        if round.has_quorum() {
-            clock.quorum_at_ms.get_or_insert(now_ms);
-        }
+        clock.quorum_at_ms = round.has_quorum().then(|| clock.quorum_at_ms.unwrap_or(now_ms));
         if round.status == RoundStatus::Sealed {
             clock.sealed_at_ms.get_or_insert(now_ms);
         }

@@ -143,6 +143,11 @@ impl Run {
     pub fn count_closed_rounds(&self) -> u32 {
         self.published_count + self.refused_count
     }
+
+    /// Tells whether the run ended after its last round or at its finish-by time, and published a version.
+    pub fn has_succeeded(&self) -> bool {
+        matches!(self.status, RunStatus::Completed | RunStatus::DeadlineReached) && self.published_count > 0
+    }
 }
 
 /// A nightly run.

@@ -33,6 +33,24 @@ fn other_bytes_under_the_same_key_get_a_conflict_with_the_first_receipt() {
 }
 
 #[test]
+fn rejection_after_scoring_leaves_the_quorum_only_before_the_seal() {
+    let create_rejection =
+        |site, round| Command::RejectUpload { site: get_site_id(site), round, rejection: NonFinite.into() };
+    let mut ledger = Harness::with_open_round(5);
+    ledger.record_uploads(0..3);
+    for (site, round) in [(0, 1), (0, 1), (1, 2)] {
+        ledger.apply_valid(create_rejection(site, round));
+    }
+    assert_eq!(ledger.apply_invalid(ledger.create_seal()), CommandError::NoQuorum { actual: 2, required: 3 });
+
+    ledger.record_upload(3, 1);
+    ledger.seal_round();
+    ledger.apply_valid(create_rejection(1, 1));
+    ledger.publish_version(101.0);
+    assert_eq!((ledger.get_outcome(0, 1), ledger.get_outcome(1, 1)), (Some(Err(NonFinite)), Some(Ok(1))));
+}
+
+#[test]
 fn upload_for_a_future_round_is_not_acknowledged() {
     let mut ledger = Harness::with_open_round(5);
     let header = UploadHeader { round: 2, ..ledger.create_header(0, 1) };

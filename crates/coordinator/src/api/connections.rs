@@ -1,0 +1,70 @@
+//! Serves HTTP connections, and closes those of clients that stop sending. `axum::serve` has no such timeouts.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::ConnectInfo;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use pessimist_protocol::tls::TlsListener;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tower_http::add_extension::AddExtension;
+use tower_http::timeout::RequestBodyTimeout;
+
+/// From the last response to the end of the next request's headers. Clients drop idle connections sooner, after 90 s.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// A request body that delivers no byte for this long fails. The client can resume an upload.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn serve_connections(mut listener: TlsListener, router: Router) -> Infallible {
+    loop {
+        let (stream, peer) = listener.accept().await;
+        tokio::spawn(serve_connection(stream, router.clone(), peer));
+    }
+}
+
+async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    peer: Peer,
+) -> hyper::Result<()> {
+    let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
+        .await
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::post;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::{Instant, sleep, timeout};
+
+    use super::*;
+
+    const HANDLER_DURATION: Duration = Duration::from_secs(500);
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_and_stalled_connections_close_but_a_slow_handler_finishes() {
+        for (request, expected_response, expected_duration) in [
+            ("", "", HEADER_TIMEOUT),
+            ("POST / HTTP/1.1\r\nContent-", "", HEADER_TIMEOUT),
+            ("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\na", "HTTP/1.1 400", BODY_IDLE_TIMEOUT),
+            ("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nab", "HTTP/1.1 200", HANDLER_DURATION + HEADER_TIMEOUT),
+        ] {
+            let (mut client, server) = tokio::io::duplex(1024);
+            let router = Router::new().route("/", post(async |_: String| sleep(HANDLER_DURATION).await));
+            tokio::spawn(serve_connection(server, router, ()));
+            let (start, mut response) = (Instant::now(), String::new());
+            client.write_all(request.as_bytes()).await.unwrap();
+            timeout(2 * HANDLER_DURATION, client.read_to_string(&mut response)).await.unwrap().unwrap();
+            assert!(response.starts_with(expected_response), "{request:?}: {response:?}");
+            assert_eq!(start.elapsed().as_secs(), expected_duration.as_secs(), "{request:?}");
+        }
+    }
+}
