@@ -2,12 +2,13 @@
 
 import asyncio
 import itertools
+import multiprocessing
 import os
 import re
 from pathlib import Path
 
 from .processes import Process, Replica, run_command
-from .relay import Network
+from .relay import NetworkManager
 from .task import write_site_log, write_task
 
 # Each replica has its own loopback address. It announces the relay's two ports, and listens on another two.
@@ -48,7 +49,9 @@ class Deployment:
         self.agents: dict[str, Process] = {}
         # The recording clients bypass the relays, so that they still reach a replica that is cut off from its peers.
         self.addresses: dict[str, str] = {}
-        self.network = Network(lambda: {name: node.child.pid for name, node in self.replicas.items() if node.child})
+        self._network_manager = NetworkManager(ctx=multiprocessing.get_context("spawn"))
+        self._network_manager.start()
+        self.network = self._network_manager.Network()
         self._names = (f"replica-{index}" for index in itertools.count())
 
     async def start_cluster(self, replica_count: int, score_sign: int) -> None:
@@ -59,7 +62,7 @@ class Deployment:
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
         await self.run_operator_command("cluster", "create", "--task", "task", *nodes)
         for name, host in hosts.items():
-            (await self._install_replica(name, host)).start("--bootstrap")
+            self._install_replica(name, host).start("--bootstrap")
             self.addresses[name] = f"{host}:{LISTEN_PORT}"
 
     async def add_node(self, *options: str) -> Replica:
@@ -67,7 +70,7 @@ class Deployment:
         name, host = next(self._names), allocate_host()
         node = f"{name}={host}:{RELAY_PORT}"
         await self.run_operator_command("cluster", "create-node", node, "--task", "task", *options)
-        (await self._install_replica(name, host)).start()
+        self._install_replica(name, host).start()
         await self.run_operator_command("nodes", "add", node, *options)
         self.addresses[name] = f"{host}:{LISTEN_PORT}"
         return self.replicas[name]
@@ -77,7 +80,7 @@ class Deployment:
         del self.addresses[name]
         self.replicas.pop(name).remove()
 
-    async def _install_replica(self, name: str, host: str) -> Replica:
+    def _install_replica(self, name: str, host: str) -> Replica:
         directory = self.directory / "cluster/nodes" / name
         config = (directory / "coordinator.toml").read_text()
         for key, value in [
@@ -89,7 +92,7 @@ class Deployment:
         config += f"\n[storage]\nupload_retention_bytes = {UPLOAD_RETENTION_BYTES}\n"
         (directory / "coordinator.toml").write_text(config)
         for port_offset in (0, 1):
-            await self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
+            self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
         self.replicas[name] = Replica(name, directory, self.binary, self.directory / "logs" / f"{name}.log")
         return self.replicas[name]
 
@@ -108,4 +111,4 @@ class Deployment:
             agent.kill()
         for replica in self.replicas.values():
             replica.remove()
-        self.network.close()
+        self._network_manager.shutdown()

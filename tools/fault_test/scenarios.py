@@ -64,9 +64,9 @@ async def kill_during_recovery(injector: Injector) -> None:
     await restart_replicas(injector, targets)
     for _ in range(3):
         await injector.hold_fault(0, 0.6)
-        victims = [injector.random.choice(injector.replicas)]
-        kill_processes(victims)
-        start_processes(victims)
+        restarted = [injector.random.choice(injector.replicas)]
+        kill_processes(restarted)
+        start_processes(restarted)
 
 
 async def kill_before_reply(injector: Injector) -> None:
@@ -305,10 +305,10 @@ async def disturb_replacement(injector: Injector) -> None:
     async def restart_nodes() -> None:
         for _ in range(3):
             await injector.hold_fault(0, 1.5)
-            victim = injector.random.choice(injector.replicas)
-            if victim.child:
-                victim.kill()
-                victim.start()
+            node = injector.random.choice(injector.replicas)
+            if node.child:
+                node.kill()
+                node.start()
 
     await injector.wait_for_repair()
     replica = (await injector.choose_minority())[0]
