@@ -8,11 +8,10 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from .campaign import HISTORY_NAME, Campaign, draw_faults, run_campaign
+from .campaign import HISTORY_NAME, SCENARIOS, Campaign, draw_faults, run_campaign
 from .checker import Verdict, check_history
 from .history import read_history
 from .remote import record_remote_runs
-from .scenarios import SCENARIOS
 from .task import write_task
 
 

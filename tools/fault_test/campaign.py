@@ -11,13 +11,15 @@ from .checker import Verdict, check_history
 from .deployment import Deployment, enrol_sites
 from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
+from .operations import OPERATION_SCENARIOS
 from .processes import run_command
-from .scenarios import SCENARIOS, find_missing_requirement
-from .task import LEARNER_SETTINGS, read_scores
+from .scenarios import RECOVERY_SCENARIOS, find_missing_requirement
+from .task import read_scores
 from .workload import Workload, list_site_names
 
 AGENT_NAMES = ["agent-0", "agent-1"]
 HISTORY_NAME = "history.jsonl.gz"
+SCENARIOS = RECOVERY_SCENARIOS | OPERATION_SCENARIOS
 
 
 @dataclass
@@ -33,10 +35,12 @@ class Campaign:
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
-    """Returns shuffled passes over `names`, so that each fault occurs equally often."""
+    """Returns shuffled passes over `names`, so that each fault occurs equally often. Operations come last."""
     generator, faults = random.Random(seed), list[str]()
     while len(faults) < fault_count:
-        faults += generator.sample(names, len(names))
+        for scenarios in (RECOVERY_SCENARIOS, OPERATION_SCENARIOS):
+            group = [name for name in names if name in scenarios]
+            faults += generator.sample(group, len(group))
     return faults[:fault_count]
 
 
@@ -66,9 +70,8 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
             deployment.start_agent(name)
         injector = Injector(deployment, workload, campaign.seed)
         stack.callback(asyncio.create_task(injector.supervise_processes()).cancel)
-        runs = asyncio.create_task(
-            workload.repeat_runs(LEARNER_SETTINGS | {"critic_widths": [campaign.critic_width] * 2})
-        )
+        workload.learner_settings["critic_widths"] = [campaign.critic_width] * 2
+        runs = asyncio.create_task(workload.repeat_runs())
         with contextlib.suppress(UnmetExpectation):
             await inject_faults(injector, campaign, counts)
         runs.cancel()
@@ -97,6 +100,7 @@ async def audit_cluster(injector: Injector) -> None:
     injector.fault_name = "audit"
     # A scenario that ended with an unmet expectation may have left its partition in force.
     deployment.network.heal_partition(drops_held_bytes=True)
+    deployment.network.set_delay(0)
     async with injector.expect_completion("liveness", "the end of the last run"):
         # The cancelled request of `repeat_runs` can still start a run.
         await asyncio.sleep(1)

@@ -11,6 +11,7 @@ from typing import Any
 
 from .api import compute_hash
 from .history import FORMAT_VERSION, Json
+from .operator_checker import OperatorChecker
 from .task import compute_default_score
 from .uploads import DEFECTS
 
@@ -24,7 +25,7 @@ UploadKey = tuple[str, int]
 
 @dataclass
 class Verdict:
-    # The first messages for each of P1 to P5, `liveness` and `api`.
+    # The first messages for each of P1 to P5, `liveness`, `operator` and `api`.
     violations: dict[str, list[str]] = field(default_factory=dict)
     counts: Counter[str] = field(default_factory=Counter)
     faults_by_name: Counter[str] = field(default_factory=Counter)
@@ -47,6 +48,7 @@ def passes_gate(score: float, baseline: float) -> bool:
 class Checker:
     def __init__(self) -> None:
         self.verdict = Verdict()
+        self._operator_checker = OperatorChecker(self._require)
         self._setup: Json = {}
         self._audit: Json | None = None
         self._event: Json = {}
@@ -97,6 +99,7 @@ class Checker:
 
     def _process_call(self, call: Json) -> None:
         self.verdict.counts["requests"] += 1
+        self._operator_checker.process_call(call)
         path, status, body = call["path"], call["status"], call["body"]
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
@@ -104,7 +107,7 @@ class Checker:
             self._process_upload_call(call, (match[1], int(match[2])))
         elif match := re.fullmatch(r"/v1/versions/(\d+)/(.+)", path):
             self._process_download(call, int(match[1]), match[2])
-        elif status >= 400:
+        elif status >= 400 and (path, status) != ("/v1/releases", 409):
             self._require(False, "api", f"a valid request got {status}: {body}")
         elif status == 200 and body is None:
             self._require(False, "api", "the reply is not valid JSON")
@@ -142,7 +145,6 @@ class Checker:
             self._observe_round(view["round"])
         if release := view.get("release"):
             self._observe_version(release["version"], release["hash"])
-            self._require_constant("P1", "released version", release["release"], release["version"])
         for heal in list(self._open_heals):
             if self._event["started"] >= heal["time"] and version > heal.setdefault("baseline", version):
                 self._open_heals.remove(heal)
@@ -251,6 +253,7 @@ class Checker:
         self._check_upload_lists(manifests, ledger)
         self._check_outcomes(ledger)
         self._check_gate(manifests, self._audit["scores"])
+        self._operator_checker.check_final_state(ledger)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
 
     def _check_chain(self, manifests: dict[int, Json]) -> None:
@@ -303,7 +306,9 @@ class Checker:
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
-            if defect in DEFECTS:
+            if reason == "site_suspended":
+                self._require(self._operator_checker.was_suspended(upload["site"]), "P3", f"upload {key} got {reason}")
+            elif defect in DEFECTS:
                 self._require(reason in (defect, "run_finished", "stale"), "P3", f"{defect} upload {key} got {reason}")
             elif reason:
                 self._require(reason in VALID_UPLOAD_REASONS, "P3", f"valid upload {key} was rejected as {reason}")

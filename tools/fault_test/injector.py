@@ -40,6 +40,14 @@ class Injector:
     def list_others(self, replicas: list[Replica]) -> list[Replica]:
         return [replica for replica in self.replicas if replica not in replicas]
 
+    def fork_random(self) -> random.Random:
+        """Returns a generator for a concurrent task, whose draws must not change the order of the faults."""
+        return random.Random(self.random.random())
+
+    def require_condition(self, condition: object, promise: str, message: str) -> None:
+        if not condition:
+            self.workload.recorder.record_event("unmet", promise=promise, message=f"{self.fault_name}: {message}")
+
     @contextlib.asynccontextmanager
     async def expect_completion(
         self, promise: str, description: str, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS

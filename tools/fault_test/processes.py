@@ -46,6 +46,17 @@ class Process:
             self.child.wait()
             self.child = None
 
+    async def stop_with_signal(self, signal_number: signal.Signals) -> None:
+        """Raises `RuntimeError` unless the exit code is 0."""
+        child, self.child = self.child, None
+        assert child
+        child.send_signal(signal_number)
+        try:
+            if exit_code := await asyncio.to_thread(child.wait):
+                raise RuntimeError(f"{self.name} exited with {exit_code}")
+        finally:
+            child.kill()
+
     def has_exited(self) -> bool:
         """Returns true if the process ended without a call of `kill`."""
         return self.child is not None and self.child.poll() is not None
@@ -79,6 +90,7 @@ class Replica(Process):
             subprocess.run(["umount", "--lazy", self.disk], check=True)
 
     def set_clock_offset(self, offset_seconds: int) -> None:
+        self.clock_offset_seconds = offset_seconds
         (self.directory / "clock-offset.new").write_text(f"{offset_seconds:+}\n")
         (self.directory / "clock-offset.new").replace(self.directory / "clock-offset")
 

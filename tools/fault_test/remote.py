@@ -10,7 +10,6 @@ from .campaign import HISTORY_NAME
 from .checker import RECOVERY_TIMEOUT_SECONDS
 from .deployment import enrol_sites
 from .history import Recorder
-from .task import LEARNER_SETTINGS
 from .workload import Workload, list_site_names
 
 
@@ -42,7 +41,7 @@ async def record_remote_runs(binary: Path, directory: Path, site_count: int, see
         timer = asyncio.create_task(asyncio.sleep(min_seconds))
         monitor = asyncio.create_task(monitor_publications(workload))
         while not timer.done():
-            await workload.start_run(LEARNER_SETTINGS)
+            await workload.start_run()
             run = (await workload.wait_for_run_end())["run"]
             message = f"run {run['run']} {run['status']}: {run['published_count']} of {run['round_count']} published"
             message += f" ({run['detail']})" if run.get("detail") else ""

@@ -437,7 +437,7 @@ async def hang_reference_command(injector: Injector) -> None:
     set_score_override(injector.deployment.control_directory, None)
 
 
-SCENARIOS: dict[str, Scenario] = {
+RECOVERY_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
         *(kill_leader, kill_follower, kill_majority, kill_all, kill_during_recovery, kill_before_reply, pause_leader),
@@ -453,6 +453,6 @@ SCENARIOS: dict[str, Scenario] = {
 def find_missing_requirement(name: str, injector: Injector) -> str | None:
     if name == "fill_disks" and not all(replica.has_own_disk for replica in injector.replicas):
         return "the permission to mount a tmpfs"
-    if name == "skew_clocks" and not FAKETIME_LIBRARY:
+    if name in ("skew_clocks", "start_scheduled_run") and not FAKETIME_LIBRARY:
         return "libfaketime"
     return None

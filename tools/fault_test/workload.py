@@ -1,17 +1,18 @@
 """The recording sites and operator. They need only credentials and addresses, so the replicas can be anywhere."""
 
 import asyncio
+import contextlib
 import json
 import math
 import uuid
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from .api import Client, create_tls_context
 from .history import FORMAT_VERSION, Json, Recorder
 from .sites import Site
-from .task import ROUND_TIMING, compute_policy_digest
+from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest
 
 ROUNDS_PER_RUN = 40
 AUDIT_TIMEOUT_SECONDS = 30
@@ -30,9 +31,11 @@ class Workload:
         self.operator = Client("operator", create_tls_context(directory / "cluster/operator"), addresses, recorder)
         self.sites: list[Site] = []
         self.quorum_size = math.ceil(site_count * 3 / 5)
+        self.learner_settings: Json = dict(LEARNER_SETTINGS)
         self._directory = directory
         self._site_count = site_count
         self._agents = agents
+        self._run_lock = asyncio.Lock()
 
     def start_sites(self, seed: int, score_sign: int) -> None:
         setup = {"site_count": self._site_count, "agents": self._agents, "score_sign": score_sign}
@@ -64,10 +67,12 @@ class Workload:
             while (await self.operator.call_node(node, "GET", "/v1/ready")).status != 204:
                 await asyncio.sleep(0.1)
 
-    async def start_run(self, learner_settings: Json) -> None:
-        settings = json.dumps(learner_settings)
-        parameters = {"round_count": ROUNDS_PER_RUN, "learner_settings": settings, "timing": ROUND_TIMING}
-        request = {"request_id": str(uuid.uuid4()), "parameters": parameters}
+    def create_run_parameters(self, round_count: int) -> Json:
+        settings = json.dumps(self.learner_settings)
+        return {"round_count": round_count, "learner_settings": settings, "timing": ROUND_TIMING}
+
+    async def start_run(self, round_count: int = ROUNDS_PER_RUN) -> None:
+        request = {"request_id": str(uuid.uuid4()), "parameters": self.create_run_parameters(round_count)}
         await self.operator.call_cluster("POST", "/v1/runs", request=request)
 
     async def wait_for_run_end(self) -> Json:
@@ -75,10 +80,18 @@ class Workload:
             await asyncio.sleep(0.3)
         return status
 
-    async def repeat_runs(self, learner_settings: Json) -> None:
+    async def repeat_runs(self) -> None:
         while True:
-            await self.start_run(learner_settings)
+            async with self._run_lock:
+                await self.start_run()
             await self.wait_for_run_end()
+
+    @contextlib.asynccontextmanager
+    async def pause_runs(self) -> AsyncIterator[None]:
+        """Cancels the active run, and keeps `repeat_runs` from starting one. The caller must leave none active."""
+        async with self._run_lock:
+            await self.cancel_run()
+            yield
 
     async def cancel_run(self) -> None:
         run = (await self.get_status())["state"]["last_run"]
@@ -86,8 +99,7 @@ class Workload:
 
     async def stop_sites(self) -> Counter[str]:
         """Returns the counts of the client-side faults."""
-        for site in self.sites:
-            await site.kill()
+        await asyncio.gather(*(site.kill() for site in self.sites))
         return sum((site.fault_counts for site in self.sites), Counter())
 
     async def record_audit(self, scores: dict[str, str]) -> None:
@@ -112,6 +124,7 @@ class Workload:
                 await download_file(node, f"/v1/versions/{version}/uploads")
                 policy = await download_file(node, f"/v1/versions/{version}/policy.onnx")
                 self.recorder.record_event("policy", version=version, digest=compute_policy_digest(policy))
+            await download_file(node, "/v1/runs", {"limit": 1000})
             await download_file(node, "/v1/ledger")
 
     async def close(self) -> None:

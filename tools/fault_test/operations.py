@@ -1,0 +1,172 @@
+"""Scenarios in which work must succeed while the fault is still in force."""
+
+import asyncio
+import datetime
+import signal
+import time
+
+from .history import Json
+from .injector import Injector
+from .relay import list_all_flows, list_flows
+from .scenarios import Scenario, disturb_replicas, kill_leader, kill_processes, list_names, start_processes
+
+LINK_DELAY_SECONDS = 0.1
+SHORT_RUN_ROUND_COUNT = 3
+
+
+async def expect_new_round_published(injector: Injector, condition: str) -> None:
+    """Requires the publication of a round that opens after this call begins."""
+    async with injector.expect_completion("liveness", f"a publication {condition}", 60):
+        last_round = (await injector.workload.get_status())["state"]["last_round"]
+        await injector.workload.wait_for_status(
+            lambda status: (status["latest_version"]["manifest"]["round"] or 0) > last_round
+        )
+
+
+async def publish_without_minority(injector: Injector) -> None:
+    """A minority stays dead, or cut off in both directions or in one, until the others have published."""
+    targets, network = await injector.choose_minority(), injector.deployment.network
+    inside, outside = list_names(targets), list_names(injector.list_others(targets))
+    flows = {
+        "dead": [],
+        "cut off": list_all_flows(inside, outside),
+        "unable to send": list_flows(inside, outside, "request") + list_flows(outside, inside, "reply"),
+        "unable to receive": list_flows(outside, inside, "request") + list_flows(inside, outside, "reply"),
+    }
+    state = injector.random.choice(list(flows))
+    await injector.begin_fault(inside)
+    killed = targets if state == "dead" else []
+    kill_processes(killed)
+    network.block_flows(flows[state])
+    await expect_new_round_published(injector, f"while {inside} are {state}")
+    for name in inside:
+        reply = await injector.workload.operator.call_node(name, "GET", "/v1/ready")
+        injector.require_condition(reply.status != 204, "P4", f"{name} is {state}, but reports that it is ready")
+    network.heal_partition(drops_held_bytes=injector.random.random() < 0.5)
+    start_processes(killed)
+
+
+async def delay_links(injector: Injector) -> None:
+    """The leader is killed, and its successor must publish over slow links."""
+    injector.deployment.network.set_delay(LINK_DELAY_SECONDS)
+    await kill_leader(injector)
+    await expect_new_round_published(injector, f"with a delay of {LINK_DELAY_SECONDS} s on every link")
+    injector.deployment.network.set_delay(0)
+
+
+async def upgrade_replicas(injector: Injector) -> None:
+    """Restarts one replica at a time with SIGTERM, as docs/operate.md describes for an upgrade."""
+    await injector.begin_fault(list_names(injector.replicas))
+    for replica in injector.random.sample(injector.replicas, len(injector.replicas)):
+        async with injector.expect_completion("liveness", f"a clean exit and a restart of {replica.name}"):
+            await replica.stop_with_signal(signal.SIGTERM)
+            replica.start()
+            await injector.workload.wait_until_ready()
+
+
+async def release_versions(injector: Injector) -> None:
+    """The operator holds releases and rolls back to random versions during overlapping faults."""
+    workload = injector.workload
+
+    async def release_version() -> None:
+        state = (await workload.get_status())["state"]
+        request = {"release": state["last_release"] + 1, "version": generator.randrange(state["next_version"])}
+        await workload.operator.call_cluster("POST", "/v1/releases", request=request)
+
+    generator = injector.fork_random()
+    async with injector.expect_completion("liveness", "releases, and a run during a hold", 120), workload.pause_runs():
+        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": True})
+        await workload.start_run(SHORT_RUN_ROUND_COUNT)
+        await injector.begin_fault(list_names(injector.replicas))
+        faults = asyncio.create_task(disturb_replicas(injector, 8))
+        while not faults.done():
+            await release_version()
+            await asyncio.sleep(0.1)
+        await faults
+        run = (await workload.wait_for_run_end())["run"]
+        injector.require_condition(run.get("released_version") is None, "operator", f"{run} ignored the hold")
+        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": False})
+
+
+def create_schedule(injector: Injector, start: datetime.datetime) -> Json:
+    parameters = injector.workload.create_run_parameters(SHORT_RUN_ROUND_COUNT)
+    return {"start_time": f"{start:%H:%M}", "time_zone": "UTC", "parameters": parameters}
+
+
+async def start_scheduled_run(injector: Injector) -> None:
+    """The clocks pass the scheduled time during overlapping faults, and again under a new leader. One run starts."""
+    workload, offsets = injector.workload, {replica: replica.clock_offset_seconds for replica in injector.replicas}
+
+    def set_clocks(moment: datetime.datetime) -> None:
+        for replica in injector.replicas:
+            replica.set_clock_offset(round(moment.timestamp() - time.time()))
+
+    async with injector.expect_completion("liveness", "the scheduled run", 120), workload.pause_runs():
+        last_run = (await workload.get_status())["state"]["last_run"]
+        # This is later than every skewed clock, and than the start of any earlier schedule.
+        start = datetime.datetime.now(datetime.UTC).replace(second=0) + datetime.timedelta(hours=2, minutes=last_run)
+        await workload.operator.call_cluster("PUT", "/v1/schedule", request=create_schedule(injector, start))
+        await injector.begin_fault(list_names(injector.replicas))
+        set_clocks(start - datetime.timedelta(seconds=2))
+        await disturb_replicas(injector, 8)
+        await workload.wait_for_status(lambda status: status["state"]["last_run"] > last_run)
+        await workload.wait_for_run_end()
+        set_clocks(start - datetime.timedelta(seconds=2))
+        leader = await injector.find_leader()
+        leader.kill()
+        leader.start()
+        await injector.hold_fault(4, 5)
+        status = await workload.get_status()
+        run, release = status["run"], status.get("release")
+        injector.require_condition(run["run"] == last_run + 1, "operator", f"the schedule also started {run}")
+        if run.get("best"):
+            reply = release and await workload.operator.call_cluster("GET", f"/v1/versions/{release['version']}")
+            is_best = reply and reply.body["manifest"]["score"] >= run["best"]["score"]
+            injector.require_condition(is_best, "operator", f"{run} did not replace the worse release {release}")
+        await workload.operator.call_cluster("DELETE", "/v1/schedule")
+    for replica, offset_seconds in offsets.items():
+        replica.set_clock_offset(offset_seconds)
+
+
+async def delay_operator_requests(injector: Injector) -> None:
+    """The first attempt of a setting's change reaches the leader after its retry, and after the opposite change."""
+    operator, network = injector.workload.operator, injector.deployment.network
+    schedule = create_schedule(injector, datetime.datetime.now(datetime.UTC) - datetime.timedelta(hours=2))
+    status_path = f"/v1/sites/{injector.workload.sites[-1].client.name}/status"
+    # With 120 or 20 sites, the quorum is the same without one of them.
+    changes: list[tuple[str, Json, Json | None]] = [
+        ("/v1/release-hold", {"held": True}, {"held": False}),
+        (status_path, {"status": "suspended"}, {"status": "active"}),
+        ("/v1/schedule", schedule, None),
+    ]
+    path, first_request, last_request = injector.random.choice(changes)
+    leader = await injector.find_leader()
+    follower = injector.random.choice(injector.list_others([leader]))
+    await injector.begin_fault([follower.name])
+    # Each attempt first passes a read barrier. The link fails when some have passed it and not yet sent their proposal.
+    network.set_delay(LINK_DELAY_SECONDS)
+    attempts = []
+    for _ in range(20):
+        attempt = operator.call_node(follower.name, "PUT", path, request=first_request, timeout_seconds=2)
+        attempts.append(asyncio.create_task(attempt))
+        await asyncio.sleep(0.05)
+    network.block_flows([(follower.name, leader.name, "request")])
+    network.set_delay(0)
+    await asyncio.gather(*attempts)
+    async with injector.expect_completion("liveness", f"two changes of {path}"):
+        for request in (first_request, last_request):
+            while not (
+                await operator.call_node(leader.name, "PUT" if request else "DELETE", path, None, request)
+            ).is_final:
+                await asyncio.sleep(0.1)
+    network.heal_partition(drops_held_bytes=False)
+    await injector.hold_fault(1, 2)
+
+
+OPERATION_SCENARIOS: dict[str, Scenario] = {
+    scenario.__name__: scenario
+    for scenario in (
+        *(publish_without_minority, delay_links, upgrade_replicas),
+        *(release_versions, start_scheduled_run, delay_operator_requests),
+    )
+}
