@@ -25,7 +25,8 @@ OPERATIONS = [
 # The routes between nodes are not part of the published API.
 OPERATIONS += [
     (method, f"/v1/internal/{route}", ["node"])
-    for method, route in [("GET", "ping"), ("GET", "blob"), ("PUT", "blob"), ("POST", "blob"), ("POST", "scores")]
+    for method, routes in [("GET", ["ping", "blob"]), ("PUT", ["blob"]), ("POST", ["blob", "scores", "synchronize"])]
+    for route in routes
 ]
 FUZZ_SITES = [f"fuzz-{index}" for index in range(40)]
 TIMEOUT_SECONDS = 120
@@ -49,7 +50,7 @@ HOSTILE_VALUES = [
 
 
 class Cluster:
-    """A blocking interface to a deployment. The event loop has its own thread, so that the relays never stall."""
+    """A blocking interface to a deployment. The clients' event loop has its own thread."""
 
     def __init__(self, binary, directory):
         self.deployment = Deployment(binary, directory)
@@ -64,7 +65,7 @@ class Cluster:
     def start_replicas(self, sites):
         self.run_coroutine(self.deployment.start_cluster(replica_count=3, score_sign=1))
         self.operator = self.create_client(create_tls_context(self.deployment.directory / "cluster/operator"))
-        self.call(self.operator, "GET", "/v1/ready")
+        self.call_cluster(self.operator, "GET", "/v1/ready")
         self.run_coroutine(enrol_sites(self.deployment.binary, self.deployment.directory, sites))
         self.sites = {name: self.create_client(create_tls_context(self.get_credentials(name))) for name in sites}
 
@@ -78,7 +79,7 @@ class Cluster:
         self._clients.append(self.run_coroutine(create_in_loop()))
         return self._clients[-1]
 
-    def call(self, client, *arguments, **options):
+    def call_cluster(self, client, *arguments, **options):
         return self.run_coroutine(client.call_cluster(*arguments, **options))
 
     def call_each_node(self, client, *arguments, **options):
@@ -93,26 +94,28 @@ class Cluster:
 
         return self.run_coroutine(poll_status())
 
-    def start_run(self):
+    def start_run(self, timing=None):
         """Ends the active run. Returns the description and the first round of a new one."""
-        state = self.call(self.operator, "GET", "/v1/status").body["state"]
-        self.call(self.operator, "POST", f"/v1/runs/{state['last_run']}/cancel")
-        parameters = {"round_count": 1000, "learner_settings": json.dumps(LEARNER_SETTINGS)}
+        state = self.call_cluster(self.operator, "GET", "/v1/status").body["state"]
+        self.call_cluster(self.operator, "POST", f"/v1/runs/{state['last_run']}/cancel")
+        parameters = {"round_count": 1000, "learner_settings": json.dumps(LEARNER_SETTINGS), "timing": timing or {}}
         request = {"request_id": f"after-{state['last_run']}", "parameters": parameters}
-        run = self.call(self.operator, "POST", "/v1/runs", request=request).body["run"]
+        run = self.call_cluster(self.operator, "POST", "/v1/runs", request=request).body["run"]
         status = self.wait_for_status(lambda status: status["state"]["active_round"])
-        return self.call(self.operator, "GET", f"/v1/runs/{run}/description").body, status["round"]
+        return self.call_cluster(self.operator, "GET", f"/v1/runs/{run}/description").body, status["round"]
 
     def send_upload(self, sender, site, round_record, data):
         query = {"hash": compute_hash(data), "size_bytes": len(data), "offset": 0}
-        return self.call(self.sites[sender], "PUT", get_upload_path(site, round_record["round"]), query, data=data)
+        return self.call_cluster(
+            self.sites[sender], "PUT", get_upload_path(site, round_record["round"]), query, data=data
+        )
 
     def assert_healthy(self):
         for replica in self.deployment.replicas.values():
             assert not replica.has_exited()
             assert "panicked" not in (self.deployment.directory / "logs" / f"{replica.name}.log").read_text()
 
-    def stop(self):
+    def stop_processes(self):
         async def stop_in_loop():
             self.deployment.stop_processes()
             for client in self._clients:
@@ -129,7 +132,7 @@ def run_cluster(binary, directory, sites):
         yield cluster
         cluster.assert_healthy()
     finally:
-        cluster.stop()
+        cluster.stop_processes()
 
 
 @pytest.fixture(scope="module")
@@ -196,7 +199,7 @@ def test_site_cannot_upload_as_another_site(cluster):
     for path_site, file_site in [("south", "south"), ("north", "south"), ("south", "north")]:
         data = create_upload(description, file_site, round_record, seed=0)
         assert cluster.send_upload("north", path_site, round_record, data).get_error_code() == "forbidden"
-    assert cluster.call(cluster.operator, "GET", f"/v1/rounds/{round_record['round']}/uploads").body == []
+    assert cluster.call_cluster(cluster.operator, "GET", f"/v1/rounds/{round_record['round']}/uploads").body == []
 
 
 def test_site_cannot_read_the_upload_of_another_site(cluster):
@@ -209,8 +212,8 @@ def test_site_cannot_read_the_upload_of_another_site(cluster):
         (f"{path}/transfer", {"hash": compute_hash(data)}),
         ("/v1/sites/south/uploads", None),
     ]:
-        assert cluster.call(cluster.sites["south"], "GET", url, query).status == 200
-        assert cluster.call(cluster.sites["north"], "GET", url, query).get_error_code() == "forbidden"
+        assert cluster.call_cluster(cluster.sites["south"], "GET", url, query).status == 200
+        assert cluster.call_cluster(cluster.sites["north"], "GET", url, query).get_error_code() == "forbidden"
     # Knowing the hash of another site's file must not let a site claim the stored bytes.
     query = {"hash": compute_hash(data), "size_bytes": len(data), "offset": len(data)}
     own_path = get_upload_path("north", round_record["round"])
@@ -233,7 +236,7 @@ def test_revoked_site_is_refused_on_its_open_connections(cluster):
     ]:
         replies = cluster.call_each_node(cluster.sites["west"], method, url, **options)
         assert {reply.get_error_code() for reply in replies} == {"site_revoked"}, url
-    assert cluster.call(cluster.operator, "GET", path).body["reason"] == "site_revoked"
+    assert cluster.call_cluster(cluster.operator, "GET", path).body["reason"] == "site_revoked"
 
 
 def mutate_json(generator, value):
@@ -280,31 +283,35 @@ def mutate_upload(generator, data):
 
 def test_fuzzed_uploads_get_a_verdict_and_do_not_stop_the_rounds(fuzz_cluster):
     cluster, generator = fuzz_cluster, random.Random(0)
-    description, round_record = cluster.start_run()
+    # Each round then waits for every site, so the outcome does not depend on the machine's load.
+    description, round_record = cluster.start_run(
+        dict.fromkeys(["min_grace_ms", "straggler_cap_ms"], 2000 * TIMEOUT_SECONDS)
+    )
     fuzzing_sites, honest_sites = FUZZ_SITES[:16], FUZZ_SITES[16:]
-    outcomes, incomplete_rounds = set(), set()
+    outcomes = set()
     for _ in range(30):
         for site in fuzzing_sites:
-            data = mutate_upload(generator, create_upload(description, site, round_record, generator.getrandbits(63)))
-            reply = cluster.send_upload(site, site, round_record, data)
+            valid_data = create_upload(description, site, round_record, generator.getrandbits(63))
+            reply = cluster.send_upload(site, site, round_record, mutate_upload(generator, valid_data))
             outcomes.add(reply.get_error_code() or reply.body["reason"] or reply.body["status"])
+            if reply.get_error_code():
+                # An error records nothing, so the site can still report.
+                assert cluster.send_upload(site, site, round_record, valid_data).body["status"] == "pending"
         for site in honest_sites:
             data = create_upload(description, site, round_record, generator.getrandbits(63))
-            if (
-                cluster.send_upload(site, site, round_record, data).body["receipt"]["target_round"]
-                > round_record["round"]
-            ):
-                incomplete_rounds.add(round_record["round"])
+            assert cluster.send_upload(site, site, round_record, data).status == 200
         number = round_record["round"]
         round_record = cluster.wait_for_status(lambda status, old=number: status["round"]["round"] > old)["round"]
     assert {"pending", "malformed"} <= outcomes
     assert outcomes <= {"pending", "malformed", "non_finite", "wrong_task", "forbidden", "invalid_request", "too_large"}
-    rounds = cluster.call(cluster.operator, "GET", "/v1/rounds").body
-    for record in rounds:
-        # Only a round that was sealed before the last honest upload can lack a quorum of uploads that can be scored.
-        if record["reason"] != "no_quorum" or record["round"] not in incomplete_rounds:
-            assert record["reason"] in (None, "below_previous", "below_best"), record
-    assert any(record["status"] == "published" for record in rounds)
+    ledger = cluster.call_cluster(cluster.operator, "GET", "/v1/ledger").body
+    reasons = {record["round"]: record["reason"] for record in ledger["rounds"]}
+    assert len(reasons) == 30 and None in reasons.values()
+    assert set(reasons.values()) <= {None, "below_previous", "below_best"}
+    for upload in ledger["uploads"]:
+        if upload["site"] in honest_sites:
+            expected = ("rejected", "round_refused") if reasons[upload["round"]] else ("merged", None)
+            assert (upload["status"], upload["reason"]) == expected, upload
     cluster.run_coroutine(cluster.deployment.run_operator_command("audit"))
 
 
@@ -321,7 +328,7 @@ def test_fuzzed_manifests_do_not_change_the_history_during_a_restore(fuzz_cluste
         replica.start()
     cluster.wait_for_status(lambda status: status["state"]["restore"])
     site = cluster.sites[FUZZ_SITES[0]]
-    [text] = cluster.call(site, "GET", "/v1/manifests").body["manifests"]
+    [text] = cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"]
     # A child with the right parent hash is adopted by design, so the fuzzed child names another one.
     child = json.loads(text) | {
         "version": 1,
@@ -338,7 +345,7 @@ def test_fuzzed_manifests_do_not_change_the_history_during_a_restore(fuzz_cluste
                 mutate_bytes(generator, json.dumps(manifest).encode()).decode(errors="replace"),
             ]
         )
-        reply = cluster.call(site, "POST", "/v1/restore/manifests", request={"manifests": [fuzzed_text]})
+        reply = cluster.call_cluster(site, "POST", "/v1/restore/manifests", request={"manifests": [fuzzed_text]})
         assert reply.status in (400, 409), fuzzed_text
-    assert cluster.call(site, "POST", "/v1/restore/manifests", request={"manifests": [text]}).status == 204
-    assert cluster.call(site, "GET", "/v1/manifests").body["manifests"] == [text]
+    assert cluster.call_cluster(site, "POST", "/v1/restore/manifests", request={"manifests": [text]}).status == 204
+    assert cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"] == [text]

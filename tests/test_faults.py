@@ -8,11 +8,11 @@ import socket
 import pytest
 
 from tools.fault_test.api import compute_hash
-from tools.fault_test.campaign import HISTORY_NAME, Campaign, run_campaign
+from tools.fault_test.campaign import HISTORY_NAME, SCENARIOS, Campaign, run_campaign
 from tools.fault_test.checker import check_history
 from tools.fault_test.history import read_history
 from tools.fault_test.relay import find_socket_inode
-from tools.fault_test.scenarios import SCENARIOS, kill_processes, start_processes
+from tools.fault_test.scenarios import kill_processes, start_processes
 
 SITE_COUNT = 20
 
@@ -29,10 +29,11 @@ def run_faults(binary, directory, replica_count, score_sign, fault_names):
     ("replica_count", "score_sign", "fault_names"),
     [
         (3, 1, ["roll_back_with_peer_down", "wipe_with_peer_down", "pause_leader", "kill_all", "kill_agents"]),
+        (3, -1, ["publish_without_minority", "upgrade_replicas", "delay_links"]),
         (5, -1, ["kill_before_reply", "partition_one_way", "corrupt_blobs", "corrupt_database", "cross_gate_boundary"]),
-        (3, 1, ["fill_disks", "skew_clocks"]),
+        (3, 1, ["fill_disks", "skew_clocks", "start_scheduled_run"]),
     ],
-    ids=["3-replicas", "5-replicas", "disks-and-clocks"],
+    ids=["3-replicas", "availability", "5-replicas", "disks-and-clocks"],
 )
 def test_promises_hold_under_faults(binary, tmp_path, replica_count, score_sign, fault_names):
     run_faults(binary, tmp_path / "campaign", replica_count, score_sign, fault_names)
@@ -64,7 +65,8 @@ def test_campaign_reports_data_loss_beyond_the_fault_model(binary, tmp_path, mon
 @pytest.fixture(scope="module")
 def valid_history(binary, tmp_path_factory):
     directory = tmp_path_factory.mktemp("history") / "campaign"
-    run_faults(binary, directory, 3, 1, ["kill_leader", "cross_quorum_boundary", "hang_reference_command"])
+    fault_names = ["kill_leader", "cross_quorum_boundary", "hang_reference_command", "release_versions"]
+    run_faults(binary, directory, 3, 1, fault_names)
     return list(read_history(directory / HISTORY_NAME))
 
 
@@ -73,7 +75,7 @@ def find_calls(events, path_suffix):
 
 
 def find_acknowledgements(events):
-    return [event for event in events if event.get("status") == 200 and event["method"] == "PUT"]
+    return [event for event in events if event.get("status") == 200 and event["method"] == "PUT" and event["query"]]
 
 
 def list_ledgers(events):
@@ -200,6 +202,33 @@ def hang_after_heal(events):
     events.append({"type": "heal", "time": events[-1]["time"], "name": "kill_leader"})
 
 
+def lose_release(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"].pop()
+
+
+def serve_stale_release(events):
+    find_calls(events, "/v1/status")[-1]["body"]["release"] = None
+
+
+def release_worse_version(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"][-1].update(run=1, version=0)
+
+
+def revert_setting(events):
+    find_calls(events, "/v1/status")[-1]["body"]["state"]["release_held"] = True
+
+
+def start_run_twice(events):
+    runs = find_calls(events, "/v1/runs")[-1]["body"]
+    runs[0]["trigger"] = runs[1]["trigger"]
+
+
+def fail_run(events):
+    find_calls(events, "/v1/runs")[-1]["body"][0]["status"] = "failed"
+
+
 @pytest.mark.parametrize(
     ("plant_violation", "promise", "expected_message"),
     [
@@ -223,6 +252,12 @@ def hang_after_heal(events):
         (publish_unchecked_policy, "P5", "scores nan"),
         (delay_recovery, "liveness", "the first publication after"),
         (hang_after_heal, "liveness", "nothing was published"),
+        (lose_release, "P1", "announced release"),
+        (serve_stale_release, "P4", "got release 0 after"),
+        (release_worse_version, "operator", "is not the best version"),
+        (revert_setting, "operator", "/v1/release-hold reads True"),
+        (start_run_twice, "operator", "started two runs"),
+        (fail_run, "operator", "ended failed"),
     ],
 )
 def test_checker_reports_planted_violation(valid_history, plant_violation, promise, expected_message):
