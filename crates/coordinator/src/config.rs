@@ -69,7 +69,7 @@ impl Default for StorageConfig {
 impl CoordinatorConfig {
     /// Reads and validates the TOML file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let base_directory = std::path::absolute(path)?.parent().map(Path::to_path_buf).unwrap_or_default();
         Self::parse(&text, &base_directory).with_context(|| format!("invalid configuration in {}", path.display()))
     }

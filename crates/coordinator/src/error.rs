@@ -76,7 +76,7 @@ impl From<CommandError> for Error {
             UnknownSite(_) | UnknownRun(_) | UnknownVersion(_) => ErrorCode::NotFound,
             SiteRevoked(_) => ErrorCode::SiteRevoked,
             TokenInvalid | TokenExpired => ErrorCode::TokenInvalid,
-            TooFewCopies { .. } => ErrorCode::Unavailable,
+            TooFewCopies { .. } | ConcurrentUpdate => ErrorCode::Unavailable,
             _ => ErrorCode::Conflict,
         };
         Self::new(code, error)

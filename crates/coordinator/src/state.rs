@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView, Phase};
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Version};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::runtime::convert_to_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
@@ -120,6 +120,12 @@ impl Coordinator {
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
         Ok(self.consensus.propose(command).await?.into_result()?)
+    }
+
+    /// Returns a wrapper for a command, which makes the ledger refuse it if `subject` is updated after this call.
+    pub fn guard_subject(&self, subject: Subject) -> Result<impl FnOnce(Command) -> Command + use<>> {
+        let revision = self.read_ledger(|ledger| ledger.get_revision(&subject))?;
+        Ok(move |command| Command::IfUnchanged { subject, revision, command: Box::new(command) })
     }
 
     pub fn get_version(&self, version: u64) -> Result<Version> {

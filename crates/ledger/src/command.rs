@@ -157,6 +157,22 @@ pub enum Command {
         round: u64,
         rejection: Rejection,
     },
+    /// Applies `command` only if `subject` still has `revision`, and then increments that. A proposal that was delayed
+    /// in the network thus cannot undo a later one. Returns what `command` returns.
+    IfUnchanged {
+        subject: Subject,
+        revision: u64,
+        command: Box<Command>,
+    },
+}
+
+/// A value that operators overwrite.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Subject {
+    ReleaseHold,
+    Schedule,
+    /// A site's status and enrolment token.
+    Site(SiteId),
 }
 
 /// A candidate that passed the gate. `used` and `rejected` must partition the sealed uploads.
@@ -234,4 +250,6 @@ pub enum CommandError {
     Restoring,
     #[error("the restore is incomplete: {0}")]
     RestoreIncomplete(String),
+    #[error("another request changed the same setting at the same time; repeat this one")]
+    ConcurrentUpdate,
 }

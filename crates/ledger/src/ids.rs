@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use unicode_normalization::char::is_combining_mark;
 use utoipa::ToSchema;
 
 /// Identifies one disk of one node. A node that loses its disk gets a new ID and keeps its name.
@@ -90,7 +91,9 @@ impl TryFrom<String> for SiteId {
 
     fn try_from(text: String) -> Result<Self, IdError> {
         let is_valid = (1..=64).contains(&text.len())
-            && text.chars().all(|character| character.is_alphanumeric() || " -_.".contains(character))
+            && text.chars().all(|character| {
+                character.is_alphanumeric() || is_combining_mark(character) || " -_.".contains(character)
+            })
             && !text.starts_with(['-', '.', ' '])
             && !text.ends_with(' ');
         if is_valid { Ok(Self(text)) } else { Err(IdError::Site(text.chars().take(80).collect())) }

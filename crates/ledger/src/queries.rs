@@ -3,7 +3,7 @@
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec,
-    Schedule, Site, SiteId, StoreError, StoreResult, Upload, Version, is_stale,
+    Schedule, Site, SiteId, StoreError, StoreResult, Subject, Upload, Version, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -22,6 +22,11 @@ pub trait Queries: ReadStore {
 
     fn get_schedule(&self) -> StoreResult<Option<Schedule>> {
         tables::SCHEDULE.get(self, &())
+    }
+
+    /// Returns how many `IfUnchanged` commands have succeeded on `subject`.
+    fn get_revision(&self, subject: &Subject) -> StoreResult<u64> {
+        Ok(tables::REVISIONS.get(self, subject)?.unwrap_or(0))
     }
 
     fn get_site(&self, site: &SiteId) -> StoreResult<Option<Site>> {

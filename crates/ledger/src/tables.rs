@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec, RunTrigger,
-    Schedule, Site, SiteId, Store, StoreError, StoreResult, Upload, decode, encode,
+    Schedule, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode, encode,
 };
 
 pub const STATE: Table<(), LedgerState> = Table::new(1);
@@ -30,6 +30,8 @@ pub const RELEASES: Table<u64, Release> = Table::new(13);
 /// Keyed by the hash of the check ID and the hash of the model.
 pub const SCORES: Table<(Hash, Hash), f64> = Table::new(14);
 pub const ISSUED_TOKENS: Table<Hash, ()> = Table::new(15);
+/// The prefixes 16 to 18 belong to `get_blob_table`.
+pub const REVISIONS: Table<Subject, u64> = Table::new(19);
 /// Keyed by round and site. This is the largest table, and it is last so that it grows at the end of the key space.
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 
@@ -74,6 +76,12 @@ impl Key for RunTrigger {
         };
         bytes.push(tag);
         bytes.extend(text.as_bytes());
+    }
+}
+
+impl Key for Subject {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(encode(self));
     }
 }
 

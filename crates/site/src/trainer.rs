@@ -87,8 +87,8 @@ impl Trainer {
             .map_err(|cause| Problem::new("the agent cannot read this run's task or settings; upgrade it", cause))?;
         let (log, _) = import_log(&task, &config.logs, &config.format)
             .map_err(|error| Problem::new(error.get_safe_summary(), error))?;
-        let mut learner = SiteLearner::new(&task, &log, &settings, site.as_str())
-            .map_err(|error| Problem::new("the learner cannot use the log; run `pessimist check-log`", error))?;
+        let mut learner =
+            SiteLearner::new(&task, &log, &settings, site.as_str()).map_err(Problem::from_training_error)?;
         let transition_count = log.count_transitions() as u64;
         drop(log);
         if let Ok(Some((saved_first_round, state))) = storage.read_slot(Slot::Learner)
@@ -172,5 +172,7 @@ fn parse_spec(spec: &RunSpec) -> anyhow::Result<(Task, Settings)> {
     if task.compute_hash() != spec.task_hash.to_string() {
         return Err(anyhow!("this agent computes task hash {}, the cluster {}", task.compute_hash(), spec.task_hash));
     }
-    Ok((task, serde_json::from_str(&spec.learner_settings)?))
+    let settings: Settings = serde_json::from_str(&spec.learner_settings)?;
+    settings.validate()?;
+    Ok((task, settings))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
+use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId, Subject};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
@@ -43,6 +43,7 @@ async fn create_token(
     Path(site): Path<SiteId>,
     Json(request): Json<TokenRequest>,
 ) -> Result<Json<TokenReply>> {
+    let guard = coordinator.guard_subject(Subject::Site(site.clone()))?;
     let addresses = list_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
     let lifetime = Duration::from_secs(request.lifetime_seconds);
     let token = EnrolmentToken::issue(get_authority(&coordinator)?, site.as_str(), addresses, lifetime);
@@ -50,7 +51,7 @@ async fn create_token(
     let info = token.get_certificate_info()?;
     let expires_at_ms = convert_to_ms(info.not_after);
     let record = pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms };
-    coordinator.propose_command(Command::InviteSite { site, token: record }).await?;
+    coordinator.propose_command(guard(Command::InviteSite { site, token: record })).await?;
     Ok(Json(TokenReply { token: token.encode(), expires_at_ms }))
 }
 

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Release};
+use pessimist_ledger::{Command, Queries, Release, Subject};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{HoldRequest, PageQuery, ReleaseRequest};
 use utoipa_axum::routes;
@@ -51,5 +51,9 @@ async fn set_release_hold(
     _: OperatorCaller,
     Json(request): Json<HoldRequest>,
 ) -> Result<StatusCode> {
-    coordinator.propose_command(Command::SetReleaseHold { held: request.held }).await.map(|_| StatusCode::NO_CONTENT)
+    let guard = coordinator.guard_subject(Subject::ReleaseHold)?;
+    coordinator
+        .propose_command(guard(Command::SetReleaseHold { held: request.held }))
+        .await
+        .map(|_| StatusCode::NO_CONTENT)
 }

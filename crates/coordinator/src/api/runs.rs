@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
+use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule, Subject};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
@@ -117,16 +117,18 @@ async fn set_schedule(
     _: OperatorCaller,
     Json(request): Json<ScheduleRequest>,
 ) -> Result<Json<Schedule>> {
+    let guard = coordinator.guard_subject(Subject::Schedule)?;
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
     let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
     schedule.validate()?;
-    coordinator.propose_command(Command::SetSchedule { schedule: Some(schedule.clone()) }).await?;
+    coordinator.propose_command(guard(Command::SetSchedule { schedule: Some(schedule.clone()) })).await?;
     Ok(Json(schedule))
 }
 
 /// Remove the schedule
 #[utoipa::path(delete, path = "/v1/schedule", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn clear_schedule(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<StatusCode> {
-    coordinator.propose_command(Command::SetSchedule { schedule: None }).await.map(|_| StatusCode::NO_CONTENT)
+    let guard = coordinator.guard_subject(Subject::Schedule)?;
+    coordinator.propose_command(guard(Command::SetSchedule { schedule: None })).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Site, SiteId};
+use pessimist_ledger::{Command, Queries, Site, SiteId, Subject};
 use pessimist_protocol::wire::{RegisterSitesRequest, SitePageQuery, SiteReport, SiteStatusRequest};
 use utoipa_axum::routes;
 
@@ -61,5 +61,6 @@ async fn set_site_status(
     Path(site): Path<SiteId>,
     Json(request): Json<SiteStatusRequest>,
 ) -> Result<Json<Site>> {
-    Ok(Json(propose_for!(Site, coordinator, Command::SetSiteStatus { site, status: request.status })))
+    let guard = coordinator.guard_subject(Subject::Site(site.clone()))?;
+    Ok(Json(propose_for!(Site, coordinator, guard(Command::SetSiteStatus { site, status: request.status }))))
 }

@@ -83,8 +83,10 @@ impl Driver {
         let baselines = coordinator.read_ledger(|ledger| ledger.get_run(round.run))?.and_then(|run| run.baselines);
         let baselines = baselines.ok_or_else(|| Error::new(ErrorCode::Conflict, "the run has no baselines"))?;
         if let Err(reason) = check_gate(score, &baselines) {
-            let (previous, best) = (baselines.previous_score, baselines.best_score);
-            let detail = format!("the candidate scored {score}, the previous version {previous} and the best {best}");
+            let [candidate, previous, best] =
+                [score, baselines.previous_score, baselines.best_score].map(|score| score as f32);
+            let detail =
+                format!("the candidate scored {candidate}, the previous version {previous} and the best {best}");
             return Ok(refuse_round(reason, detail, Some(score)));
         }
 

@@ -113,6 +113,14 @@ impl Ledger<'_> {
             }
             Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
             Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
+            Command::IfUnchanged { subject, revision, command } => {
+                if self.store.get_revision(&subject)? != revision {
+                    return Err(CommandError::ConcurrentUpdate.into());
+                }
+                let response = self.dispatch_command(*command)?;
+                tables::REVISIONS.put(self.store, &subject, &(revision + 1))?;
+                return Ok(response);
+            }
         }
         Ok(Response::Done)
     }

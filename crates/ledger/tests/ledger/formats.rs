@@ -147,3 +147,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn site_id_may_hold_combining_marks() {
+    for text in ["A\u{30a}rhus", "दिल्ली"] {
+        assert_eq!(text.parse::<SiteId>().unwrap().as_str(), text);
+    }
+}

@@ -51,6 +51,21 @@ fn rejection_after_scoring_leaves_the_quorum_only_before_the_seal() {
 }
 
 #[test]
+fn delayed_update_cannot_undo_a_later_one_of_the_same_subject() {
+    let create_update =
+        |subject, revision, command| Command::IfUnchanged { subject, revision, command: Box::new(command) };
+    let create_hold = |revision, held| create_update(Subject::ReleaseHold, revision, Command::SetReleaseHold { held });
+    let mut ledger = Harness::with_sites(1);
+    ledger.apply_valid(create_hold(0, false));
+    ledger.apply_valid(create_hold(1, true));
+    assert_eq!(ledger.apply_invalid(create_hold(0, false)), CommandError::ConcurrentUpdate);
+    assert!(ledger.get_state().release_held);
+    let suspension = Command::SetSiteStatus { site: get_site_id(0), status: SiteStatus::Suspended };
+    ledger.apply_valid(create_update(Subject::Site(get_site_id(0)), 0, suspension));
+    assert_eq!(ledger.get_state().roster_size, 0);
+}
+
+#[test]
 fn upload_for_a_future_round_is_not_acknowledged() {
     let mut ledger = Harness::with_open_round(5);
     let header = UploadHeader { round: 2, ..ledger.create_header(0, 1) };
