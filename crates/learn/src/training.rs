@@ -1,6 +1,6 @@
 //! Minibatch gradient descent, shared by every network in this crate.
 
-use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Precision, Tape};
+use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, Tape, create_trainer};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,11 @@ pub fn create_network(architecture: Architecture, generator: &mut Generator) -> 
     let mut network = Mlp::new(architecture, generator).expect("`Settings::validate` checked the widths");
     network.scale_output_layer(0.0);
     network
+}
+
+/// A site's agent trains outside any rayon pool, and so on one thread. The coordinator merges inside one.
+fn count_threads() -> usize {
+    rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads())
 }
 
 pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
@@ -58,12 +63,10 @@ impl Fit<'_> {
         generator: &mut Generator,
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
-        let mut optimizer = Adam::new(network.get_parameters().len(), self.learning_rate);
-
-        let mut parameter_gradient = vec![0.0; network.get_parameters().len()];
+        let mut trainer = create_trainer(network.get_architecture(), Precision::Bf16, count_threads());
         let mut batch = Matrix::zeros(BATCH_SIZE, inputs.get_column_count());
         let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.get_architecture().output_width);
-        let (mut tape, mut rows) = (Tape::new(Precision::Bf16), [0; BATCH_SIZE]);
+        let mut rows = [0; BATCH_SIZE];
         for step in 0..self.step_count {
             if (self.should_stop)() {
                 return;
@@ -71,16 +74,15 @@ impl Fit<'_> {
             rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
             batch.gather_rows(inputs, &rows, inputs.get_column_count());
             targets.prefetch_rows(&rows);
-            let outputs = network.run_forward(&batch, &mut tape);
+            let outputs = trainer.run_forward(network, &batch);
             for ((row, output), gradient) in
                 rows.into_iter().zip(outputs.iterate_rows()).zip(output_gradient.iterate_rows_mut())
             {
                 write_gradient(row, output, gradient);
             }
-            network.run_backward(&mut tape, &output_gradient, Some(&mut parameter_gradient), None);
             let warmup = ((step + 1) as f32 / WARMUP_STEP_COUNT).min(1.0);
-            optimizer.learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
-            optimizer.apply_gradient(network.get_parameters_mut(), &parameter_gradient);
+            let learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
+            trainer.descend_gradient(network, &output_gradient, learning_rate);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Dense networks on SIMD kernels, with Adam, safetensors and ONNX.
 //!
-//! Every function runs on the calling thread; callers parallelize across networks. A shape mismatch between
+//! Only a [`Trainer`] can use several threads; otherwise callers parallelize across networks. A shape mismatch between
 //! arguments is a bug in the caller and panics. Invalid bytes and settings return an [`Error`].
 //!
 //! ```
@@ -31,7 +31,9 @@ mod onnx;
 mod optimizer;
 mod policy;
 mod tape;
+mod team;
 mod tensors;
+mod trainer;
 
 pub use architecture::{Activation, Architecture, Layer};
 pub use error::Error;
@@ -42,3 +44,4 @@ pub use optimizer::{Adam, blend_parameters};
 pub use policy::Policy;
 pub use tape::{Precision, Tape};
 pub use tensors::{Tensor, TensorMap, are_all_finite};
+pub use trainer::{Trainer, create_trainer};

@@ -55,7 +55,9 @@ impl Driver {
         self.set_phase(DriverPhase::Merging);
         let sites: Vec<SiteId> = usable.iter().map(|(receipt, _)| receipt.site.clone()).collect();
         let job = (collector.round_scores.clone(), round.clone(), check.clone());
-        let merge_job = move || merge_uploads(&job.0.probes, &usable, &job.1, context.spec.round_count, &job.2);
+        // Inside the rayon pool, the fit of a wide policy uses every core.
+        let merge_job =
+            move || rayon::scope(|_| merge_uploads(&job.0.probes, &usable, &job.1, context.spec.round_count, &job.2));
         let candidate = match run_blocking(merge_job).await {
             Ok(candidate) => candidate,
             Err(error) => return Ok(refuse_round(RefusalReason::MergeFailed, format!("{error:#}"), None)),

@@ -40,7 +40,7 @@ enum Benchmark {
         #[arg(long, default_value_t = 2.0)]
         seconds: f64,
     },
-    /// Fit one critic to a known function at batch 128, then measure the error of its advantages in BF16
+    /// Fit one critic to a known function at batch 128, a wide one on every core, then measure its BF16 error
     Fit {
         #[arg(long, default_value_t = 10_000)]
         step_count: usize,
@@ -83,7 +83,7 @@ fn main() -> anyhow::Result<()> {
             let gflops = rate * trainer.count_flops_per_step() as f64 / 1e9;
             json!({"steps_per_second": rate.round(), "best_steps_per_second": best_rate.round(), "gflops": gflops.round(), "critic_loss": critic_loss})
         }
-        Benchmark::Fit { step_count } => regression::measure(critic, precision, step_count)?,
+        Benchmark::Fit { step_count } => rayon::scope(|_| regression::measure(critic, precision, step_count))?,
         Benchmark::Score { head_count, row_count } => ensemble::measure(&critic, precision, head_count, row_count)?,
     };
     println!("{result}");

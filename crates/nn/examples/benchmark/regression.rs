@@ -3,7 +3,7 @@
 
 use std::time::Instant;
 
-use pessimist_nn::{Adam, Architecture, Matrix, Mlp, Precision, Tape};
+use pessimist_nn::{Architecture, Matrix, Mlp, Precision, Tape, create_trainer};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -34,19 +34,16 @@ pub fn measure(architecture: Architecture, precision: Precision, step_count: usi
     let targets: Vec<f32> = inputs.iterate_rows().map(compute_value).collect();
     let learning_rate = 0.5 / architecture.hidden_widths.iter().fold(64, |largest, &width| width.max(largest)) as f32;
     let mut network = Mlp::new(architecture, &mut rng)?;
-    let mut gradient = vec![0.0; network.get_parameters().len()];
-    let mut optimizer = Adam::new(gradient.len(), learning_rate);
-    let (mut tape, mut batch, mut best_rate) = (Tape::new(precision), Matrix::default(), 0.0_f64);
+    let mut trainer = create_trainer(network.get_architecture(), precision, rayon::current_num_threads());
+    let (mut batch, mut best_rate) = (Matrix::default(), 0.0_f64);
     let start = Instant::now();
     for step in 0..step_count {
         let step_start = Instant::now();
         let indices: [usize; BATCH_SIZE] = std::array::from_fn(|_| rng.random_range(0..ROW_COUNT));
         batch.gather_rows(&inputs, &indices, width);
-        let mut errors = network.run_forward(&batch, &mut tape).clone();
+        let mut errors = trainer.run_forward(&network, &batch).clone();
         errors.as_mut_slice().iter_mut().zip(indices).for_each(|(value, index)| *value -= targets[index]);
-        network.run_backward(&mut tape, &errors, Some(&mut gradient), None);
-        optimizer.learning_rate = learning_rate * (1.0 - step as f32 / step_count as f32);
-        optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
+        trainer.descend_gradient(&mut network, &errors, learning_rate * (1.0 - step as f32 / step_count as f32));
         best_rate = best_rate.max(step_start.elapsed().as_secs_f64().recip());
     }
     let rate = step_count as f64 / start.elapsed().as_secs_f64();

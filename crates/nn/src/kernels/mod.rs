@@ -81,6 +81,8 @@ pub struct Kernels {
     pub blend: fn(target: &mut [f32], source: &[f32], rate: f32),
     pub are_all_finite: fn(values: &[f32]) -> bool,
     pub bf16: Option<Bf16Kernels>,
+    /// Returns `f32` kernels with half the panel width and the same results, for a batch that would half fill a panel.
+    pub create_half_width: Option<fn() -> Self>,
 }
 
 /// Products whose operands are 32-bit words, typed as `f32`, that each hold two BF16 terms of the sum.
@@ -108,6 +110,7 @@ impl Kernels {
             blend: elementwise::blend::<V>,
             are_all_finite: elementwise::are_all_finite::<V>,
             bf16: None,
+            create_half_width: None,
         }
     }
 }

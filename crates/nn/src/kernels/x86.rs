@@ -14,7 +14,10 @@ pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
     let has_bf16 = has_avx512 && is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512bf16");
     match instruction_set {
         InstructionSet::Avx2 if has_avx2 => Some(Kernels::new::<Avx2, 2, 3>()),
-        InstructionSet::Avx512 if has_avx512 => Some(Kernels::new::<Avx512<false>, 4, 4>()),
+        InstructionSet::Avx512 if has_avx512 => Some(Kernels {
+            create_half_width: Some(Kernels::new::<Avx512<false>, 2, 4>),
+            ..Kernels::new::<Avx512<false>, 4, 4>()
+        }),
         InstructionSet::Avx512Bf16 if has_bf16 => {
             let bf16 = Bf16Kernels { pack_pairs, multiply: product::multiply::<Avx512<true>, 4> };
             Some(Kernels { bf16: Some(bf16), ..find_kernels(InstructionSet::Avx512)? })

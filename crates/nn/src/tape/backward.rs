@@ -98,10 +98,7 @@ impl Tape {
             let (output, input) = split_panel(deltas, &layout.input, &layout.output);
             let weights = &parameters[layer.get_weight_range()];
             let product = Product { weights, row_stride: 1, term_stride: layer.input_width, input, output, epilogue };
-            match &layout.bf16 {
-                Some(bf16) => self.packed.multiply(bf16, layer_index, kernels.panel_width, product),
-                None => (kernels.multiply)(product),
-            }
+            self.packed.multiply(kernels, layout, layer_index, product);
         }
         if let Some(input_gradient) = input_gradient {
             (kernels.store_panel)(&deltas[self.layouts[0].input.clone()], input_gradient);
@@ -122,16 +119,13 @@ impl Tape {
             let layer = layout.layer;
             let (output_deltas, inputs) = (select_rows(deltas, &layout.output), select_rows(values, &layout.input));
             let weight_sums = &mut sums[layer.get_weight_range()];
-            match &layout.bf16 {
-                Some(bf16) => self.packed.add_weight_gradient(kernels, bf16, output_deltas, inputs, weight_sums),
-                None => (kernels.add_weight_gradient)(output_deltas, inputs, weight_sums),
-            }
+            self.packed.add_weight_gradient(kernels, layout, output_deltas, inputs, weight_sums);
             (kernels.add_row_sums)(output_deltas, &mut sums[layer.get_bias_range()]);
         }
     }
 }
 
-fn select_derivative<'a>(layout: &LayerLayout, values: &'a [f32]) -> Epilogue<'a> {
+pub fn select_derivative<'a>(layout: &LayerLayout, values: &'a [f32]) -> Epilogue<'a> {
     match layout.layer.activation {
         Activation::Identity => Epilogue::None,
         Activation::Relu => Epilogue::ReluDerivative { outputs: &values[layout.output.clone()] },

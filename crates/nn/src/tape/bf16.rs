@@ -23,41 +23,56 @@ pub struct PackedOperands {
 impl PackedOperands {
     /// Packs the weights of every BF16 layer. Parameters can change between passes, so each pass does this once.
     pub fn pack_weights(&mut self, layouts: &[LayerLayout], parameters: &[f32], direction: Direction) {
-        self.weights.resize_with(layouts.len().max(self.weights.len()), AlignedBuffer::default);
-        for (LayerLayout { layer, bf16, .. }, buffer) in layouts.iter().zip(&mut self.weights) {
-            let Some(kernels) = bf16 else { continue };
-            let weights = &parameters[layer.get_weight_range()];
-            match direction {
-                Direction::Forward => {
-                    let half = layer.input_width.div_ceil(2);
-                    let packed_rows = buffer.reserve_slice(half * layer.output_width).chunks_exact_mut(half);
-                    for (row, packed) in weights.chunks_exact(layer.input_width).zip(packed_rows) {
-                        (kernels.pack_pairs)(&row[..half], &row[half..], packed);
-                    }
-                }
-                Direction::Backward => _ = pack_row_halves(kernels, weights, layer.input_width, buffer),
-            }
+        for (index, layout) in layouts.iter().enumerate() {
+            let layer = layout.layer;
+            self.pack_matrix(layout, index, &parameters[layer.get_weight_range()], layer.input_width, direction);
         }
     }
 
-    /// Computes `product` from the packed weights of layer `layer_index`, in place of `product.weights`.
-    pub fn multiply(&mut self, kernels: &Bf16Kernels, layer_index: usize, panel_width: usize, product: Product) {
-        let input = pack_row_halves(kernels, product.input, panel_width, &mut self.inputs);
-        // Forward packing halves the length of a weight row. Backward, `row_stride` is 1 and stays 1.
-        let row_stride = product.row_stride.div_ceil(2);
-        (kernels.multiply)(Product { weights: self.weights[layer_index].as_slice(), row_stride, input, ..product });
+    /// Packs all or a block of the weights of `layout` into slot `index`, if the layer runs in BF16.
+    pub fn pack_matrix(
+        &mut self,
+        layout: &LayerLayout,
+        index: usize,
+        weights: &[f32],
+        row_length: usize,
+        direction: Direction,
+    ) {
+        let Some(kernels) = &layout.bf16 else { return };
+        self.weights.resize_with(self.weights.len().max(index + 1), AlignedBuffer::default);
+        let buffer = &mut self.weights[index];
+        match direction {
+            Direction::Forward => {
+                let half = row_length.div_ceil(2);
+                let packed_rows = buffer.reserve_slice(half * (weights.len() / row_length)).chunks_exact_mut(half);
+                for (row, packed) in weights.chunks_exact(row_length).zip(packed_rows) {
+                    (kernels.pack_pairs)(&row[..half], &row[half..], packed);
+                }
+            }
+            Direction::Backward => _ = pack_row_halves(kernels, weights, row_length, buffer),
+        }
     }
 
-    /// Adds the weight gradient, as a product of the deltas and the transposed inputs. The `f32` kernel sums over
-    /// lanes instead, which costs too much beside BF16's shorter sums.
+    /// Computes `product`. A BF16 layer uses the packed weights of slot `index`, in place of `product.weights`.
+    pub fn multiply(&mut self, kernels: &Kernels, layout: &LayerLayout, index: usize, product: Product) {
+        let Some(bf16) = &layout.bf16 else { return (kernels.multiply)(product) };
+        let input = pack_row_halves(bf16, product.input, kernels.panel_width, &mut self.inputs);
+        // Forward packing halves the length of a weight row. Backward, `row_stride` is 1 and stays 1.
+        let row_stride = product.row_stride.div_ceil(2);
+        (bf16.multiply)(Product { weights: self.weights[index].as_slice(), row_stride, input, ..product });
+    }
+
+    /// Adds the weight gradient: in BF16, as a product of the deltas and the transposed inputs. The `f32` kernel sums
+    /// over lanes instead, which costs too much beside BF16's shorter sums.
     pub fn add_weight_gradient(
         &mut self,
         kernels: &Kernels,
-        bf16: &Bf16Kernels,
+        layout: &LayerLayout,
         deltas: PanelRows,
         inputs: PanelRows,
         sums: &mut [f32],
     ) {
+        let Some(bf16) = &layout.bf16 else { return (kernels.add_weight_gradient)(deltas, inputs, sums) };
         let (panel_width, input_count) = (kernels.panel_width, inputs.row_count);
         let transposed = self.transposed.reserve_slice(panel_width * panel_width);
         for panel_index in (0..deltas.panel_count).step_by(2) {

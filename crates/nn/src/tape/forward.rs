@@ -2,9 +2,9 @@
 
 use super::Tape;
 use super::bf16::Direction;
-use super::layout::{compute_layouts, split_panel};
-use crate::kernels::{Epilogue, Product};
-use crate::{Activation, Architecture, Matrix};
+use super::layout::{LayerLayout, compute_layouts, split_panel};
+use crate::kernels::{Epilogue, Kernels, Product};
+use crate::{Activation, Architecture, Matrix, Precision};
 
 impl Tape {
     /// Without `is_recorded`, every panel overwrites the first, so memory does not grow with the batch.
@@ -16,13 +16,16 @@ impl Tape {
         is_recorded: bool,
     ) -> &Matrix {
         assert_eq!(input.get_column_count(), architecture.input_width, "input.column_count");
+        let is_half_empty = 2 * input.get_row_count() <= self.kernels.panel_width;
+        let may_narrow = is_half_empty && !is_recorded && self.precision == Precision::F32;
+        let kernels = self.kernels.create_half_width.filter(|_| may_narrow).map_or(self.kernels, |create| create());
         self.layouts.clear();
-        self.layouts.extend(compute_layouts(architecture, &self.kernels, self.precision));
+        self.layouts.extend(compute_layouts(architecture, &kernels, self.precision));
         self.is_recorded = is_recorded;
         self.output.set_shape(input.get_row_count(), architecture.output_width);
         self.packed.pack_weights(&self.layouts, parameters, Direction::Forward);
 
-        let panel_width = self.kernels.panel_width;
+        let panel_width = kernels.panel_width;
         let output_range = self.get_last_layout().output.clone();
         let panel_length = self.get_panel_length();
         let panel_count = input.get_row_count().div_ceil(panel_width);
@@ -30,28 +33,33 @@ impl Tape {
         for panel_index in 0..panel_count {
             let rows = panel_index * panel_width..input.get_row_count().min((panel_index + 1) * panel_width);
             let panel = &mut values[if is_recorded { panel_index * panel_length } else { 0 }..][..panel_length];
-            (self.kernels.load_panel)(input.get_row_range(rows.clone()), &mut panel[self.layouts[0].input.clone()]);
+            (kernels.load_panel)(input.get_row_range(rows.clone()), &mut panel[self.layouts[0].input.clone()]);
             for (layer_index, layout) in self.layouts.iter().enumerate() {
                 let layer = layout.layer;
-                let floor = if layer.activation == Activation::Relu { 0.0 } else { f32::NEG_INFINITY };
                 let (input, output) = split_panel(panel, &layout.input, &layout.output);
-                let epilogue = Epilogue::Bias { biases: &parameters[layer.get_bias_range()], floor };
+                let epilogue = create_bias_epilogue(layer.activation, &parameters[layer.get_bias_range()]);
                 let weights = &parameters[layer.get_weight_range()];
                 let product =
                     Product { weights, row_stride: layer.input_width, term_stride: 1, input, output, epilogue };
-                match &layout.bf16 {
-                    Some(bf16) => self.packed.multiply(bf16, layer_index, panel_width, product),
-                    None => (self.kernels.multiply)(product),
-                }
-                let (values, derivatives) = split_panel(panel, &layout.output, &layout.derivative);
-                match layer.activation {
-                    Activation::Identity | Activation::Relu => {}
-                    Activation::Tanh => (self.kernels.apply_tanh)(values, is_recorded.then_some(derivatives)),
-                    Activation::Silu => (self.kernels.apply_silu)(values, is_recorded.then_some(derivatives)),
-                }
+                self.packed.multiply(&kernels, layout, layer_index, product);
+                apply_activation(&kernels, layout, panel, is_recorded);
             }
-            (self.kernels.store_panel)(&panel[output_range.clone()], self.output.get_row_range_mut(rows));
+            (kernels.store_panel)(&panel[output_range.clone()], self.output.get_row_range_mut(rows));
         }
         &self.output
+    }
+}
+
+pub fn create_bias_epilogue(activation: Activation, biases: &[f32]) -> Epilogue<'_> {
+    Epilogue::Bias { biases, floor: if activation == Activation::Relu { 0.0 } else { f32::NEG_INFINITY } }
+}
+
+/// Applies the activations that the epilogue does not.
+pub fn apply_activation(kernels: &Kernels, layout: &LayerLayout, panel: &mut [f32], is_recorded: bool) {
+    let (values, derivatives) = split_panel(panel, &layout.output, &layout.derivative);
+    match layout.layer.activation {
+        Activation::Identity | Activation::Relu => {}
+        Activation::Tanh => (kernels.apply_tanh)(values, is_recorded.then_some(derivatives)),
+        Activation::Silu => (kernels.apply_silu)(values, is_recorded.then_some(derivatives)),
     }
 }

@@ -61,6 +61,16 @@ impl AlignedBuffer {
         &mut bytemuck::cast_slice_mut(&mut self.0)[..length]
     }
 
+    /// Fills the first `length` values from `slices`, and returns them.
+    pub fn concatenate_slices<'a>(&mut self, slices: impl Iterator<Item = &'a [f32]>, length: usize) -> &[f32] {
+        let (values, mut start) = (self.reserve_slice(length), 0);
+        for slice in slices {
+            values[start..][..slice.len()].copy_from_slice(slice);
+            start += slice.len();
+        }
+        values
+    }
+
     pub fn as_slice(&self) -> &[f32] {
         bytemuck::cast_slice(&self.0)
     }

@@ -6,6 +6,7 @@ mod backward;
 mod bf16;
 mod forward;
 mod layout;
+mod sharded;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Matrix;
 use crate::kernels::{Kernels, get_kernels};
 use layout::{AlignedBuffer, LayerLayout};
+pub use sharded::ShardedTrainer;
 
 /// The arithmetic of the matrix products. Parameters and gradients are always stored as `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

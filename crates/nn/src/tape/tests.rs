@@ -3,7 +3,9 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Activation, Architecture, InstructionSet, Matrix, Mlp, Precision, Tape};
+use super::ShardedTrainer;
+use crate::trainer::SerialTrainer;
+use crate::{Activation, Architecture, InstructionSet, Matrix, Mlp, Precision, Tape, Trainer};
 
 fn create_tapes(precision: Precision) -> impl Iterator<Item = (InstructionSet, Tape)> {
     InstructionSet::ALL
@@ -212,4 +214,43 @@ fn backward_after_predict_panics() {
     let (case, mut tape) = (Case::new(&Architecture::new(2, &[3], 1), 4), Tape::default());
     case.network.predict_output(&case.input, &mut tape);
     case.network.run_backward(&mut tape, &case.output_gradient, None, None);
+}
+
+#[test]
+fn sharded_training_gives_the_bits_of_serial_training() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (activation, row_count) in [(Activation::Silu, 128), (Activation::Relu, 70)] {
+        let architecture = Architecture::new(5, &[101, 67, 130, 9], 14).with_hidden_activation(activation);
+        let initial = Mlp::new(architecture.clone(), rng).unwrap();
+        let input = Matrix::from_fn(row_count, 5, |_, _| rng.random_range(-1.0..1.0));
+        let train_network = |trainer: &mut dyn Trainer| {
+            let mut network = initial.clone();
+            for _ in 0..3 {
+                let output = trainer.run_forward(&network, &input).clone();
+                trainer.descend_gradient(&mut network, &output, 0.01);
+            }
+            network
+        };
+        for (set, tape) in create_tapes(Precision::Bf16) {
+            let expected = train_network(&mut SerialTrainer::new(tape.clone(), architecture.count_parameters()));
+            assert!(expected != initial);
+            for shard_count in [1, 2, 3, 16] {
+                let actual = train_network(&mut ShardedTrainer::new(tape.clone(), &architecture, shard_count));
+                assert!(actual == expected, "{set:?}, {activation:?}, {shard_count} shards");
+            }
+        }
+    }
+}
+
+#[test]
+fn prediction_of_a_small_batch_gives_the_bits_of_a_recorded_pass() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let network = Mlp::new(Architecture::new(5, &[70, 70], 6).with_hidden_activation(Activation::Silu), rng).unwrap();
+    for (set, mut tape) in create_tapes(Precision::F32).chain(create_tapes(Precision::Bf16)) {
+        for row_count in [1, 31, 32, 33] {
+            let input = Matrix::from_fn(row_count, 5, |_, _| rng.random_range(-1.0..1.0));
+            let expected = network.run_forward(&input, &mut tape).clone();
+            assert_eq!(*network.predict_output(&input, &mut tape), expected, "{set:?}, {row_count} rows");
+        }
+    }
 }
