@@ -23,7 +23,7 @@ def fleet(binary, tmp_path_factory):
     return directory
 
 
-def test_evaluate_reports_yardsticks_and_plants(binary, fleet):
+def test_evaluate_reports_baselines_and_plants(binary, fleet):
     result = run_json(binary, "evaluate", fleet, CEILING_PATH)
     assert result["score"] == result["ceiling"] > result["best_logging_policy"]
     assert [plant["site"] for plant in result["plants"]] == sorted(path.stem for path in (fleet / "sites").iterdir())

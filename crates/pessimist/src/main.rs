@@ -6,6 +6,7 @@ mod fleet;
 mod local;
 mod logs;
 mod operator;
+mod output;
 mod recovery;
 mod replica;
 
@@ -15,6 +16,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+
+/// The rounds of a night, in `local` and in a cluster.
+const DEFAULT_ROUND_COUNT: u32 = 40;
 
 /// Federated offline reinforcement learning: sites learn one policy together, and no raw log leaves a site.
 #[derive(Parser)]
@@ -83,8 +87,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Recovery(command) => recovery::run_command(command),
         Command::Dashboard(command) => dashboard::run_command(command),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Arguments::command(), "pessimist", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "pessimist", &mut script);
+            output::print_text(&String::from_utf8(script)?)
         }
     }
 }

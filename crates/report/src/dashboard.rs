@@ -10,12 +10,13 @@ use axum::response::Html;
 use axum::routing::get;
 use futures::future::join_all;
 use maud::{Markup, html};
-use pessimist_ledger::{MergedUpload, Round, RoundStatus, Version};
-use pessimist_protocol::Client;
+use pessimist_ledger::{Round, RoundStatus};
 use pessimist_protocol::wire::{ErrorCode, PageQuery};
+use pessimist_protocol::{Client, ClientError};
 
 use crate::chart::{Point, render_score_chart};
-use crate::format::{format_interval, format_time, get_now_ms};
+use crate::fetch::fetch_upload_list;
+use crate::format::{describe_node_state, format_gigabytes, format_interval, format_time, get_now_ms};
 use crate::night::Night;
 use crate::page::{render_page, render_table};
 use crate::sites::{find_max_weight, render_evidence_cells, render_sites};
@@ -97,15 +98,9 @@ async fn render_nodes(client: &Client) -> Markup {
                         @match reply {
                             Ok(health) => {
                                 td { (health.name) }
-                                @if !health.is_ready {
-                                    td.bad { (health.detail.as_deref().unwrap_or("not ready")) }
-                                } @else if health.leader.as_ref() == Some(&health.name) {
-                                    td.good { "leader" }
-                                } @else {
-                                    td.good { "ready" }
-                                }
+                                td.good[health.is_ready].bad[!health.is_ready] { (describe_node_state(&health)) }
                                 td { (health.applied_index) }
-                                td { (format!("{:.1} GB", health.free_disk_bytes as f64 / 1e9)) }
+                                td { (format_gigabytes(health.free_disk_bytes)) }
                                 td { (format_time(health.certificate_expires_at_ms)) }
                                 td { (health.software_version) }
                             }
@@ -119,13 +114,10 @@ async fn render_nodes(client: &Client) -> Markup {
 }
 
 async fn serve_version(State(client): State<Client>, Path(number): Path<u64>) -> (StatusCode, Html<String>) {
-    let (status, content) = match tokio::try_join!(client.get_version(number), client.get_upload_list_bytes(number)) {
-        Ok((version, upload_list)) => match render_version(&version, &upload_list) {
-            Ok(content) => (StatusCode::OK, content),
-            Err(error) => (StatusCode::BAD_GATEWAY, html! { section.bad { (error) } }),
-        },
+    let (status, content) = match render_version(&client, number).await {
+        Ok(content) => (StatusCode::OK, content),
         Err(error) => {
-            let is_missing = error.get_code() == Some(ErrorCode::NotFound);
+            let is_missing = error.downcast_ref().and_then(ClientError::get_code) == Some(ErrorCode::NotFound);
             let status = if is_missing { StatusCode::NOT_FOUND } else { StatusCode::BAD_GATEWAY };
             (status, html! { section.bad { (error) } })
         }
@@ -134,9 +126,10 @@ async fn serve_version(State(client): State<Client>, Path(number): Path<u64>) ->
     (status, Html(render_page(&format!("Version {number}"), None, content)))
 }
 
-fn render_version(version: &Version, upload_list: &[u8]) -> serde_json::Result<Markup> {
-    let uploads: Vec<MergedUpload> = serde_json::from_slice(upload_list)?;
-    let max_weight = find_max_weight(uploads.iter().map(|upload| upload.evidence));
+async fn render_version(client: &Client, number: u64) -> Result<Markup> {
+    let version = client.get_version(number).await?;
+    let uploads = fetch_upload_list(client, &version).await?;
+    let max_weight = find_max_weight(uploads.iter().flatten().map(|upload| upload.evidence));
     Ok(html! {
         @if let Some(parent) = version.manifest.parent_version { " · " a href=(parent) { "Version " (parent) } }
         section #manifest {
@@ -145,8 +138,9 @@ fn render_version(version: &Version, upload_list: &[u8]) -> serde_json::Result<M
         }
         section #uploads {
             h2 { "Merged uploads" }
+            @if uploads.is_none() { p.note { "The list was lost in a restore." } }
             (render_table(&["Site", "Round", "Base version", "Weight", "Disagreement", "Hash"], html! {
-                @for upload in &uploads {
+                @for upload in uploads.iter().flatten() {
                     tr {
                         td.bad[upload.evidence.flagged] { (upload.site) @if upload.evidence.flagged { " (flagged)" } }
                         td { (upload.round) }

@@ -1,4 +1,4 @@
-//! Whether a run worked and which sites need a call. The report, the dashboard and `pessimist status` share these rules.
+//! Whether a run worked and which sites need attention. The pages and the operator's commands share these rules.
 
 use pessimist_ledger::{MAX_STALENESS, Run, RunStatus, Site, SiteStatus};
 use pessimist_protocol::wire::{ClusterStatus, SiteReport};
@@ -12,7 +12,7 @@ pub fn has_run_succeeded(run: &Run) -> bool {
     matches!(run.status, RunStatus::Completed | RunStatus::DeadlineReached) && run.published_count > 0
 }
 
-/// Returns the most urgent reason to call the site, if any.
+/// Returns the site's most urgent problem, if any.
 pub fn find_site_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
     match report.site.status {
         SiteStatus::Active => {}

@@ -1,5 +1,6 @@
 //! Text forms of the values in the pages.
 
+use pessimist_protocol::wire::NodeHealth;
 use serde::Serialize;
 
 /// Stands for an absent value in a table.
@@ -26,6 +27,18 @@ pub fn format_interval(start_ms: u64, end_ms: u64) -> String {
         seconds if seconds < 120.0 => format!("{seconds:.1} s"),
         seconds if seconds < 7200.0 => format!("{:.0} min", seconds / 60.0),
         seconds => format!("{:.0} h", seconds / 3600.0),
+    }
+}
+
+pub fn format_gigabytes(byte_count: u64) -> String {
+    format!("{:.1} GB", byte_count as f64 / 1e9)
+}
+
+pub fn describe_node_state(health: &NodeHealth) -> String {
+    match (health.is_ready, health.leader.as_ref() == Some(&health.name)) {
+        (true, true) => "leader".into(),
+        (true, false) => "ready".into(),
+        (false, _) => format!("not ready: {}", health.detail.as_deref().unwrap_or(ABSENT)),
     }
 }
 

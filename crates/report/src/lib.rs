@@ -6,6 +6,7 @@
 mod chart;
 mod dashboard;
 mod diagnosis;
+mod fetch;
 mod format;
 mod night;
 mod page;
@@ -13,5 +14,6 @@ mod sites;
 
 pub use dashboard::create_dashboard_router;
 pub use diagnosis::{find_site_problem, has_run_succeeded};
-pub use format::{format_score, format_variant, get_now_ms};
-pub use night::{Benchmarks, Night, fetch_rounds, render_report};
+pub use fetch::{fetch_rounds, fetch_upload_list};
+pub use format::{describe_node_state, format_gigabytes, format_score, format_variant, get_now_ms};
+pub use night::{Benchmarks, Night, render_report};

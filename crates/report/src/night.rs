@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_ledger::{Round, RoundStatus, Run, RunStatus, Version};
+use pessimist_ledger::{Round, RoundStatus, RunStatus, Version};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, MAX_PAGE_SIZE, PageQuery, SiteReport};
+use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
 use crate::chart::{Point, render_score_chart};
 use crate::diagnosis::{find_site_problem, has_run_succeeded};
+use crate::fetch::fetch_rounds;
 use crate::format::{ABSENT, format_interval, format_optional, format_score, format_time, format_variant};
 use crate::page::{render_figure, render_page, render_table};
 use crate::sites::render_sites;
@@ -17,7 +18,7 @@ pub struct Night {
     pub status: ClusterStatus,
     pub rounds: Vec<Round>,
     pub sites: Vec<SiteReport>,
-    released_version: Option<Version>,
+    pub released_version: Option<Version>,
     /// The score of the version that the run started from.
     initial_score: Option<f64>,
 }
@@ -28,19 +29,6 @@ pub struct Benchmarks {
     pub best_plant_reference_score: f64,
     /// Named scores on held-out conditions.
     pub held_out_scores: Vec<(&'static str, f64)>,
-}
-
-/// Returns the rounds of `run`, oldest first.
-pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
-    let mut rounds: Vec<Round> = Vec::new();
-    loop {
-        let previous_count = rounds.len();
-        let page = PageQuery { from: Some(run.first_round + previous_count as u64), limit: None };
-        rounds.extend(client.list_rounds(page).await?.into_iter().filter(|round| round.run == run.run));
-        if rounds.len() < previous_count + MAX_PAGE_SIZE {
-            return Ok(rounds);
-        }
-    }
 }
 
 impl Night {
@@ -61,7 +49,7 @@ impl Night {
         Ok(Self { status, rounds, sites, released_version, initial_score })
     }
 
-    /// Answers the operator's three questions: did the run work, is the policy better, and which sites need a call.
+    /// Answers the operator's three questions: did the run work, is the policy better, and which sites need attention.
     pub(crate) fn render_figures(&self) -> Markup {
         let run = self.status.run.as_ref();
         let problem_count = self.sites.iter().filter_map(|report| find_site_problem(report, &self.status)).count();
@@ -95,7 +83,7 @@ impl Night {
                     format_optional(released, |manifest| format!("score {}", format_score(manifest.score))),
                 ))
                 (render_figure(
-                    "Sites that need a call",
+                    "Sites that need attention",
                     html! { div.bad[problem_count > 0] { (problem_count) } },
                     format!("of {} active", self.status.state.roster_size),
                 ))

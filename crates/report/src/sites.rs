@@ -1,4 +1,4 @@
-//! The table of sites, with those that need a call first.
+//! The table of sites, with those that need attention first.
 
 use maud::{Markup, html};
 use pessimist_ledger::Evidence;

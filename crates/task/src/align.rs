@@ -118,7 +118,7 @@ fn merge_duplicates(
         }
         series.rows = start..kept_count;
     }
-    table.resize(kept_count);
+    table.set_row_count(kept_count);
     Ok(())
 }
 
@@ -249,7 +249,7 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
             }
         }
     }
-    table.resize(kept_count);
+    table.set_row_count(kept_count);
     chains
 }
 

@@ -63,7 +63,7 @@ impl<'a> Evaluator<'a> {
         // Checked first, because min, max and comparisons would turn a marker into a plausible number.
         match self.values.iter().find(|value| !value.is_finite()) {
             Some(&marker) => marker,
-            None => self.field.check_range(self.expression.evaluate(&self.values)),
+            None => self.field.check_range(self.expression.compute_value(&self.values)),
         }
     }
 }

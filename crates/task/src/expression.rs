@@ -115,7 +115,7 @@ impl Expression {
     }
 
     /// `values` holds one value for each of `self.terms`.
-    pub fn evaluate(&self, values: &[f64]) -> f64 {
+    pub fn compute_value(&self, values: &[f64]) -> f64 {
         self.compiled.eval(values).expect("there is one value for each term")
     }
 }

@@ -76,7 +76,7 @@ impl Table {
 
     /// Appends a row of missing values and returns its index.
     pub fn push_row(&mut self, timestamp: i64) -> usize {
-        self.resize(self.count_rows() + 1);
+        self.set_row_count(self.count_rows() + 1);
         let row = self.count_rows() - 1;
         self.timestamps[row] = timestamp;
         row
@@ -95,11 +95,11 @@ impl Table {
 
     pub fn remove_first_rows(&mut self, row_count: usize) {
         (row_count..self.count_rows()).for_each(|row| self.copy_row(row, row - row_count));
-        self.resize(self.count_rows() - row_count);
+        self.set_row_count(self.count_rows() - row_count);
     }
 
     /// Truncates the table, or extends it with rows of missing values.
-    pub fn resize(&mut self, row_count: usize) {
+    pub fn set_row_count(&mut self, row_count: usize) {
         self.timestamps.resize(row_count, 0);
         self.inputs.resize(row_count * self.input_count, MISSING);
         self.observations.resize(row_count * self.observation_count, f32::NAN);
@@ -180,7 +180,7 @@ impl Table {
                 destination = source;
             }
         }
-        self.resize(spare_row);
+        self.set_row_count(spare_row);
     }
 }
 

@@ -110,7 +110,7 @@ impl Task {
 
     pub fn parse(text: &str) -> Result<Self, TaskError> {
         let task: Self = toml::from_str(text).map_err(|error| TaskError::Invalid(error.to_string()))?;
-        task.validate().map_err(TaskError::Invalid)?;
+        task.validate_fields().map_err(TaskError::Invalid)?;
         Ok(task)
     }
 
@@ -130,7 +130,7 @@ impl Task {
         blake3::hash(&serde_json::to_vec(&definition).expect("plain data serializes")).to_hex().to_string()
     }
 
-    fn validate(&self) -> Result<(), String> {
+    fn validate_fields(&self) -> Result<(), String> {
         if !(1e-5..=1e8).contains(&self.step_seconds) {
             return Err(format!("step_seconds must be between 0.00001 and 1e8, not {}", self.step_seconds));
         }

@@ -59,7 +59,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
             is_segment_open = starts_transition;
         }
     }
-    table.resize(kept_count);
+    table.set_row_count(kept_count);
     report.first_timestamp = segments.iter().map(|segment| segment.start_microseconds).min().map(convert_timestamp);
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);

@@ -13,7 +13,8 @@ use anyhow::{Context, Result};
 use pessimist_learn::{Method, Settings};
 use pessimist_plant::{Fleet, FleetSettings};
 
-const DEFAULT_ROUND_COUNT: u32 = 40;
+use crate::DEFAULT_ROUND_COUNT;
+
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 const DEMO_SITE_COUNT: usize = 12;
 const DEMO_SCALE: f64 = 0.5;

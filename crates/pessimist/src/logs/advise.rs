@@ -10,6 +10,7 @@ use pessimist_task::{Advice, Advisor, Coverage, Task};
 use serde_json::json;
 
 use super::load_site_config;
+use crate::output::ignore_broken_pipe;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,11 +48,7 @@ pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
         ensure!(!logs.is_empty(), "give a LOG to replay, or --live to read standard input");
         write_advice(advisor.replay_log(logs)?, &task, arguments)
     };
-    match result {
-        // The reader, such as `head`, has all that it needs.
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
-    }
+    ignore_broken_pipe(result)
 }
 
 fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task, Policy, Coverage)> {

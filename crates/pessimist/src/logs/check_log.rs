@@ -1,11 +1,12 @@
 //! `pessimist check-log`.
 
-use std::io::Write;
+use std::fmt::Write;
 use std::path::PathBuf;
 
 use pessimist_task::{ImportReport, Task, import_log};
 
 use super::load_site_config;
+use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,9 +19,8 @@ pub struct Arguments {
     /// The site's config, whose [format] table describes the files
     #[arg(long, value_name = "SITE.toml")]
     config: Option<PathBuf>,
-    /// Print the report as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    output: Output,
 }
 
 /// A log without transitions gets both its report and an error.
@@ -30,17 +30,13 @@ pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
     let result = import_log(&task, logs, &site.format).map(|(_, report)| report);
     if let Some(report) = result.as_ref().map_or_else(|error| error.report.as_deref(), Some) {
-        let mut output = std::io::stdout().lock();
-        if arguments.json {
-            writeln!(output, "{}", serde_json::to_string_pretty(report)?)?;
-        } else {
-            write_report(&mut output, report)?;
-        }
+        arguments.output.print_result(report, || format_report(report).expect("writing to a string succeeds"))?;
     }
     Ok(result.map(drop)?)
 }
 
-fn write_report(output: &mut impl Write, report: &ImportReport) -> std::io::Result<()> {
+fn format_report(report: &ImportReport) -> Result<String, std::fmt::Error> {
+    let mut output = String::new();
     let ImportReport { transition_count, terminal_count, row_count, series_count, .. } = report;
     write!(output, "{transition_count} transitions ({terminal_count} terminal) from {row_count} rows")?;
     if let (Some(first), Some(last)) = (report.first_timestamp, report.last_timestamp) {
@@ -75,5 +71,5 @@ fn write_report(output: &mut impl Write, report: &ImportReport) -> std::io::Resu
         writeln!(output, " {:>9} {:>9} {:>13}", column.missing_count, column.invalid_count, column.out_of_range_count)?;
     }
     report.warnings.iter().try_for_each(|warning| write!(output, "\nwarning: {}", warning.message))?;
-    writeln!(output)
+    Ok(output)
 }

@@ -2,21 +2,22 @@
 
 mod audit;
 mod nodes;
-mod output;
 mod releases;
 mod runs;
 mod setup;
 mod sites;
 mod status;
+mod values;
 mod versions;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-pub use output::Output;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::{Client, ClientOptions};
+
+use crate::output::Output;
 
 /// Long enough for an election, and short enough for a person at a terminal.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);

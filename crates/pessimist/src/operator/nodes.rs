@@ -7,11 +7,11 @@ use futures::future::join_all;
 use pessimist_ledger::Node;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{AddNodeRequest, NodeHealth};
+use pessimist_report::{describe_node_state, format_gigabytes};
 use serde::Serialize;
 
-use super::Output;
-use super::output::{format_option, format_table, format_variant};
-use super::setup::NodeAddress;
+use super::values::NodeAddress;
+use crate::output::{Output, format_option, format_table, format_variant};
 
 /// Without a quorum the membership cannot be read, and the list shows the known addresses instead.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -88,12 +88,6 @@ pub async fn inspect_nodes(client: &Client, members: &[Node]) -> anyhow::Result<
 
 pub fn format_nodes(reports: &[NodeReport]) -> String {
     let rows = reports.iter().map(|NodeReport { address, member, health, error }| {
-        let state = match health {
-            Some(health) if health.is_ready && health.leader.as_ref() == Some(&health.name) => "leader".to_owned(),
-            Some(health) if health.is_ready => "ready".to_owned(),
-            Some(health) => format!("not ready: {}", format_option(health.detail.as_ref())),
-            None => format_option(error.as_ref()),
-        };
         let health = health.as_ref();
         [
             format_option(member.as_ref().map(|node| &node.name).or(health.map(|health| &health.name))),
@@ -101,8 +95,8 @@ pub fn format_nodes(reports: &[NodeReport]) -> String {
             format_variant(member.as_ref().map(|node| node.role)),
             format_option(health.map(|health| &health.software_version)),
             format_option(health.map(|health| health.applied_index)),
-            format_option(health.map(|health| format!("{:.1} GB", health.free_disk_bytes as f64 / 1e9))),
-            state,
+            format_option(health.map(|health| format_gigabytes(health.free_disk_bytes))),
+            health.map_or_else(|| format_option(error.as_ref()), describe_node_state),
         ]
     });
     format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows)

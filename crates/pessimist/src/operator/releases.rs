@@ -5,8 +5,7 @@ use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use serde_json::json;
 
-use super::Output;
-use super::output::{format_option, format_table, format_time};
+use crate::output::{Output, format_option, format_table, format_time};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -10,9 +10,9 @@ use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score, get_now_ms, has_run_succeeded};
 use serde_json::json;
 
-use super::Output;
-use super::output::{format_option, format_reason, format_table, format_time, format_variant};
-use super::setup::parse_duration;
+use super::values::parse_duration;
+use crate::DEFAULT_ROUND_COUNT;
+use crate::output::{Output, format_option, format_reason, format_table, format_time, format_variant};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -74,7 +74,7 @@ pub enum ScheduleCommand {
 #[derive(clap::Args)]
 pub struct ParameterArguments {
     /// The number of rounds, refused ones included
-    #[arg(long, default_value_t = 40)]
+    #[arg(long, default_value_t = DEFAULT_ROUND_COUNT)]
     rounds: u32,
     /// The task file [default: task.toml in the replicas' task directory]
     #[arg(long, value_name = "FILE")]

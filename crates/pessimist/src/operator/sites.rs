@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use pessimist_ledger::{SiteId, SiteStatus};
 use pessimist_protocol::Client;
+use pessimist_report::find_site_problem;
 
-use super::Output;
-use super::output::{format_option, format_table, format_time, format_variant};
-use super::setup::parse_duration;
+use super::values::parse_duration;
+use crate::output::{Output, format_option, format_table, format_time, format_variant};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -44,7 +44,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
 }
 
 async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
-    let reports = client.list_sites().await?;
+    let (reports, status) = tokio::try_join!(client.list_sites(), client.get_status())?;
     let rows = reports.iter().map(|report| {
         let (statistics, health) = (&report.site.statistics, report.health.as_ref());
         [
@@ -56,7 +56,7 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
             statistics.rejected_count.to_string(),
             format_option(statistics.last_evidence.map(|evidence| format!("{:.3}", evidence.weight))),
             format_option(health.and_then(|health| health.release)),
-            format_option(health.and_then(|health| health.problem.as_ref())),
+            format_option(find_site_problem(report, &status)),
         ]
     });
     let header = ["site", "status", "last seen", "transitions", "merged", "rejected", "weight", "release", "problem"];

@@ -8,11 +8,10 @@ use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use pessimist_report::{find_site_problem, format_score};
 use serde::Serialize;
 
-use super::Output;
 use super::nodes::{NodeReport, format_nodes, inspect_nodes};
-use super::output::format_table;
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
+use crate::output::{Output, format_table};
 
 #[derive(Serialize)]
 struct Report {

@@ -6,12 +6,12 @@ use pessimist_learn::GlobalModel;
 use pessimist_ledger::{SiteId, Version};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
-use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
-use pessimist_report::format_score;
+use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
+use pessimist_report::{fetch_upload_list, format_score};
 use serde_json::json;
 
-use super::output::{format_option, format_reason, format_table, format_time, format_variant};
-use super::{Output, Session};
+use super::Session;
+use crate::output::{Output, format_option, format_reason, format_table, format_time, format_variant};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -71,11 +71,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
 }
 
 async fn show_version(client: &Client, version: Version, output: Output) -> anyhow::Result<()> {
-    let uploads = match client.get_upload_list_bytes(version.manifest.version).await {
-        // A version that sites handed back after a restore has no list.
-        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => None,
-        bytes => Some(version.parse_upload_list(&bytes?)?),
-    };
+    let uploads = fetch_upload_list(client, &version).await?;
     let rows = uploads.iter().flatten().map(|upload| {
         [
             upload.site.to_string(),

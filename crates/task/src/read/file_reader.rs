@@ -280,7 +280,7 @@ impl<'a> FileReader<'a> {
         rows: &mut RawRows,
     ) -> Result<(), ImportError> {
         let start_row = rows.table.count_rows();
-        rows.table.resize(start_row + records.len());
+        rows.table.set_row_count(start_row + records.len());
         for (row, record) in (start_row..).zip(records) {
             self.assign_row(row, record, rows);
         }
@@ -321,7 +321,7 @@ impl<'a> FileReader<'a> {
             if shared_row < new_row && rows.table.get_value(shared_row, slot).is_nan() {
                 rows.table.set_value(shared_row, slot, value);
             } else {
-                rows.table.resize(new_row + 1);
+                rows.table.set_row_count(new_row + 1);
                 self.assign_row(new_row, record, rows);
                 rows.table.set_value(new_row, slot, value);
             }

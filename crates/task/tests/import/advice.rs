@@ -26,7 +26,7 @@ fn summarize_advice(advice: impl IntoIterator<Item = Advice>) -> Vec<String> {
 }
 
 /// Also checks that the same text as a live stream gets the same advice.
-fn advise(advisor: &Advisor, text: &str) -> Vec<String> {
+fn collect_advice(advisor: &Advisor, text: &str) -> Vec<String> {
     let (_directory, paths) = write_files(&[text]);
     let replayed: Vec<_> = advisor.replay_log(&paths).unwrap().collect();
     assert_eq!(advisor.follow_stream(text.as_bytes()).unwrap().collect::<Vec<_>>(), replayed);
@@ -43,8 +43,9 @@ fn advice_sees_the_same_derived_observations_as_import() {
     let format = "time_zone = 'Europe/Berlin'";
     let (log, _) = import_files(&task, &[&text], format).unwrap();
     let expected = (0..log.count_rows()).map(|row| format!("{:.2}", select_action(log.get_observation(row))[0]));
-    let (declined, answered): (Vec<_>, Vec<_>) =
-        advise(&create_advisor(&task, format, ""), &text).into_iter().partition(|text| text.starts_with("derived"));
+    let (declined, answered): (Vec<_>, Vec<_>) = collect_advice(&create_advisor(&task, format, ""), &text)
+        .into_iter()
+        .partition(|text| text.starts_with("derived"));
     assert_eq!(answered, expected.collect::<Vec<_>>());
     assert_eq!(declined, ["derived needs 4 earlier steps"; 8]);
 }
@@ -52,21 +53,21 @@ fn advice_sees_the_same_derived_observations_as_import() {
 #[test]
 fn setpoints_respect_limits_and_ramps_in_the_plants_units() {
     assert_eq!(
-        advise(&create_advisor(TASK, "", "setpoint = { min = 86, max = 125 }"), CLEAN_CSV),
+        collect_advice(&create_advisor(TASK, "", "setpoint = { min = 86, max = 125 }"), CLEAN_CSV),
         ["120.05", "125.00", "90.00", "86.00"]
     );
     let ramp = "setpoint = { max = 82, ramp_per_hour = 12 }";
-    assert_eq!(advise(&create_advisor(TASK, "", ramp), CLEAN_CSV), ["81.00", "81.00", "82.00", "80.00"]);
+    assert_eq!(collect_advice(&create_advisor(TASK, "", ramp), CLEAN_CSV), ["81.00", "81.00", "82.00", "80.00"]);
 
     let text = "timestamp,outdoor_temperature,load,setpoint\n0,1,1000,211\n300,1,600,210\n";
     let advisor = create_advisor(TASK, "columns.setpoint.unit = 'degF'", "setpoint.ramp_per_hour = 24");
-    assert_eq!(advise(&advisor, text), ["212.00", "209.00"]);
+    assert_eq!(collect_advice(&advisor, text), ["212.00", "209.00"]);
 }
 
 #[test]
 fn a_ramp_without_a_reachable_setpoint_is_declined() {
     let advisor = create_advisor(TASK, "", "setpoint = { max = 90, ramp_per_hour = 12 }");
-    let reasons = advise(&advisor, &format!("{HEADER}\n0,1,900,,\n9000,1,900,110,\n"));
+    let reasons = collect_advice(&advisor, &format!("{HEADER}\n0,1,900,,\n9000,1,900,110,\n"));
     assert!(reasons[0].contains("current value is unknown") && reasons[1].contains("too far outside"), "{reasons:?}");
 }
 
@@ -80,7 +81,7 @@ fn unseen_and_unusable_states_are_declined() {
         "load has no valid reading",
         "outdoor_temperature is missing",
     ];
-    assert_eq!(advise(&create_advisor(TASK, "", ""), text), expected);
+    assert_eq!(collect_advice(&create_advisor(TASK, "", ""), text), expected);
 }
 
 #[test]

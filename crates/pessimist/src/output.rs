@@ -1,4 +1,4 @@
-//! Results as text or JSON.
+//! Results on standard output, as text or JSON.
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
@@ -16,11 +16,19 @@ pub struct Output {
 
 impl Output {
     pub fn print_result(self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> anyhow::Result<()> {
-        let text = if self.json { serde_json::to_string_pretty(value)? } else { format_text() };
-        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            result => Ok(result?),
-        }
+        print_text(&if self.json { serde_json::to_string_pretty(value)? } else { format_text() })
+    }
+}
+
+pub fn print_text(text: &str) -> anyhow::Result<()> {
+    ignore_broken_pipe(writeln!(std::io::stdout(), "{}", text.trim_end()))
+}
+
+/// A reader of standard output, such as `head`, may exit before the end.
+pub fn ignore_broken_pipe(result: std::io::Result<()>) -> anyhow::Result<()> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
     }
 }
 

@@ -1,13 +1,14 @@
 //! Commands that generate simulated fleets, evaluate policies on them and compare methods.
 
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pessimist_experiment::Experiment;
 use pessimist_nn::Policy;
 use pessimist_plant::{Evaluator, Fleet, FleetSettings};
+
+use crate::output::{Output, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,35 +25,33 @@ pub enum Command {
         directory: PathBuf,
         /// An ONNX policy file
         policy: PathBuf,
-        /// Print all results, with those of each plant, as JSON
-        #[arg(long)]
-        json: bool,
+        #[command(flatten)]
+        output: Output,
     },
     /// Run a night in one process with any method and scenario, and print its result beside the best plant's
     Compare(Box<Experiment>),
 }
 
 pub fn run_command(command: Command) -> Result<()> {
-    let output = match command {
-        Command::Generate { directory, settings } => generate_fleet(&directory, settings)?,
-        Command::Evaluate { directory, policy, json } => evaluate_policy(&directory, &policy, json)?,
-        Command::Compare(experiment) => return experiment.run(&mut std::io::stdout()),
-    };
-    Ok(writeln!(std::io::stdout(), "{output}")?)
+    match command {
+        Command::Generate { directory, settings } => generate_fleet(&directory, settings),
+        Command::Evaluate { directory, policy, output } => evaluate_policy(&directory, &policy, output),
+        Command::Compare(experiment) => experiment.run(&mut std::io::stdout()),
+    }
 }
 
-fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<String> {
+fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
     let fleet = Fleet::new(settings)?;
     fleet.write_directory(directory)?;
     let row_count: usize = fleet.sites.iter().map(|site| site.row_count).sum();
-    Ok(format!("Wrote {} sites with {row_count} rows to {}", fleet.sites.len(), directory.display()))
+    print_text(&format!("Wrote {} sites with {row_count} rows to {}", fleet.sites.len(), directory.display()))
 }
 
-fn evaluate_policy(directory: &Path, policy_path: &Path, is_json: bool) -> Result<String> {
+fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Result<()> {
     let fleet = Fleet::load(directory)?;
     let describe_failure = || format!("cannot read the policy {}", policy_path.display());
     let bytes = fs::read(policy_path).with_context(describe_failure)?;
     let policy = Policy::from_onnx(&bytes).with_context(describe_failure)?;
     let evaluation = Evaluator::new(&fleet).evaluate_policy(&policy)?;
-    Ok(if is_json { serde_json::to_string_pretty(&evaluation)? } else { evaluation.to_string() })
+    output.print_result(&evaluation, || evaluation.to_string())
 }

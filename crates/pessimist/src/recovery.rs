@@ -6,7 +6,8 @@ use anyhow::ensure;
 use pessimist_coordinator::{CoordinatorConfig, create_backup, override_quorum, restore_backup};
 use serde_json::json;
 
-use crate::operator::{Connection, Output, run_to_completion};
+use crate::operator::{Connection, run_to_completion};
+use crate::output::Output;
 
 const NEXT_STEPS: &str =
     "Start all replicas. Runs resume when the sites have handed back newer versions; see `pessimist status`.";

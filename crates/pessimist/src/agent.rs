@@ -9,7 +9,8 @@ use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site::{SiteConfig, run_agent};
 use serde_json::json;
 
-use crate::operator::{Output, run_to_completion};
+use crate::operator::run_to_completion;
+use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

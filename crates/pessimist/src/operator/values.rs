@@ -1,0 +1,62 @@
+//! Parsers of the values that several commands take.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use jiff::{Span, SpanRelativeTo};
+use pessimist_coordinator::NodeConfig;
+
+/// Parses a duration such as `90s`, `12h` or `7d`.
+pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = text.parse::<Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?;
+    ensure!(duration.as_secs() > 0, "the duration must be at least 1s");
+    Ok(duration.unsigned_abs())
+}
+
+#[derive(Clone)]
+pub struct NodeAddress {
+    pub name: String,
+    host: String,
+    pub port: u16,
+}
+
+impl FromStr for NodeAddress {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parts = text.split_once('=').and_then(|(name, address)| Some((name, address.rsplit_once(':')?)));
+        let (name, (host, port)) = parts.context("expected NAME=HOST:PORT, such as a=replica-a.example.org:7400")?;
+        let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
+        ensure!(
+            (1..=64).contains(&name.len()) && name.chars().all(is_name_character) && !name.starts_with('-'),
+            "NAME must be 1 to 64 letters, digits, '-' or '_'"
+        );
+        let is_dns_name = !host.is_empty() && host.chars().all(|c| is_name_character(c) || c == '.');
+        ensure!(
+            is_dns_name || format!("{host}:1").parse::<SocketAddr>().is_ok(),
+            "HOST must be a DNS name, an IPv4 address, or an IPv6 address in brackets"
+        );
+        let port = port.parse().ok().filter(|port| (1..u16::MAX).contains(port));
+        Ok(Self { name: name.into(), host: host.into(), port: port.context("PORT must be between 1 and 65534")? })
+    }
+}
+
+impl NodeAddress {
+    pub fn to_config(&self, worker: bool) -> NodeConfig {
+        let Self { name, host, port } = self;
+        let (api_address, raft_address) = (format!("{host}:{port}"), format!("{host}:{}", port + 1));
+        NodeConfig { name: name.clone(), api_address, raft_address, worker }
+    }
+
+    /// A node with a loopback address listens only there. Any other listens on all interfaces.
+    pub fn choose_listen_ip(&self) -> IpAddr {
+        match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
+    }
+}

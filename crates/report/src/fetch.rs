@@ -1,0 +1,27 @@
+//! Reads that take more than one step. The pages and the operator's commands share them.
+
+use anyhow::Result;
+use pessimist_ledger::{MergedUpload, Round, Run, Version};
+use pessimist_protocol::Client;
+use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
+
+/// Returns the rounds of `run`, oldest first.
+pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
+    let mut rounds: Vec<Round> = Vec::new();
+    loop {
+        let previous_count = rounds.len();
+        let page = PageQuery { from: Some(run.first_round + previous_count as u64), limit: None };
+        rounds.extend(client.list_rounds(page).await?.into_iter().filter(|round| round.run == run.run));
+        if rounds.len() < previous_count + MAX_PAGE_SIZE {
+            return Ok(rounds);
+        }
+    }
+}
+
+/// Returns the verified upload list of `version`, or `None` for a version that sites handed back after a restore.
+pub async fn fetch_upload_list(client: &Client, version: &Version) -> Result<Option<Vec<MergedUpload>>> {
+    match client.get_upload_list_bytes(version.manifest.version).await {
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
+        bytes => Ok(Some(version.parse_upload_list(&bytes?)?)),
+    }
+}
