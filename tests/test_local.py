@@ -100,8 +100,34 @@ def test_bad_log_is_reported_and_does_not_stop_the_other_sites(binary, fleet, tm
     bad_log.write_bytes(bad_log.read_bytes()[:1000])
     night = run_night(binary, fleet, tmp_path / "out", "--rounds", "3")
     assert night.process.returncode == 0, night.read_log()
-    assert f"site {bad_log.stem} cannot train" in night.read_log()
+    [agent_log] = re.findall(rf"site {bad_log.stem} cannot train: .* \(see (.*)\)", night.read_log())
+    assert f"cannot read {bad_log}" in Path(agent_log).read_text()
     assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {4}
+
+
+def test_config_beside_a_log_describes_its_format(binary, fleet, tmp_path):
+    log = list_site_logs(fleet)[0]
+    table = pyarrow.parquet.read_table(log).rename_columns({"reward": "Gewinn"})
+    log.unlink()
+    pyarrow.csv.write_csv(table, fleet / "sites/Köln 1.2.csv")
+    (fleet / "sites/Köln 1.2.toml").write_text('[format.columns]\nreward = { tag = "Gewinn", missing_values = ["?"] }')
+    with Night(binary, fleet, tmp_path / "out", "--rounds", "1000") as night:
+        agent_log = tmp_path / "out/logs/sites/Köln 1.2.log"
+        night.wait_for_text("round 1/1000")
+        outcome = wait_until(lambda: re.search("upload acknowledged|ERROR", agent_log.read_text()), "the site trained")
+    assert outcome[0] == "upload acknowledged", agent_log.read_text()
+    assert "ignoring" not in night.read_log()
+
+
+def test_night_that_cannot_start_does_not_report_the_previous_run(binary, fleet, tmp_path):
+    first = run_night(binary, fleet, tmp_path / "out", "--rounds", "1")
+    assert first.read_json("summary.json")["status"] == "completed"
+    (fleet / "reference.parquet").unlink()
+    second = run_night(binary, fleet, tmp_path / "out", "--rounds", "1")
+    assert second.process.returncode != 0
+    assert "cannot import the reference log" in second.read_log()
+    summary = second.read_json("summary.json")
+    assert (summary["status"], summary["round_seconds"], summary["final_version"]) == (None, [], 1)
 
 
 def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):

@@ -46,7 +46,8 @@ pub fn render_sites(sites: &[SiteReport], status: &ClusterStatus) -> Markup {
                 }
             }))
             p.note {
-                "Weight and disagreement with the ensemble are from the site's last merge. Upload counts cover all runs."
+                "Weight and disagreement with the ensemble are from the site's last merge. A site whose setpoints are "
+                "far from the policy's has little weight. Upload counts cover all runs."
             }
         }
     }

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::supervisor::{ProcessKind, ProcessSpec};
-use super::task_directory::TaskDirectory;
+use super::task_directory::{TaskDirectory, load_log_format};
 
 /// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
@@ -32,6 +32,7 @@ pub struct Layout {
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
+    pub log_directory: PathBuf,
     /// Excludes a second `local` from the output directory.
     _lock: File,
 }
@@ -53,8 +54,13 @@ impl Layout {
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log_path)| writer.write_site(site, log_path));
-        Ok(Self { operator_credentials, replicas, sites: sites.collect::<Result<_>>()?, _lock: lock })
+        let sites = sites.collect::<Result<_>>()?;
+        Ok(Self { operator_credentials, replicas, sites, log_directory: writer.log_directory, _lock: lock })
     }
+}
+
+pub fn get_agent_log_path(log_directory: &Path, site: &SiteId) -> PathBuf {
+    log_directory.join("sites").join(format!("{site}.log"))
 }
 
 struct LayoutWriter<'a> {
@@ -98,10 +104,11 @@ impl LayoutWriter<'_> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         let credentials_directory = directory.join("credentials");
         self.issue_credentials(&credentials_directory, Role::Site, site.as_str())?;
-        let config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log_path.to_owned()]);
+        let mut config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log_path.to_owned()]);
+        config.format = load_log_format(site_log_path)?;
         let config_path = directory.join("site.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
-        let log_path = self.log_directory.join("sites").join(format!("{site}.log"));
+        let log_path = get_agent_log_path(&self.log_directory, site);
         Ok(ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path })
     }
 }

@@ -33,7 +33,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct LocalArguments {
-    /// Holds task.toml and sites/<site_id>.parquet or .csv
+    /// Holds task.toml and sites/<site_id>.parquet or .csv, each with an optional <site_id>.toml
     #[arg(value_name = "DIR")]
     task_directory: PathBuf,
     /// Receives the results and the cluster's state; the same directory again runs the next night

@@ -1,6 +1,7 @@
 //! Drives one night of a local cluster through the operator's API.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -10,7 +11,7 @@ use pessimist_protocol::{Client, ClientOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::LocalArguments;
-use super::layout::Layout;
+use super::layout::{Layout, get_agent_log_path};
 use super::outputs::Outputs;
 use super::progress::Progress;
 use super::supervisor::Supervisor;
@@ -44,12 +45,13 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     let progress = Progress::new();
     let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
     supervisor.start_processes(&layout.replicas)?;
+    let mut run_number = None;
     let run_cluster = async {
         // An agent that the roster does not list exits.
-        supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
+        run_number = Some(supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?);
         supervisor.start_processes(&layout.sites)?;
         supervisor.write_cluster_file()?;
-        supervisor.supervise_during(drive_run(&client, parameters, &progress)).await
+        supervisor.supervise_during(drive_run(&client, parameters, &layout.log_directory, &progress)).await
     };
     let run_result = tokio::select! {
         result = run_cluster => result,
@@ -59,7 +61,7 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
         cancel_active_run(&client).await?;
-        Outputs::fetch(&client).await
+        Outputs::fetch(&client, run_number).await
     });
     let outputs = tokio::select! {
         outputs = fetch_outputs => outputs,
@@ -82,16 +84,22 @@ async fn cancel_active_run(client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn drive_run(client: &Client, parameters: RunParameters, progress: &Progress) -> Result<()> {
+async fn drive_run(
+    client: &Client,
+    parameters: RunParameters,
+    log_directory: &Path,
+    progress: &Progress,
+) -> Result<()> {
     let run = client.start_run(parameters, None).await?;
     tokio::select! {
         result = follow_rounds(client, run.run, run.first_round, progress) => result,
-        result = watch_site_health(client, progress) => result,
+        result = watch_site_health(client, log_directory, progress) => result,
     }
 }
 
 /// Cancels the run of a `local` that was killed, and makes the roster equal to the sites that have a log.
-async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<()> {
+/// Returns the number that the next run gets.
+async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<u64> {
     cancel_active_run(client).await?;
     client.register_sites(task_directory.site_logs.keys().cloned().collect()).await?;
     for report in client.list_sites().await? {
@@ -101,7 +109,7 @@ async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Res
             client.set_site_status(&report.site.id, status).await?;
         }
     }
-    Ok(())
+    Ok(client.get_status().await?.state.last_run + 1)
 }
 
 async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, progress: &Progress) -> Result<()> {
@@ -123,7 +131,7 @@ async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, pr
 }
 
 /// Reports each site that cannot train, and fails when the others are too few for a quorum.
-async fn watch_site_health(client: &Client, progress: &Progress) -> Result<()> {
+async fn watch_site_health(client: &Client, log_directory: &Path, progress: &Progress) -> Result<()> {
     let mut reported_sites: BTreeSet<SiteId> = BTreeSet::new();
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
@@ -131,7 +139,8 @@ async fn watch_site_health(client: &Client, progress: &Progress) -> Result<()> {
         for report in client.list_sites().await? {
             let problem = report.health.and_then(|health| health.problem);
             if let Some(problem) = problem.filter(|_| report.site.status == SiteStatus::Active) {
-                let line = format!("site {} cannot train: {problem}", report.site.id);
+                let log_path = get_agent_log_path(log_directory, &report.site.id);
+                let line = format!("site {} cannot train: {problem} (see {})", report.site.id, log_path.display());
                 if reported_sites.insert(report.site.id) {
                     progress.print_line(format!("warning: {line}"));
                 }

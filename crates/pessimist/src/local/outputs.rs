@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use pessimist_ledger::{Round, RunStatus};
+use pessimist_ledger::{Manifest, Round, RunStatus};
 use pessimist_nn::Policy;
 use pessimist_plant::{Evaluation, Evaluator, Fleet, ReferenceSimulator};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
-use pessimist_report::{Benchmarks, Night, format_variant, render_report};
+use pessimist_report::{Benchmarks, Night, format_score, format_variant, render_report};
 
 use super::task_directory::TaskDirectory;
+use crate::output::print_text;
 
 /// Everything that the files need from the cluster.
 pub struct Outputs {
@@ -23,8 +24,12 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    pub async fn fetch(client: &Client) -> Result<Self> {
-        let (night, ledger) = (Night::fetch(client).await?, client.export_ledger().await?);
+    /// `run_number` is this night's run. If it has not started, no earlier run is reported as this night's.
+    pub async fn fetch(client: &Client, run_number: Option<u64>) -> Result<Self> {
+        let (mut night, ledger) = (Night::fetch(client).await?, client.export_ledger().await?);
+        if night.status.run.take_if(|run| Some(run.run) != run_number).is_some() {
+            night.rounds.clear();
+        }
         let released_policy = match night.status.release {
             Some(release) => Some(client.download_onnx(release.version).await?),
             None => None,
@@ -47,24 +52,28 @@ impl Outputs {
         write_file("ledger.json", &self.ledger)?;
         write_file("summary.json", &serde_json::to_vec_pretty(&self.create_summary(wall_time))?)?;
         let mut benchmarks = None;
-        if let Some(policy) = &self.released_policy {
+        if let (Some(policy), Some(version)) = (&self.released_policy, &self.night.released_version) {
             write_file("policy.onnx", policy)?;
             if Fleet::is_generated(&task_directory.path) {
                 // After a change of the task, the last release can belong to the old one.
                 match evaluate_policy(&task_directory.path, policy) {
                     Ok((evaluation, fleet_benchmarks)) => {
-                        println!("{evaluation}");
+                        print_text(&evaluation.to_string())?;
                         benchmarks = Some(fleet_benchmarks);
                     }
                     Err(error) => eprintln!("warning: cannot evaluate the released policy: {error:#}"),
                 }
             }
-            println!("Policy: {}", output_directory.join("policy.onnx").display());
+            let Manifest { version, run, score, .. } = version.manifest;
+            let (path, score) = (output_directory.join("policy.onnx"), format_score(score));
+            print_text(&format!(
+                "Policy: {} (version {version} from run {run}, reference score {score})",
+                path.display()
+            ))?;
         }
         let report = render_report(&task_directory.task.name, &self.night, benchmarks.as_ref());
         write_file("report.html", report.as_bytes())?;
-        println!("Report: {}", output_directory.join("report.html").display());
-        Ok(())
+        print_text(&format!("Report: {}", output_directory.join("report.html").display()))
     }
 
     fn create_summary(&self, wall_time: Duration) -> serde_json::Value {

@@ -1,5 +1,6 @@
 //! Progress on standard error: a live line on a terminal, and a line for each closed round everywhere.
 
+use std::cell::OnceCell;
 use std::time::Instant;
 
 use indicatif::{HumanDuration, ProgressBar};
@@ -8,12 +9,13 @@ use pessimist_report::{format_score, format_variant};
 
 pub struct Progress {
     bar: ProgressBar,
-    started_at: Instant,
+    /// The first round includes the import, so the estimate of the remaining time leaves it out.
+    first_closed_at: OnceCell<Instant>,
 }
 
 impl Progress {
     pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), started_at: Instant::now() }
+        Self { bar: ProgressBar::new_spinner(), first_closed_at: OnceCell::new() }
     }
 
     pub fn print_line(&self, line: String) {
@@ -30,9 +32,10 @@ impl Progress {
         line.extend(round.version.map(|version| format!(", published version {version}")));
         line.extend(round.reason.map(|reason| format!(", refused: {}", format_variant(reason))));
         line.extend(round.detail.as_ref().map(|detail| format!(" ({detail})")));
-        let closed_count = round.index_in_run + 1;
-        if closed_count < run.round_count {
-            let remaining = self.started_at.elapsed() / closed_count * (run.round_count - closed_count);
+        let elapsed = self.first_closed_at.get_or_init(Instant::now).elapsed();
+        let remaining_count = run.round_count - round.index_in_run - 1;
+        if round.index_in_run > 0 && remaining_count > 0 {
+            let remaining = elapsed / round.index_in_run * remaining_count;
             line += &format!(", {:#} left", HumanDuration(remaining));
         }
         self.print_line(line);
