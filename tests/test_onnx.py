@@ -13,8 +13,8 @@ from safetensors.numpy import load_file
 @pytest.fixture(scope="module")
 def policy_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("policies")
-    command = ["cargo", "run", "--locked", "--package", "pessimist-nn", "--example", "export_policies", directory]
-    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+    # scripts/test builds the example. `cargo run` would compile the crate again with other features.
+    subprocess.run([Path(__file__).parents[1] / "target/debug/examples/export_policies", directory], check=True)
     return directory
 
 

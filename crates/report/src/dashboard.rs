@@ -11,12 +11,13 @@ use axum::routing::get;
 use futures::future::join_all;
 use maud::{Markup, html};
 use pessimist_ledger::{Round, RoundStatus};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ErrorCode, PageQuery};
 use pessimist_protocol::{Client, ClientError};
 
 use crate::chart::{Point, render_score_chart};
 use crate::fetch::fetch_upload_list;
-use crate::format::{describe_node_state, format_gigabytes, format_interval, format_time, get_now_ms};
+use crate::format::{describe_node_state, format_gigabytes, format_interval, format_time};
 use crate::night::Night;
 use crate::page::{render_page, render_table};
 use crate::sites::{find_max_weight, render_evidence_cells, render_sites};

@@ -1,16 +1,12 @@
-//! Whether a run worked and which sites need attention. The pages and the operator's commands share these rules.
+//! Which sites need attention. The pages and the operator's commands share these rules.
 
-use pessimist_ledger::{MAX_STALENESS, Run, RunStatus, Site, SiteStatus};
+use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
-use crate::format::{format_interval, format_variant, get_now_ms};
+use crate::format::{format_interval, format_variant};
 
 const SILENCE_LIMIT_MS: u64 = 120_000;
-
-/// Tells whether `run` ended after its last round or at its finish-by time, and published a version.
-pub fn has_run_succeeded(run: &Run) -> bool {
-    matches!(run.status, RunStatus::Completed | RunStatus::DeadlineReached) && run.published_count > 0
-}
 
 /// Returns the site's most urgent problem, if any.
 pub fn find_site_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
@@ -47,7 +43,7 @@ fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<Strin
 
 #[cfg(test)]
 mod tests {
-    use pessimist_ledger::{Evidence, Hash, RejectionReason, RoundTiming, RunTrigger, SiteStatistics};
+    use pessimist_ledger::{Evidence, Hash, RejectionReason, RoundTiming, RunStatus, RunTrigger, SiteStatistics};
 
     use super::*;
 
@@ -77,9 +73,9 @@ mod tests {
 
     #[test]
     fn run_that_stops_at_its_finish_time_has_succeeded() {
-        assert!(has_run_succeeded(&create_run(RunStatus::DeadlineReached, 4)));
-        assert!(!has_run_succeeded(&create_run(RunStatus::Completed, 0)));
-        assert!(!has_run_succeeded(&create_run(RunStatus::Cancelled, 4)));
+        assert!(create_run(RunStatus::DeadlineReached, 4).has_succeeded());
+        assert!(!create_run(RunStatus::Completed, 0).has_succeeded());
+        assert!(!create_run(RunStatus::Cancelled, 4).has_succeeded());
     }
 
     #[test]

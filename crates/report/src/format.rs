@@ -12,11 +12,6 @@ pub fn format_score(score: f64) -> String {
     format!("{score:.*}", (4.0 - leading_exponent).clamp(0.0, 12.0) as usize)
 }
 
-/// Returns the Unix time in milliseconds.
-pub fn get_now_ms() -> u64 {
-    jiff::Timestamp::now().as_millisecond() as u64
-}
-
 pub fn format_time(time_ms: u64) -> String {
     let timestamp = jiff::Timestamp::from_millisecond(time_ms as i64);
     format_optional(timestamp.ok(), |timestamp| timestamp.strftime("%Y-%m-%d %H:%M:%S UTC").to_string())

@@ -13,7 +13,7 @@ mod page;
 mod sites;
 
 pub use dashboard::create_dashboard_router;
-pub use diagnosis::{find_site_problem, has_run_succeeded};
+pub use diagnosis::find_site_problem;
 pub use fetch::{fetch_rounds, fetch_upload_list};
-pub use format::{describe_node_state, format_gigabytes, format_score, format_variant, get_now_ms};
+pub use format::{describe_node_state, format_gigabytes, format_score, format_variant};
 pub use night::{Benchmarks, Night, render_report};

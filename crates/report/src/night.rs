@@ -7,7 +7,7 @@ use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
 use crate::chart::{Point, render_score_chart};
-use crate::diagnosis::{find_site_problem, has_run_succeeded};
+use crate::diagnosis::find_site_problem;
 use crate::fetch::fetch_rounds;
 use crate::format::{ABSENT, format_interval, format_optional, format_score, format_time, format_variant};
 use crate::page::{render_figure, render_page, render_table};
@@ -57,7 +57,7 @@ impl Night {
         html! {
             .figures {
                 @if let Some(run) = run {
-                    @let succeeded = has_run_succeeded(run);
+                    @let succeeded = run.has_succeeded();
                     @let failed = !succeeded && run.status != RunStatus::Running;
                     (render_figure(
                         &format!("Run {}", run.run),

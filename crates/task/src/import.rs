@@ -104,7 +104,7 @@ fn explain_empty_log(report: &ImportReport, row_interval_seconds: Option<f64>, t
         (Some(interval), _) => format!(
             "its rows are typically {interval} s apart, but step_seconds is {step}. Export it at that interval; or set \
              format.hold_seconds if values are stored only when they change, or format.timestamp_unit if the \
-             timestamps are numbers in another unit"
+             timestamps are numbers in another unit, such as \"steps\""
         ),
         (None, _) => match report.warnings.first() {
             Some(warning) => format!("no series has two rows ({})", warning.message),

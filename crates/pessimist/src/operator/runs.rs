@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_ledger::{RoundTiming, Run, Schedule};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
-use pessimist_report::{fetch_rounds, format_score, get_now_ms, has_run_succeeded};
+use pessimist_report::{fetch_rounds, format_score};
 use serde_json::json;
 
 use super::values::parse_duration;
@@ -186,7 +187,7 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     let run = client.get_run(number).await?;
-    let (has_succeeded, status, published_count) = (has_run_succeeded(&run), run.status, run.published_count);
+    let (has_succeeded, status, published_count) = (run.has_succeeded(), run.status, run.published_count);
     print_run(client, run, output).await?;
     ensure!(
         has_succeeded,
