@@ -17,6 +17,8 @@ const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The reports of the nodes that answered, this node included.
 pub struct Poll {
     pub reports: Vec<NodeReport>,
+    /// The replicas in this node's configuration.
+    configured_names: Vec<String>,
 }
 
 /// Asks the configured peers, recent callers and this node's replicas, and then the replicas that their reports name.
@@ -32,7 +34,8 @@ pub async fn poll_nodes(node: &Node) -> Poll {
             .filter(|address| polled_addresses.insert(address.clone()))
             .collect();
         if addresses.is_empty() {
-            return Poll { reports };
+            let configured_names = node.config.peers.iter().map(|peer| peer.name.clone()).collect();
+            return Poll { reports, configured_names };
         }
         let results = join_all(addresses.iter().map(|address| node.transport.fetch_report(address))).await;
         reports.extend(results.into_iter().flatten());
@@ -66,16 +69,26 @@ impl Poll {
 
     /// Returns the names of the silent replicas that a fence needs.
     ///
-    /// These are the voters. But a disk with one voter, as after a restore, may predate the promotion of the admitted
-    /// replicas, and no other voter can say so. At least half of all replicas must then answer.
+    /// These are the voters. But a disk with one voter may predate the promotion of other replicas, and no other voter
+    /// can say so. At least half of the admitted replicas, and half of the configured ones, must then answer.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
-        let replicas = self.get_replicas(cluster);
+        let (replicas, has_one_voter) = (self.get_replicas(cluster), self.get_voters(cluster).len() <= 1);
         let mut silent: Vec<_> = replicas.iter().filter(|replica| self.find_report(replica).is_none()).collect();
-        if self.get_voters(cluster).len() > 1 || 2 * silent.len() <= replicas.len() {
+        if !has_one_voter || 2 * silent.len() <= replicas.len() {
             silent.retain(|replica| replica.is_voter);
         }
-        let names: BTreeSet<_> = silent.into_iter().map(|replica| replica.peer.name.clone()).collect();
+        let mut names: BTreeSet<_> = silent.into_iter().map(|replica| replica.peer.name.clone()).collect();
+        let silent_names = self.list_silent_names();
+        if has_one_voter && 2 * silent_names.len() > self.configured_names.len() {
+            names.extend(silent_names);
+        }
         names.into_iter().collect()
+    }
+
+    /// Returns the configured replicas that did not answer.
+    pub fn list_silent_names(&self) -> Vec<String> {
+        let is_silent = |name: &&String| self.reports.iter().all(|report| report.peer.name != **name);
+        self.configured_names.iter().filter(is_silent).cloned().collect()
     }
 
     /// Sends `call` once to the leader with the highest vote.

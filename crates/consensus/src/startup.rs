@@ -36,9 +36,7 @@ pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
             tracing::info!("creating a cluster");
             break (Cluster { id: generate_id(), epoch: 0 }, Some(membership));
         }
-        let is_silent = |peer: &&Peer| poll.reports.iter().all(|report| report.peer.name != peer.name);
-        let waiting_for = node.config.peers.iter().filter(is_silent).map(|peer| peer.name.clone()).collect();
-        node.set_phase(Phase::Recovering { waiting_for });
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_names() });
         sleep(POLL_INTERVAL).await;
     };
     let node = node.clone();

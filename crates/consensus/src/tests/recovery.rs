@@ -222,6 +222,10 @@ async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
     cluster.commit_site(0, "acknowledged").await;
     cluster.stop_all_nodes().await;
     cluster.roll_back_disk(0);
+    cluster.start_node(0);
+    let expected = Phase::Recovering { waiting_for: vec!["node-1".into(), "node-2".into()] };
+    cluster.wait_for_status(0, |status| status.phase == expected).await;
+    cluster.stop_node(0).await;
     // The others answer polls, but cannot complete their own recovery.
     for index in [1, 2] {
         cluster.start_node(index);
