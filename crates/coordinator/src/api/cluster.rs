@@ -9,11 +9,12 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use pessimist_consensus::{Member, Peer, Role};
-use pessimist_ledger::{Queries, RoundTiming, export_ledger};
+use pessimist_consensus::{Member, Peer, Role, Status};
+use pessimist_ledger::{Node, NodeRole, Queries, RoundTiming, export_ledger};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
 use tokio::io::AsyncSeekExt;
+use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::routes;
 
@@ -145,8 +146,16 @@ async fn add_node(
     }
     let has_joined = |member: &Member| member.peer == peer && (member.is_voter || member.role == Role::Worker);
     let mut status = coordinator.consensus.watch_status();
-    match tokio::time::timeout(JOIN_TIMEOUT, status.wait_for(|status| status.members.iter().any(has_joined))).await {
-        Ok(Ok(_)) => Ok(StatusCode::NO_CONTENT),
+    let wait_for_commit = async {
+        let find_id = |status: &Status| status.members.iter().find(|member| has_joined(member)).map(|member| member.id);
+        let id = status.wait_for(|status| find_id(status).is_some()).await.map(|status| find_id(&status))?;
+        // The status shows a membership before it is committed.
+        let is_committed = |node: &Node| Some(node.id) == id && node.role != NodeRole::Learner;
+        coordinator.wait_for_ledger(|ledger| Ok(ledger.list_nodes()?.iter().any(is_committed))).await;
+        Ok::<_, RecvError>(())
+    };
+    match tokio::time::timeout(JOIN_TIMEOUT, wait_for_commit).await {
+        Ok(Ok(())) => Ok(StatusCode::NO_CONTENT),
         _ => {
             let Peer { name, api_address, consensus_address } = &peer;
             let message = format!(
