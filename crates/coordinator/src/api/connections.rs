@@ -18,6 +18,8 @@ use tower_http::timeout::RequestBodyTimeout;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request body that delivers no byte for this long fails. The client can resume an upload.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A connection keeps its read buffer, which would otherwise grow to 400 kB with the first upload.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 pub async fn serve_connections(mut listener: TlsListener, router: Router) -> Infallible {
     loop {
@@ -34,6 +36,7 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
     http1::Builder::new()
         .timer(TokioTimer::new())
+        .max_buf_size(MAX_BUFFER_BYTES)
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
         .await

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ pub(super) struct StoreState {
     reserved_bytes: u64,
     /// Bytes that open writers have declared and not yet written.
     pub unwritten_bytes: AtomicU64,
+    pub writer_count: AtomicUsize,
     pub write_slots: Semaphore,
     pub sync_slots: Semaphore,
     /// Held from the creation of a round's directory until that creation is durable.
@@ -51,6 +52,7 @@ impl BlobStore {
             versions_directory: root_directory.join("versions"),
             reserved_bytes,
             unwritten_bytes: AtomicU64::new(0),
+            writer_count: AtomicUsize::new(0),
             write_slots: Semaphore::new(MAX_WRITER_COUNT),
             sync_slots: Semaphore::new(MAX_WRITER_COUNT),
             directory_lock: Mutex::default(),

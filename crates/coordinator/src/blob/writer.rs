@@ -14,6 +14,9 @@ use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};
 
 /// BLAKE3 is 3.6 times slower on TLS-record-sized updates than on blocks of this size.
 pub(super) const BLOCK_BYTES: usize = 256 << 10;
+/// Blocks shrink to share this memory when many sites send at once.
+const BLOCK_BUDGET_BYTES: usize = 32 << 20;
+const MIN_BLOCK_BYTES: usize = 32 << 10;
 
 /// An incomplete blob. Dropping it deletes its file.
 pub struct BlobWriter {
@@ -23,6 +26,7 @@ pub struct BlobWriter {
     /// The number of bytes accepted, `block` included.
     offset: u64,
     block: Vec<u8>,
+    block_bytes: usize,
     /// `None` while a block is being written, and after such a write failed or was cancelled.
     output: Option<Box<HashedFile>>,
 }
@@ -44,7 +48,9 @@ impl BlobWriter {
     pub(super) fn new(store: BlobStore, key: BlobKey, size_bytes: u64, file: NamedTempFile) -> Self {
         store.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         let output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
-        Self { store, key, size_bytes, offset: 0, block: Vec::new(), output }
+        let writer_count = store.0.writer_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let block_bytes = (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, BLOCK_BYTES);
+        Self { store, key, size_bytes, offset: 0, block: Vec::new(), block_bytes, output }
     }
 
     /// Returns the offset at which the transfer can continue.
@@ -58,12 +64,12 @@ impl BlobWriter {
         }
         let mut remainder = &chunk[..];
         while !remainder.is_empty() {
-            let (head, tail) = remainder.split_at(remainder.len().min(BLOCK_BYTES - self.block.len()));
-            self.block.reserve_exact(BLOCK_BYTES.min(self.size_bytes as usize) - self.block.len());
+            let (head, tail) = remainder.split_at(remainder.len().min(self.block_bytes - self.block.len()));
+            self.block.reserve_exact(self.block_bytes.min(self.size_bytes as usize) - self.block.len());
             self.block.extend_from_slice(head);
             self.offset += head.len() as u64;
             self.store.0.unwritten_bytes.fetch_sub(head.len() as u64, Ordering::Relaxed);
-            if self.block.len() == BLOCK_BYTES {
+            if self.block.len() == self.block_bytes {
                 self.flush_block().await?;
             }
             remainder = tail;
@@ -116,6 +122,7 @@ impl BlobWriter {
 
 impl Drop for BlobWriter {
     fn drop(&mut self) {
+        self.store.0.writer_count.fetch_sub(1, Ordering::Relaxed);
         self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.offset, Ordering::Relaxed);
     }
 }

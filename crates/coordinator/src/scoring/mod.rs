@@ -30,6 +30,8 @@ use crate::state::Coordinator;
 const SCORING_NICE_VALUE: i32 = 10;
 /// Memory for the uploads that are being scored.
 const SCORING_BUDGET_BYTES: u32 = 200 << 20;
+/// Memory for the results that a node keeps for the next leader: those of 120 sites. The rest would be recomputed.
+const RESULT_BUDGET_BYTES: usize = 40 << 20;
 
 /// Everything that determines a round's probes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,7 +128,12 @@ impl Coordinator {
     pub async fn compute_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
         let round = self.get_round_scores(&request.probes).await?;
         let outcome = round.outcomes.lock().entry(request.upload.hash).or_default().clone();
-        outcome.get_or_try_init(|| self.run_scoring_job(round, request.upload)).await.cloned()
+        let outcome = outcome.get_or_try_init(|| self.run_scoring_job(round.clone(), request.upload)).await?.clone();
+        let mut outcomes = round.outcomes.lock();
+        if outcome.as_ref().is_ok_and(|bytes| outcomes.len() * bytes.len() > RESULT_BUDGET_BYTES) {
+            outcomes.remove(&request.upload.hash);
+        }
+        Ok(outcome)
     }
 
     async fn run_scoring_job(&self, round: Arc<RoundScores>, key: BlobKey) -> Result<ScoreOutcome> {
