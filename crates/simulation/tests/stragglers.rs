@@ -11,21 +11,15 @@ fn measure_scenario(scenario: Scenario) -> Measurement {
 
 #[test]
 fn rounds_stay_within_the_bound_when_speeds_and_links_are_spread() {
-    for scenario in [Scenario::Spread, Scenario::MostlySlow] {
+    for scenario in [Scenario::Spread, Scenario::MostlySlow, Scenario::FewSlow] {
         assert_eq!(measure_scenario(scenario).long_round_count, 0);
     }
 }
 
-/// A site cannot estimate its first cycle, so one round may have to wait for most of it.
 #[test]
-fn few_slow_sites_lengthen_at_most_one_round() {
-    assert!(measure_scenario(Scenario::FewSlow).long_round_count <= 1);
-}
-
-#[test]
-fn hung_site_delays_at_most_three_rounds_and_none_beyond_the_cap() {
+fn hung_site_delays_no_round_beyond_the_bound_or_the_cap() {
     let night = measure_scenario(Scenario::HungSite);
-    assert!(night.long_round_count <= 3, "{night:?}");
+    assert_eq!(night.long_round_count, 0, "{night:?}");
     assert!(night.max_wait_seconds * 1000.0 <= RoundTiming::default().straggler_cap_ms as f64, "{night:?}");
 }
 

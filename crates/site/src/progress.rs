@@ -6,6 +6,8 @@ use pessimist_ledger::{Round, SiteProgress};
 
 /// The first cycle of a run also imports the log and prepares the learner, which takes about three more cycles.
 const FIRST_CYCLE_FACTOR: u32 = 4;
+/// Training that lasts this many times as long as the longest cycle of the run counts as hung, and is not reported.
+const HANG_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -29,6 +31,7 @@ pub struct ProgressTracker {
     cycle: Option<Cycle>,
     /// How long each phase took the last time in this run.
     durations: [Option<Duration>; 3],
+    longest_cycle: Option<Duration>,
 }
 
 impl ProgressTracker {
@@ -48,6 +51,9 @@ impl ProgressTracker {
         let divisor = if self.durations[Phase::Train as usize].is_none() { FIRST_CYCLE_FACTOR } else { 1 };
         self.durations[cycle.phase as usize] = Some((now - cycle.phase_start) / divisor);
         cycle.phase_start = now;
+        if !matches!(cycle.phase, Phase::Download) {
+            self.longest_cycle = self.longest_cycle.max(Some(now - cycle.start));
+        }
         match cycle.phase {
             Phase::Download => cycle.phase = Phase::Train,
             Phase::Train => cycle.phase = Phase::Upload,
@@ -61,6 +67,10 @@ impl ProgressTracker {
 
     pub fn estimate_progress(&self, now: Instant) -> Option<SiteProgress> {
         let cycle = self.cycle.as_ref()?;
+        let is_hung = self.longest_cycle.is_some_and(|longest| now - cycle.start > longest * HANG_FACTOR);
+        if is_hung && !matches!(cycle.phase, Phase::Upload) {
+            return None;
+        }
         let index = cycle.phase as usize;
         // A phase that is overdue, or was never measured, is assumed to need as long again as it is late.
         let current = self.durations[index].unwrap_or_default().abs_diff(now - cycle.phase_start);

@@ -65,7 +65,7 @@ pub(super) fn compute_seal_time(
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
 
-    let mut seal_ms = 0;
+    let (mut seal_ms, mut first_cycle_ms) = (0, 0);
     let mut stragglers = Vec::new();
     for site in SITES.list_all(store)? {
         if site.status != SiteStatus::Active || site.first_round > round.round || reported.contains(&site.id) {
@@ -89,7 +89,15 @@ pub(super) fn compute_seal_time(
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(silent_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Such work would go stale even if every round ran to its cap.
-        if is_stale(progress.base_version, round.base_version) || cycle_ms / (MAX_STALENESS + 1) > cap_ms {
+        if cycle_ms / (MAX_STALENESS + 1) > cap_ms {
+            continue;
+        }
+        // A first cycle has no estimate, so a wait for its end has no bound. It only sets the pace, even when it is
+        // stale, so that the run does not use up its rounds before the site can take part.
+        if progress.remaining_ms.is_none() {
+            first_cycle_ms = first_cycle_ms.max(cycle_ms);
+        }
+        if is_stale(progress.base_version, round.base_version) {
             continue;
         }
         stragglers.push(Straggler {
@@ -97,7 +105,7 @@ pub(super) fn compute_seal_time(
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
             started_this_round: progress.round == round.round,
-            is_last_chance: is_stale(progress.base_version, round.base_version + 1),
+            is_last_chance: progress.remaining_ms.is_some() && is_stale(progress.base_version, round.base_version + 1),
         });
     }
 
@@ -117,5 +125,5 @@ pub(super) fn compute_seal_time(
         };
         seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
     }
-    Ok(clock.opened_at_ms.saturating_add(seal_ms.min(cap_ms)))
+    Ok(clock.opened_at_ms.saturating_add(seal_ms.max(first_cycle_ms / 2).min(cap_ms)))
 }
