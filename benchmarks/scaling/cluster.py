@@ -69,11 +69,11 @@ class Cluster:
                 process.terminate()
                 process.wait()
 
-    def enrol_site(self) -> float:
-        config = 'credentials_directory = "cluster/site"\ndata_directory = "data"\nlogs = ["task/sites"]\n'
-        (self.runner.directory / "site.toml").write_text(config)
-        self.runner.run_command(f"sites invite {SITE} >token")
-        return self.runner.run_command("enrol --config site.toml --token-file token").seconds
+    def enrol_site(self, site: str = SITE, config_name: str = "site", config: str = 'logs = ["task/sites"]') -> float:
+        directories = f'credentials_directory = "cluster/{config_name}"\ndata_directory = "data/{config_name}"'
+        (self.runner.directory / f"{config_name}.toml").write_text(f"{directories}\n{config}\n")
+        self.runner.run_command(f"sites invite {site} >token")
+        return self.runner.run_command(f"enrol --config {config_name}.toml --token-file token").seconds
 
     def wait_for_round(self) -> Any:
         while not (round_record := self.send_request("site", "POST", "/v1/poll", {}).parse_json()["round"]):
