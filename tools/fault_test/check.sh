@@ -3,10 +3,13 @@
 # A policy's score is a function of its bytes, so that the checker can recompute it (task.py). While
 # CONTROL_DIRECTORY/override exists, its content is the score of each new policy instead, and `hang` never returns.
 # A policy keeps its first score. With an empty CONTROL_DIRECTORY there is no state that a power loss could damage.
+# It fails on the node NAME while CONTROL_DIRECTORY/broken-NAME exists.
 set -eu
 digest=$(b2sum <"$3" | cut -c 1-16)
 score=$(($2 * (10000 + 0x$(echo "$digest" | cut -c 1-4) % 230)))
 if [ -n "$1" ]; then
+    node_directory=${PWD%/*}
+    if [ -e "$1/broken-${node_directory##*/}" ]; then exit 1; fi
     mkdir -p "$1/scores"
     score=$(cat "$1/override" 2>/dev/null || echo "$score")
     echo "$score" >"$1/$$"

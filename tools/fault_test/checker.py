@@ -307,7 +307,9 @@ class Checker:
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
             if reason == "site_suspended":
-                self._require(self._operator_checker.was_suspended(upload["site"]), "P3", f"upload {key} got {reason}")
+                lifetime = self._files[upload["hash"]]["time"], self._resolution_times[key]
+                is_justified = self._operator_checker.was_suspended(upload["site"], *lifetime)
+                self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
             elif defect in DEFECTS:
                 self._require(reason in (defect, "run_finished", "stale"), "P3", f"{defect} upload {key} got {reason}")
             elif reason:

@@ -8,7 +8,15 @@ import time
 from .history import Json
 from .injector import Injector
 from .relay import list_all_flows, list_flows
-from .scenarios import Scenario, disturb_replicas, kill_leader, kill_processes, list_names, start_processes
+from .scenarios import (
+    Scenario,
+    corrupt_models,
+    disturb_replicas,
+    kill_leader,
+    kill_processes,
+    list_names,
+    start_processes,
+)
 
 LINK_DELAY_SECONDS = 0.1
 SHORT_RUN_ROUND_COUNT = 3
@@ -52,6 +60,49 @@ async def delay_links(injector: Injector) -> None:
     await kill_leader(injector)
     await expect_new_round_published(injector, f"with a delay of {LINK_DELAY_SECONDS} s on every link")
     injector.deployment.network.set_delay(0)
+
+
+async def stall_links(injector: Injector) -> None:
+    """With a minority cut off, a round trip takes 1 s, and writes must commit. At 6 s, only safety is required."""
+    targets, network = await injector.choose_minority(), injector.deployment.network
+    others = list_names(injector.list_others(targets))
+    await injector.begin_fault(list_names(targets))
+    network.block_flows(list_all_flows(list_names(targets), others))
+    network.set_delay(0.5)
+    # Replies from before the delay keep the lease alive at first.
+    await injector.hold_fault(3, 4)
+    async with injector.expect_completion("liveness", "a commit with round trips of 1 s", 60):
+        request, operator = {"held": False}, injector.workload.operator
+        while (await operator.call_node(others[0], "PUT", "/v1/release-hold", None, request, None, 60)).status != 204:
+            await asyncio.sleep(0.2)
+    network.set_delay(3)
+    await injector.hold_fault(6, 10)
+    network.set_delay(0)
+    network.heal_partition(drops_held_bytes=injector.random.random() < 0.5)
+
+
+async def corrupt_cached_models(injector: Injector) -> None:
+    """A running replica must repair the files of the models that it serves from memory."""
+    await injector.wait_for_repair()
+    targets, models = await injector.choose_minority(), (await injector.list_models())[-2:]
+    await injector.begin_fault(list_names(targets))
+    for replica in targets:
+        for version, _ in models:
+            await injector.workload.operator.call_node(replica.name, "GET", f"/v1/versions/{version}/policy.onnx")
+    await corrupt_models(injector, targets, models)
+    await injector.wait_for_repair()
+
+
+async def break_reference_command(injector: Injector) -> None:
+    """The command fails on a minority that includes the leader."""
+    names = list_names(await injector.choose_minority(includes_leader=True))
+    paths = [injector.deployment.control_directory / f"broken-{name}" for name in names]
+    await injector.begin_fault(names)
+    for path in paths:
+        path.touch()
+    await expect_new_round_published(injector, f"while the reference command fails on {names}")
+    for path in paths:
+        path.unlink()
 
 
 async def upgrade_replicas(injector: Injector) -> None:
@@ -166,7 +217,7 @@ async def delay_operator_requests(injector: Injector) -> None:
 OPERATION_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
-        *(publish_without_minority, delay_links, upgrade_replicas),
-        *(release_versions, start_scheduled_run, delay_operator_requests),
+        *(publish_without_minority, delay_links, stall_links, corrupt_cached_models, break_reference_command),
+        *(upgrade_replicas, release_versions, start_scheduled_run, delay_operator_requests),
     )
 }

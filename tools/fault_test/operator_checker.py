@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 
 from .history import Json
 
+DEFAULT_VALUES = {"release-hold": False, "schedule": None, "status": "active"}
+
 
 class Access(NamedTuple):
     started: float
@@ -30,8 +32,16 @@ class OperatorChecker:
         self._cancelled_runs: set[int] = set()
         self._runs: dict[int, Json] = {}
 
-    def was_suspended(self, site: str) -> bool:
-        return any(write.value == "suspended" for write in self._writes.get(f"/v1/sites/{site}/status", []))
+    def was_suspended(self, site: str, start: float, end: float) -> bool:
+        """Returns true if the site can have been suspended at some time between `start` and `end`."""
+        return "suspended" in self._find_possible_values(f"/v1/sites/{site}/status", start, end)
+
+    def _find_possible_values(self, path: str, start: float, end: float) -> set[Any]:
+        """Returns the last value acknowledged before `start`, and those sent later. An older attempt has no effect."""
+        writes = [write for write in self._writes.get(path, []) if write.started < end]
+        starts = [write.started for write in writes if write.is_acknowledged and write.finished < start]
+        values = {write.value for write in writes if write.finished >= max(starts, default=0)}
+        return values if starts else values | {DEFAULT_VALUES[path.split("/")[-1]]}
 
     def process_call(self, call: Json) -> None:
         method, path, status, request, body = (call[key] for key in ("method", "path", "status", "request", "body"))
@@ -78,15 +88,11 @@ class OperatorChecker:
         self._check_runs(ledger)
 
     def _check_settings(self) -> None:
-        """A read returns the last acknowledged write, or one that was sent later. An older attempt has no effect."""
         for path, reads in self._reads.items():
             for read in reads:
-                writes = [write for write in self._writes[path] if write.started < read.finished]
-                if completed := [write for write in writes if write.is_acknowledged and write.finished < read.started]:
-                    last_start = max(write.started for write in completed)
-                    values = {write.value for write in writes if write.finished >= last_start}
-                    message = f"{path} reads {read.value} at {read.started}, after the acknowledgement of {values}"
-                    self._require(read.value in values, "operator", message)
+                values = self._find_possible_values(path, read.started, read.finished)
+                message = f"{path} reads {read.value} at {read.started}, but the operator had set {values}"
+                self._require(read.value in values, "operator", message)
 
     def _check_releases(self, ledger: Json) -> None:
         releases = {release["release"]: release for release in ledger["releases"]}

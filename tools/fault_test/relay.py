@@ -36,6 +36,8 @@ class Network:
     """Runs in the process of a `NetworkManager`, which calls the public methods from its own threads."""
 
     def __init__(self) -> None:
+        if not Path("/proc/thread-self/children").exists():
+            raise RuntimeError("this kernel lacks /proc/PID/task/TID/children, so a partition would block nothing")
         self._servers: list[asyncio.Server] = []
         self._connections: set[Connection] = set()
         self._blocked_flows: set[Flow] = set()
