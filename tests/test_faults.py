@@ -29,7 +29,7 @@ def run_faults(binary, directory, replica_count, score_sign, fault_names):
     ("replica_count", "score_sign", "fault_names"),
     [
         (3, 1, ["roll_back_with_peer_down", "wipe_with_peer_down", "pause_leader", "kill_all", "kill_agents"]),
-        (3, -1, ["publish_without_minority", "upgrade_replicas", "delay_links"]),
+        (3, -1, ["publish_without_minority", "upgrade_replicas", "delay_operator_requests", "corrupt_cached_models"]),
         (5, -1, ["kill_before_reply", "partition_one_way", "corrupt_blobs", "corrupt_database", "cross_gate_boundary"]),
         (3, 1, ["fill_disks", "skew_clocks", "start_scheduled_run"]),
     ],
