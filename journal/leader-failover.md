@@ -33,3 +33,20 @@ each timeout emptied the pool and caused more handshakes. It is in commit 0c6c19
 
 A round needs about 125 commits, so the idle rate is irrelevant. With 16 processes writing and fsyncing 20 MB files on the same
 disk, the second option made 1,390 commits/s with no election.
+
+## Slow links
+
+A fault campaign published nothing for 60 s while its relays lagged by about a second. That was traced to the relays, but
+reading openraft showed a real limit. A leader has one heartbeat in flight per follower, so its lease of 1.2 s lapses at a
+round trip of 0.6 s, and above 1.2 s it accepts no write. A new connection needs three round trips within a call's timeout
+of 2 s, and a timeout closes it.
+
+| Option | Verdict |
+|---|---|
+| A lease of 5 s always, with our own failure detector | Not built: it changes every failover, and a leader that cannot receive would take 7 s to replace |
+| Restart only the Raft instance on the open storage | Not built: the old instance's unflushed appends would look durable |
+| Multiply all timeouts by 4 after three slow probes, through the usual restart of the node | Chosen: nothing changes on a fast network |
+
+The restart keeps the node's fence, since its disk forgot nothing. A call of the old instance can still hold the database
+open. That was a generic fault, which dropped the fence and would have blocked recovery with a minority down, so it is now
+`Fault::InUse`. The test cuts off the leader and one more of five replicas, at round trips of 1.5 s.

@@ -52,8 +52,21 @@ Pacing needs an estimate, and a site has none until it has trained once.
   met both targets (1.20 and 37.5%), and I nearly chose it. With the preparation its share fell to 25%.
 - Doubling a site's estimate after its training was cut short moved the long round from the 3rd to the 13th (1.69).
 
-So one round per run can exceed the bound when a first cycle is more than about seven times the quorum's. Removing it needs
-the learner to report what fraction of its preparation and training is done.
+That left one long round per run whenever a first cycle was more than about seven times the quorum's. I assumed that
+removing it needed the learner to report its progress. It did not: `first-cycle` starved the slow site because its work
+went stale, stale work no longer set the pace, and the run spent its rounds at 2.5 s each. Now a first cycle is never
+awaited, but sets the pace even when stale. Half of the elapsed time is always within the bound.
+
+A hung site's estimate grows with its delay, so it stretched two rounds. The agent now stops reporting training that has
+lasted three times its longest cycle.
+
+| Highest ratio / long rounds / least share | Few slow | Hung site |
+|---|---|---|
+| Before (seeds 100 to 119) | 1.70 / 1 / 45% | 2.09 / 2 / 50% |
+| A first cycle only sets the pace (seeds 0 to 3) | 1.11 / 0 / 40% | 2.08 / 2 / 50% |
+| And hung training is not reported (seeds 100 to 119) | 1.20 / 0 / 40% | 1.20 / 0 / 48% |
+
+The cost: a site that hangs in its first cycle sets the pace until that has lasted three caps.
 
 ## Clocks
 

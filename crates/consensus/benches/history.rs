@@ -1,9 +1,12 @@
 //! A replica with a year of history: `cargo bench -p pessimist-consensus --bench history [-- ROUND_COUNT]`.
 //!
+//! With `--backup=DIRECTORY` it also leaves that history as a backup, for `benchmarks/scaling/year.py`.
+//!
 //! Every command goes through Raft and the real ledger. Linux only, because it reads the memory from /proc.
 
 mod support;
 
+use std::path::PathBuf;
 use std::time::Instant;
 use std::{fs, io};
 
@@ -16,11 +19,14 @@ const SITE_COUNT: usize = 120;
 const ROUNDS_PER_RUN: u64 = 40;
 const CHECK_ID: &str = "check";
 const SCORE: f64 = 100.0;
+/// The size of a default model.
+const MODEL_BYTES: usize = 25_000;
 
 struct History {
     node: Consensus,
     sites: Vec<SiteId>,
     task_hash: Hash,
+    model_directory: PathBuf,
 }
 
 impl History {
@@ -30,7 +36,14 @@ impl History {
 
     fn create_blob(&self, content: &str) -> Blob {
         let holders = vec![self.node.get_status().node_id.unwrap()];
-        Blob { hash: Hash::compute(content.as_bytes()), size_bytes: 300_000, holders }
+        Blob { hash: Hash::compute(content.as_bytes()), size_bytes: content.len() as u64, holders }
+    }
+
+    fn write_model(&self, round: u64) -> Blob {
+        let content = format!("{round:MODEL_BYTES$}");
+        let blob = self.create_blob(&content);
+        fs::write(self.model_directory.join(blob.hash.to_string()), content).unwrap();
+        blob
     }
 
     async fn commit_run(&self, run: u64) {
@@ -46,7 +59,7 @@ impl History {
         let trigger = RunTrigger::Manual { request_id: run.to_string() };
         self.commit_command(Command::StartRun { trigger, spec, finish_by_ms: None, now_ms }).await;
         if run == 1 {
-            let (model, check_id) = (self.create_blob("initial"), CHECK_ID.into());
+            let (model, check_id) = (self.write_model(0), CHECK_ID.into());
             self.commit_command(Command::PublishInitialVersion { run, model, check_id, score: SCORE, now_ms }).await;
         }
         let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: SCORE, best_score: SCORE };
@@ -71,7 +84,7 @@ impl History {
         self.commit_command(Command::Publish(Publication {
             round,
             parent_hash: base_hash,
-            model: self.create_blob(&format!("model {round}")),
+            model: self.write_model(round),
             merge_state: Some(self.create_blob(&format!("merge state {round}"))),
             check_id: CHECK_ID.into(),
             score: SCORE,
@@ -150,7 +163,12 @@ async fn main() {
     let directory = tempfile::tempdir().unwrap();
     let configs = create_configs(directory.path(), 2, 1);
     let sites: Vec<SiteId> = (0..SITE_COUNT).map(|index| format!("plant-{index:03}").parse().unwrap()).collect();
-    let history = History { node: start_node(&configs[0]).await, sites, task_hash: Hash::compute(b"task") };
+    let backup_argument = std::env::args().find_map(|argument| argument.strip_prefix("--backup=").map(PathBuf::from));
+    let backup_directory = backup_argument.unwrap_or(directory.path().join("backup"));
+    let model_directory = backup_directory.join("blobs/versions");
+    fs::create_dir_all(&model_directory).unwrap();
+    let history =
+        History { model_directory, node: start_node(&configs[0]).await, sites, task_hash: Hash::compute(b"task") };
     history.commit_command(Command::RegisterSites { sites: history.sites.clone() }).await;
     for run in 1..=run_count {
         let start = Instant::now();
@@ -173,9 +191,8 @@ async fn main() {
     let upload_count = measure_step("audit", async { node.read(audit_ledger).unwrap() }).await;
     assert_eq!(upload_count as u64, run_count * ROUNDS_PER_RUN * SITE_COUNT as u64);
     measure_step("export", async { node.read(|ledger| export_ledger(ledger, io::sink())).unwrap().unwrap() }).await;
-    let backup_path = directory.path().join("backup.redb");
+    let backup_path = backup_directory.join("ledger.redb");
     measure_step("backup", download_ledger(&configs[0], &backup_path)).await.unwrap();
-    fs::remove_file(backup_path).unwrap();
 
     node.admit_replica(configs[1].node.clone()).await.unwrap();
     let joined = measure_step("snapshot to a new replica, and its promotion", start_node(&configs[1])).await;
