@@ -92,6 +92,8 @@ class Checker:
                 self._open_heals.append(dict(event))
             case "unmet":
                 self._require(False, event["promise"], event["message"])
+            case "lag":
+                self.verdict.counts["stalls of the clients over 1 s"] += 1
             case "audit":
                 self._audit = event
             case "policy":

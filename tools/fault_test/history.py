@@ -10,6 +10,7 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 | `fault` | `name`, `phase`, `targets` |
 | `heal` | `name` |
 | `unmet` | `promise`, `message`: a scenario did not get the result that it requires |
+| `lag` | `seconds`: the clients' own event loop was this late, so their timeouts say little about the cluster |
 | `audit` | `nodes`, `scores`: the load has stopped, and each of `nodes` is now asked for everything |
 | `policy` | `version`, `digest`: identifies the version's ONNX file to the reference command |
 """

@@ -120,7 +120,10 @@ class Injector:
     async def supervise_processes(self) -> None:
         """Records a violation for a process that exits by itself, and restarts it as systemd does."""
         while True:
+            deadline = time.monotonic() + 0.5
             await asyncio.sleep(0.5)
+            if (lag_seconds := time.monotonic() - deadline) > 1:
+                self.workload.recorder.record_event("lag", seconds=lag_seconds)
             for process in [*self.replicas, *self.deployment.agents.values()]:
                 if process.child and process.has_exited():
                     message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
