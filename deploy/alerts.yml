@@ -54,10 +54,11 @@ groups:
           summary: Node {{ $labels.instance }} is down or cannot serve.
           action: Run `pessimist nodes list`, which says whom a recovering node waits for.
       - alert: PessimistLaggingReplica
-        expr: scalar(max(pessimist_raft_applied_index)) - pessimist_raft_applied_index > 5000
+        # A count of entries would depend on the fleet's size: a night of 12 sites has fewer than 1,000.
+        expr: pessimist_raft_applied_index < scalar(max(pessimist_raft_applied_index offset 5m))
         for: 5m
         annotations:
-          summary: Node {{ $labels.instance }} is {{ $value }} ledger entries behind.
+          summary: Node {{ $labels.instance }} lacks ledger entries that another node applied 5 minutes ago.
           action: Check its disk and its link to the leader.
       - alert: PessimistLowDisk
         expr: pessimist_disk_free_bytes < 10e9
