@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use anyhow::{Result, bail};
 use pessimist_check::ReferenceCheck;
+use pessimist_ledger::{Baselines, check_gate};
 use pessimist_nn::{Mlp, Policy};
 use pessimist_task::{Reference, Task};
 use rand::rngs::ChaCha8Rng;
@@ -18,8 +19,6 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 const LOSSES: [f64; 2] = [0.05, 0.2];
-/// The gate's tolerance.
-const MAX_DROP: f64 = 0.02;
 const NOISE_SEED_COUNT: u64 = 4;
 const TRUE_SCORE_KEY: &str = "true_score";
 
@@ -66,6 +65,10 @@ fn damage_policy(policy: &Policy, damage: Damage, strength: f32) -> Result<Polic
 
 fn compute_loss(score: f64, base_score: f64) -> f64 {
     (base_score - score) / base_score.abs()
+}
+
+fn is_accepted(score: f64, previous_score: f64) -> bool {
+    check_gate(score, &Baselines { check_id: String::new(), previous_score, best_score: previous_score }).is_ok()
 }
 
 /// Bisects the strength. Returns `None` if no strength loses within a twentieth of `loss`.
@@ -139,7 +142,7 @@ fn main() -> Result<()> {
         for (path, policy) in read_policies(&planted_directory)? {
             let true_loss = compute_loss(policy.metadata[TRUE_SCORE_KEY].parse()?, true_score);
             let score = check.score_policy(&policy)?;
-            if true_loss > 0.1 && compute_loss(score, base_score) <= MAX_DROP {
+            if true_loss > 0.1 && is_accepted(score, base_score) {
                 println!("  not refused: {} at {:.1}%", path.display(), 100.0 * compute_loss(score, base_score));
             }
             results.push((true_loss, base_score, score));
@@ -151,10 +154,9 @@ fn main() -> Result<()> {
             pairs.clone().map(|&(_, base_score, score)| compute_loss(score, base_score)).collect();
         estimates.sort_by(f64::total_cmp);
         let count = estimates.len();
-        let refused_count = estimates.iter().filter(|&&estimate| estimate > MAX_DROP).count();
+        let refused_count = pairs.clone().filter(|&&(_, base_score, score)| !is_accepted(score, base_score)).count();
         let lower_count = estimates.iter().filter(|&&estimate| estimate > 0.0).count();
-        let accepted_count =
-            pairs.filter(|&&(_, base_score, score)| compute_loss(base_score, score) <= MAX_DROP).count();
+        let accepted_count = pairs.filter(|&&(_, base_score, score)| is_accepted(base_score, score)).count();
         let [min, median, max] = [0, count / 2, count - 1].map(|index| 100.0 * estimates[index]);
         println!(
             "{:.0}% worse, {count} policies: {refused_count} refused, {lower_count} ranked lower, {accepted_count} \

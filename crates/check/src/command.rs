@@ -54,7 +54,7 @@ impl ExternalCommand {
         fs::write(&policy_path, policy.to_onnx()).with_context(|| format!("cannot write {}", policy_path.display()))?;
         let description = format!("the reference command {:?}", self.arguments);
         let child = self
-            .spawn(&policy_path, &stdout_path, &stderr_path)
+            .spawn_process(&policy_path, &stdout_path, &stderr_path)
             .with_context(|| format!("cannot start {description}"))?;
         let Some(status) = wait_with_timeout(child, self.timeout)? else {
             bail!("{description} did not finish within reference.timeout_seconds = {}", self.timeout.as_secs_f64());
@@ -65,7 +65,7 @@ impl ExternalCommand {
         last_line.parse().with_context(|| format!("{description} printed {last_line:?} on its last line, not a score"))
     }
 
-    fn spawn(&self, policy_path: &Path, stdout_path: &Path, stderr_path: &Path) -> io::Result<Child> {
+    fn spawn_process(&self, policy_path: &Path, stdout_path: &Path, stderr_path: &Path) -> io::Result<Child> {
         let program = &self.arguments[0];
         // `current_dir` leaves it to the platform whether a relative program path is resolved before or after it.
         let mut command =

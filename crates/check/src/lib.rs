@@ -40,7 +40,7 @@ impl ReferenceCheck {
             (Some(LOG_BUILTIN_NAME), None) => {
                 let path = task.reference.log.as_ref().context("reference.builtin = \"log\" needs reference.log")?;
                 let (log, _) = import_log(task, &[task_directory.join(path)], &LogFormat::default())?;
-                let model = Box::new(LogModel::train(task, log)?);
+                let model = Box::new(LogModel::from_log(task, &log)?);
                 Ok(Self { id: model.compute_id(), scorer: Scorer::Log(model) })
             }
             (None, Some(arguments)) => {

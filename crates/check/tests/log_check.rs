@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use pessimist_check::ReferenceCheck;
+use pessimist_ledger::{Baselines, check_gate};
 use pessimist_nn::{Architecture, Mlp, Policy};
 use pessimist_task::{LogBuilder, Task, write_parquet};
 use rand::rngs::ChaCha8Rng;
@@ -111,4 +112,45 @@ fn unusable_logs_are_refused() {
         |row_count, noise| create_check(directory.path(), row_count, noise, None).err().unwrap().to_string();
     assert!(get_message(100, 1.0).contains("has 99"));
     assert!(get_message(3000, 0.0).contains("outflow never varies"));
+}
+
+/// Logs a pump whose pressure must exceed the demand. No operator's margin is below 0.1, so the log shows only that a
+/// lower pressure is cheaper. The demand's unavoidable cost is far larger than the margin's.
+fn create_pump_check(directory: &Path) -> ReferenceCheck {
+    let task = Task::parse(&TASK.replace(r#", role = "disturbance""#, "").replace(r#", role = "controlled""#, ""));
+    let task = task.unwrap();
+    let (mut builder, mut rng, mut pressure) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(1), 0.0);
+    for step in 0..6000 {
+        if step % 500 == 0 {
+            builder.start_segment(&format!("operator-{}", step / 500), 0);
+        }
+        let demand = compute_inflow(step);
+        let setpoint = demand + 0.1 + 0.2 * (step / 500 % 3) as f32 + rng.random_range(0.0..0.3);
+        builder.push_row(&[demand, pressure], &[setpoint], -100.0 - 5.0 * demand - setpoint, false);
+        pressure += 0.7 * (setpoint - pressure);
+    }
+    write_parquet(&task, &builder.build_log(), &directory.join("reference.parquet")).unwrap();
+    ReferenceCheck::from_task(&task, directory).unwrap()
+}
+
+#[test]
+fn the_gate_refuses_a_wasteful_margin_and_one_below_every_logged_margin() {
+    let check = create_pump_check(tempfile::tempdir().unwrap().path());
+    let score_margin = |margin| check.score_policy(&create_policy(1.0, margin)).unwrap();
+    let best_score = score_margin(0.2);
+    let baselines = Baselines { check_id: String::new(), previous_score: best_score, best_score };
+    for (margin, is_accepted) in [(0.3, false), (0.15, true), (0.0, false)] {
+        let score = score_margin(margin);
+        assert_eq!(check_gate(score, &baselines).is_ok(), is_accepted, "margin {margin}: {score} after {best_score}");
+    }
+}
+
+#[test]
+fn a_task_without_controlled_observations_is_scored() {
+    let directory = tempfile::tempdir().unwrap();
+    create_pump_check(directory.path());
+    let task = Task::parse(&TASK.replace("controlled", "disturbance")).unwrap();
+    let check = ReferenceCheck::from_task(&task, directory.path()).unwrap();
+    let [low_margin, high_margin] = [0.3, 0.5].map(|margin| check.score_policy(&create_policy(1.0, margin)).unwrap());
+    assert!(low_margin > high_margin, "{low_margin}, {high_margin}");
 }

@@ -1,153 +1,191 @@
 //! A reference check for an alliance without a simulator: the policy runs in models learned from the reference log.
 //!
 //! Disturbances such as weather are replayed from the log, and the models predict only what the actions influence.
-//! The models cannot know what happens outside the log, so actions that it does not support are penalized, as in MOPO
+//! The models cannot know what happens outside the log, so steps beyond its envelope are penalized, as in MOPO
 //! (Yu et al., 2020). `journal/log-only-check.md` has the measurements behind the constants.
 
-mod encoding;
-mod support;
+mod baseline;
+mod ensemble;
+mod envelope;
+mod roles;
 mod training;
+mod transitions;
+
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use pessimist_nn::{Matrix, Mlp, Policy, Tape};
+use pessimist_nn::{Matrix, Policy, Tape};
 use pessimist_task::{Log, Task};
 use rayon::prelude::*;
 
-use self::encoding::Encoding;
-use self::support::{measure_distance, train_support};
-use self::training::{Transition, train_network};
+use self::baseline::Baseline;
+use self::ensemble::{Ensemble, Member};
+use self::envelope::Envelope;
+use self::transitions::{Distribution, Transitions};
 
 /// Change this with anything that changes a score but not the networks, because scores are cached by check ID.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const MIN_TRANSITION_COUNT: usize = 2_000;
-const MODEL_COUNT: u64 = 4;
-const MAX_TRAINING_STEP_COUNT: usize = 20_000;
-const MAX_EPISODE_COUNT: usize = 256;
+const MAX_EPISODE_COUNT: usize = 128;
 const MAX_HORIZON_STEPS: f64 = 500.0;
-/// Standard deviations of the logged reward that a step loses for each one that its action is outside the log.
-const PENALTY_WEIGHT: f32 = 1.5;
+/// The mean absolute deviations of the reward that a step loses for each unit of excess over the envelope.
+const PENALTY_WEIGHT: f32 = 6.0;
+/// The mean number of planes tested per step. A larger envelope is tested at an interval of several steps.
+const PLANES_PER_STEP: usize = 64;
+/// The logged reward's mean is moved to within this many standard deviations of 0: see [`compute_score_offset`].
+const MAX_SCORE_LEVEL: f32 = 3.0;
+/// How far a controlled observation may leave its logged range, in standard deviations.
+const RANGE_MARGIN: f32 = 1.0;
+/// A logged extreme is a physical bound, such as an empty tank, if this many rows hold exactly that value.
+const MIN_BOUND_ROW_COUNT: usize = 10;
 
-/// A logged state to start from.
-#[derive(Clone, Copy, Debug)]
+/// A stretch of the log whose first state and disturbances a rollout uses.
+#[derive(Clone, Debug)]
 struct Episode {
     start_row: usize,
-    step_count: usize,
+    /// The steps before these let the policy replace the operator's state with its own.
+    scored_steps: Range<usize>,
 }
 
 pub(crate) struct LogModel {
-    log: Log,
-    encoding: Encoding,
-    models: Vec<Mlp>,
-    support: Mlp,
+    transitions: Transitions,
+    baseline: Baseline,
+    ensemble: Ensemble,
+    envelope: Envelope,
     episodes: Vec<Episode>,
+    /// The standardized range of each controlled observation.
+    bounds: Vec<[f32; 2]>,
+    reward: Distribution,
 }
 
 impl LogModel {
     /// The result does not depend on the number of threads.
-    pub fn train(task: &Task, log: Log) -> Result<Self> {
+    pub fn from_log(task: &Task, log: &Log) -> Result<Self> {
         let transition_count = log.count_transitions();
         ensure!(
             transition_count >= MIN_TRANSITION_COUNT,
             "the log-only check needs {MIN_TRANSITION_COUNT} transitions, but reference.log has {transition_count}"
         );
-        let encoding = Encoding::new(&log, &pessimist_learn::infer_roles(task, &log));
-        if let Some(index) = encoding.find_constant_action() {
+        let transitions = Transitions::new(log, &roles::vote_on_roles(task, log));
+        let actions = &transitions.distributions[transitions.action_columns.clone()];
+        if let Some(index) = actions.iter().position(|action| action.min == action.max) {
             bail!("{} never varies in reference.log, so the log-only check cannot judge it", task.actions[index].name);
         }
-        let (models, support) = rayon::join(
-            || (0..MODEL_COUNT).into_par_iter().map(|seed| train_dynamics(&log, &encoding, seed)).collect(),
-            || train_support(&log, &encoding),
-        );
-        let episodes = select_episodes(&log, task.discount, encoding.has_disturbances());
-        Ok(Self { log, encoding, models, support, episodes })
+        let baseline = Baseline::from_transitions(&transitions);
+        Ok(Self {
+            ensemble: Ensemble::from_transitions(&transitions, &baseline),
+            envelope: Envelope::from_transitions(&transitions, &baseline),
+            episodes: select_episodes(&transitions, task.discount),
+            bounds: transitions.controlled_columns.iter().map(|&column| find_bounds(&transitions, column)).collect(),
+            reward: Distribution::from_values(transitions.rewards.iter().copied()),
+            transitions,
+            baseline,
+        })
     }
 
     /// The ID covers the trained weights, so scores from a CPU that rounds differently are never compared with these.
     pub fn compute_id(&self) -> String {
         let mut hasher = blake3::Hasher::new();
         hasher.update(format!("{:?}", self.episodes).as_bytes());
-        for parameter in self.models.iter().chain([&self.support]).flat_map(Mlp::get_parameters) {
+        for parameter in self.ensemble.iterate_parameters().chain(&self.baseline.means) {
             hasher.update(&parameter.to_le_bytes());
         }
         format!("log-{VERSION}-{}", &hasher.finalize().to_hex()[..16])
     }
 
-    /// Returns the mean penalized reward per step.
+    /// Returns the mean penalized reward per step, less the offset.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let actual = (policy.get_observation_count(), policy.get_action_count());
-        let expected = (self.log.observation_count, self.log.action_count);
+        let expected = (self.transitions.action_columns.start, self.transitions.action_columns.len());
         ensure!(
             actual == expected,
             "the policy has (observations, actions) = {actual:?}, but the task has {expected:?}"
         );
-        let totals: Vec<_> = self.models.par_iter().map(|model| self.run_episodes(model, policy)).collect();
-        let step_count: usize = self.episodes.iter().map(|episode| episode.step_count).sum();
-        Ok(totals.iter().sum::<f64>() / (step_count * totals.len()) as f64)
+        let totals: Vec<_> = self.ensemble.members.par_iter().map(|member| self.run_episodes(member, policy)).collect();
+        let step_count: usize = self.episodes.iter().map(|episode| episode.scored_steps.len()).sum();
+        Ok(totals.iter().sum::<f64>() / (step_count * totals.len()) as f64 - self.compute_score_offset())
+    }
+
+    /// The gate's tolerance is relative, so a large unavoidable cost would hide every regression. Returns the part of
+    /// the mean reward that is far beyond the differences that operators made under equal disturbances.
+    fn compute_score_offset(&self) -> f64 {
+        let max_level = MAX_SCORE_LEVEL * self.baseline.residual_distribution.deviation;
+        let offset = self.reward.mean - self.reward.mean.clamp(-max_level, max_level);
+        // Where episodes terminate, the policy decides how much of the mean reward it earns.
+        let is_unavoidable = self.transitions.has_disturbances() && !self.transitions.terminals.contains(&true);
+        if is_unavoidable { offset.into() } else { 0.0 }
     }
 
     /// Returns the sum of all steps' rewards, each weighted by the probability that its episode has not terminated.
-    fn run_episodes(&self, model: &Mlp, policy: &Policy) -> f64 {
-        let Self { log, encoding, episodes, .. } = self;
-        let mut states = Matrix::from_fn(episodes.len(), log.observation_count, |index, column| {
-            log.get_observation(episodes[index].start_row)[column]
-        });
-        let (mut model_inputs, mut support_inputs) =
-            (Matrix::zeros(episodes.len(), encoding.count_inputs()), states.clone());
-        let [mut policy_tape, mut model_tape, mut support_tape] = std::array::from_fn(|_| Tape::default());
+    fn run_episodes(&self, member: &Member, policy: &Policy) -> f64 {
+        let Self { transitions, baseline, ensemble, envelope, episodes, .. } = self;
+        let Transitions { distributions, action_columns, .. } = transitions;
+        let mut inputs = Matrix::default();
+        let start_rows: Vec<_> = episodes.iter().map(|episode| episode.start_row).collect();
+        inputs.gather_rows(&transitions.inputs, &start_rows, distributions.len());
+        let (mut policy_tape, mut dynamics_tapes, mut reward_tapes): (Tape, _, _) = Default::default();
         let (mut total, mut survivals) = (0.0, vec![1.0; episodes.len()]);
-        for step in 0..episodes.iter().map(|episode| episode.step_count).max().unwrap_or(0) {
-            let actions = policy.compute_actions_with_tape(&states, &mut policy_tape);
-            // Without disturbances an episode may outlast the log, but then nothing is read from the logged row.
-            let active_episodes =
-                episodes.iter().enumerate().filter(|(_, episode)| step < episode.step_count).map(|(index, episode)| {
-                    (index, log.get_observation((episode.start_row + step + 1).min(log.count_rows() - 1)))
-                });
-            for (index, logged_next_state) in active_episodes.clone() {
-                encoding.write_input(
-                    states.get_row(index),
-                    actions.get_row(index),
-                    logged_next_state,
-                    model_inputs.get_row_mut(index),
-                );
-                encoding.write_state(states.get_row(index), support_inputs.get_row_mut(index));
+        let penalty_interval = envelope.count_planes().div_ceil(PLANES_PER_STEP);
+        for step in 0..episodes.iter().map(|episode| episode.scored_steps.end).max().unwrap_or(0) {
+            // Without disturbances an episode may outlast the log, but then every row has the same baseline.
+            let get_row = |index: usize| (episodes[index].start_row + step).min(transitions.count_rows() - 1);
+            for (index, input) in inputs.iterate_rows_mut().enumerate() {
+                let columns = transitions.disturbance_columns.iter().copied().chain(action_columns.end..input.len());
+                columns.for_each(|column| input[column] = transitions.inputs[(get_row(index), column)]);
             }
-            let outputs = model.predict_output(&model_inputs, &mut model_tape);
-            let supported_ranges = self.support.predict_output(&support_inputs, &mut support_tape);
-            for (index, logged_next_state) in active_episodes {
-                let outcome =
-                    encoding.apply_output(outputs.get_row(index), logged_next_state, states.get_row_mut(index));
-                let distance = measure_distance(encoding, supported_ranges.get_row(index), actions.get_row(index));
-                let penalty = PENALTY_WEIGHT * encoding.get_reward_deviation() * distance;
-                total += survivals[index] * f64::from(outcome.reward - penalty);
+            let observations = Matrix::from_fn(episodes.len(), action_columns.start, |index, column| {
+                distributions[column].denormalize_value(inputs[(index, column)])
+            });
+            let actions = policy.compute_actions_with_tape(&observations, &mut policy_tape);
+            for (input, action) in inputs.iterate_rows_mut().zip(actions.iterate_rows()) {
+                for (column, &value) in action_columns.clone().zip(action) {
+                    input[column] = distributions[column].normalize_value(value);
+                }
+            }
+            let changes = ensemble.predict_changes(member, &inputs, &mut dynamics_tapes);
+            let outcomes = ensemble.predict_outcomes(member, &inputs, &mut reward_tapes);
+            for (index, (input, outcome)) in inputs.iterate_rows_mut().zip(outcomes).enumerate() {
+                if episodes[index].scored_steps.contains(&step) {
+                    // A policy cannot earn more by leaving the data than any logged step earned.
+                    let reward = (baseline.means[get_row(index)] + outcome.residual).min(self.reward.max);
+                    let excess =
+                        if (step + index) % penalty_interval == 0 { envelope.measure_excess(input) } else { 0.0 };
+                    let penalty =
+                        PENALTY_WEIGHT * baseline.deviations[get_row(index)] * excess * penalty_interval as f32;
+                    total += survivals[index] * f64::from(reward - penalty);
+                }
                 survivals[index] *= f64::from(1.0 - outcome.terminal_probability);
+                for ((&column, &[min, max]), change) in
+                    transitions.controlled_columns.iter().zip(&self.bounds).zip(changes.get_row(index))
+                {
+                    input[column] = (input[column] + change).clamp(min, max);
+                }
             }
         }
         total
     }
 }
 
-fn train_dynamics(log: &Log, encoding: &Encoding, seed: u64) -> Mlp {
-    let write_input = |step: &Transition, input: &mut [f32]| {
-        encoding.write_input(step.state, step.action, step.next_state.unwrap_or(step.state), input);
-    };
-    let write_gradient = |step: &Transition, output: &[f32], gradient: &mut [f32]| {
-        encoding.write_gradient(output, step.state, step.next_state, step.reward, gradient);
-    };
-    let widths = [encoding.count_inputs(), 96, 96, 96, encoding.count_outputs()];
-    train_network(log, &widths, log.count_transitions().min(MAX_TRAINING_STEP_COUNT), seed, write_input, write_gradient)
+fn find_bounds(transitions: &Transitions, column: usize) -> [f32; 2] {
+    let distribution = transitions.distributions[column];
+    [(distribution.min, -RANGE_MARGIN), (distribution.max, RANGE_MARGIN)].map(|(extreme, margin)| {
+        let extreme = distribution.normalize_value(extreme);
+        let row_count = transitions.inputs.iterate_rows().filter(|input| input[column] == extreme).count();
+        if row_count >= MIN_BOUND_ROW_COUNT { extreme } else { extreme + margin }
+    })
 }
 
 /// Cuts the log into stretches of twice the discount's horizon, and returns an even sample of them.
-fn select_episodes(log: &Log, discount: f64, has_disturbances: bool) -> Vec<Episode> {
+fn select_episodes(transitions: &Transitions, discount: f64) -> Vec<Episode> {
     let horizon = (2.0 / (1.0 - discount)).min(MAX_HORIZON_STEPS).round() as usize;
     let mut episodes = Vec::new();
-    for segment in &log.segments {
-        for start_row in segment.get_transition_rows().step_by(horizon) {
-            let step_count =
-                if has_disturbances { horizon.min((segment.end_row - 1 - start_row).max(1)) } else { horizon };
-            episodes.push(Episode { start_row, step_count });
+    for segment in &transitions.segments {
+        for start_row in segment.clone().step_by(horizon) {
+            let step_count = horizon.min(segment.end - start_row);
+            let scored_steps = if transitions.has_disturbances() { step_count / 4..step_count } else { 0..horizon };
+            episodes.push(Episode { start_row, scored_steps });
         }
     }
     let count = episodes.len().min(MAX_EPISODE_COUNT);
-    (0..count).map(|index| episodes[index * episodes.len() / count]).collect()
+    (0..count).map(|index| episodes[index * episodes.len() / count].clone()).collect()
 }
