@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use self::baseline::Baseline;
 use self::ensemble::{Ensemble, Member};
 use self::envelope::Envelope;
-use self::transitions::{Distribution, Transitions};
+use self::transitions::{Distribution, Transitions, update_averages};
 
 /// Change this with anything that changes a score but not the networks, because scores are cached by check ID.
 const VERSION: u32 = 2;
@@ -122,7 +122,7 @@ impl LogModel {
         let Transitions { distributions, action_columns, .. } = transitions;
         let mut inputs = Matrix::default();
         let start_rows: Vec<_> = episodes.iter().map(|episode| episode.start_row).collect();
-        inputs.gather_rows(&transitions.inputs, &start_rows, distributions.len());
+        inputs.gather_rows(&transitions.inputs, &start_rows, transitions.inputs.get_column_count());
         let (mut policy_tape, mut dynamics_tapes, mut reward_tapes): (Tape, _, _) = Default::default();
         let (mut total, mut survivals) = (0.0, vec![1.0; episodes.len()]);
         let penalty_interval = envelope.count_planes().div_ceil(PLANES_PER_STEP);
@@ -130,7 +130,8 @@ impl LogModel {
             // Without disturbances an episode may outlast the log, but then every row has the same baseline.
             let get_row = |index: usize| (episodes[index].start_row + step).min(transitions.count_rows() - 1);
             for (index, input) in inputs.iterate_rows_mut().enumerate() {
-                let columns = transitions.disturbance_columns.iter().copied().chain(action_columns.end..input.len());
+                let columns =
+                    transitions.disturbance_columns.iter().copied().chain(action_columns.end..distributions.len());
                 columns.for_each(|column| input[column] = transitions.inputs[(get_row(index), column)]);
             }
             let observations = Matrix::from_fn(episodes.len(), action_columns.start, |index, column| {
@@ -160,6 +161,8 @@ impl LogModel {
                 {
                     input[column] = (input[column] + change).clamp(min, max);
                 }
+                let (current, averages) = input.split_at_mut(distributions.len());
+                update_averages(averages, &current[action_columns.clone()]);
             }
         }
         total

@@ -7,6 +7,9 @@ use pessimist_task::{Log, Role};
 
 /// Changes are weaker inputs than levels, so that the models do not depend on them much.
 const DISTURBANCE_CHANGE_SCALE: f32 = 1.0 / 3.0;
+/// Each action has an exponential moving average at each of these rates, since its effect may reach no sensor for many
+/// steps.
+const MEMORY_RATES: [f32; 2] = [0.3, 0.08];
 
 /// The logged distribution of one quantity.
 #[derive(Clone, Copy)]
@@ -47,11 +50,17 @@ pub(super) fn normalize_columns(matrix: &mut Matrix) -> Vec<Distribution> {
     distributions
 }
 
+pub(super) fn update_averages(averages: &mut [f32], action: &[f32]) {
+    for (averages, rate) in averages.chunks_exact_mut(action.len()).zip(MEMORY_RATES) {
+        averages.iter_mut().zip(action).for_each(|(average, value)| *average += rate * (value - *average));
+    }
+}
+
 /// One row per transition.
 pub(super) struct Transitions {
-    /// The columns are `[observations, actions, next change of each disturbance]`.
+    /// The columns are `[observations, actions, next change of each disturbance, averages of past actions]`.
     pub inputs: Matrix,
-    /// The raw distribution of each column of `inputs`.
+    /// The raw distribution of each column of `inputs` before the averages.
     pub distributions: Vec<Distribution>,
     /// The change of each controlled observation, in the unit of `inputs`. It is 0 in a terminal transition. If
     /// none is controlled, there is one column of zeros, since a network needs an output.
@@ -86,9 +95,17 @@ impl Transitions {
         let action_columns = log.observation_count..log.observation_count + log.action_count;
         let mut inputs = Matrix::from_vec(rewards.len(), action_columns.end + disturbance_columns.len(), inputs);
         let distributions = normalize_columns(&mut inputs);
-        for input in inputs.iterate_rows_mut() {
-            input[action_columns.end..].iter_mut().for_each(|change| *change *= DISTURBANCE_CHANGE_SCALE);
+        let mut rows = Vec::new();
+        for segment in &segments {
+            let mut averages = inputs.get_row(segment.start)[action_columns.clone()].repeat(MEMORY_RATES.len());
+            for input in segment.clone().map(|row| inputs.get_row(row)) {
+                rows.extend(&input[..action_columns.end]);
+                rows.extend(input[action_columns.end..].iter().map(|change| change * DISTURBANCE_CHANGE_SCALE));
+                rows.extend(&averages);
+                update_averages(&mut averages, &input[action_columns.clone()]);
+            }
         }
+        let inputs = Matrix::from_vec(rewards.len(), rows.len() / rewards.len(), rows);
         let changes = Matrix::from_fn(rewards.len(), controlled_columns.len().max(1), |row, index| {
             controlled_columns.get(index).map_or(0.0, |&column| {
                 changes[row * controlled_columns.len() + index] / distributions[column].deviation.max(f32::MIN_POSITIVE)
