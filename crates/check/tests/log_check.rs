@@ -103,6 +103,11 @@ fn actions_outside_the_log_are_penalized() {
     let [supported, unsupported] = [0.2, 1.0].map(|gain| check.score_policy(&create_policy(gain, 0.0)).unwrap());
     assert!((supported / compute_true_score(0.2, 0.0) - 1.0).abs() < 0.1, "{supported}");
     assert!(unsupported < compute_true_score(1.0, 0.0) - 1.0, "{unsupported}");
+
+    // The scaled inputs overflow, and a zero weight turns them into NaN actions.
+    let network = create_policy(0.0, 0.0).get_network().clone();
+    let nan_policy = Policy::new(network, vec![100.0; 2], vec![f32::MAX; 2], vec![-5.0], vec![5.0]).unwrap();
+    assert!(check.score_policy(&nan_policy).unwrap_err().to_string().contains("NaN"));
 }
 
 #[test]

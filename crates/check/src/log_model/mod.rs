@@ -147,8 +147,9 @@ impl LogModel {
             let outcomes = ensemble.predict_outcomes(member, &inputs, &mut reward_tapes);
             for (index, (input, outcome)) in inputs.iterate_rows_mut().zip(outcomes).enumerate() {
                 if episodes[index].scored_steps.contains(&step) {
-                    // A policy cannot earn more by leaving the data than any logged step earned.
-                    let reward = (baseline.means[get_row(index)] + outcome.residual).min(self.reward.max);
+                    // A policy cannot earn more by leaving the data than any logged step earned. Unlike `min`,
+                    // `clamp` keeps a NaN.
+                    let reward = (baseline.means[get_row(index)] + outcome.residual).clamp(f32::MIN, self.reward.max);
                     let excess =
                         if (step + index) % penalty_interval == 0 { envelope.measure_excess(input) } else { 0.0 };
                     let penalty =

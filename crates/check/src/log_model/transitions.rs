@@ -108,7 +108,8 @@ impl Transitions {
         let inputs = Matrix::from_vec(rewards.len(), rows.len() / rewards.len(), rows);
         let changes = Matrix::from_fn(rewards.len(), controlled_columns.len().max(1), |row, index| {
             controlled_columns.get(index).map_or(0.0, |&column| {
-                changes[row * controlled_columns.len() + index] / distributions[column].deviation.max(f32::MIN_POSITIVE)
+                Distribution { mean: 0.0, ..distributions[column] }
+                    .normalize_value(changes[row * controlled_columns.len() + index])
             })
         });
         Self {
