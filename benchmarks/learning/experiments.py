@@ -4,8 +4,6 @@ import itertools
 import json
 from typing import NamedTuple
 
-# Stands for the best policy that any one site learns alone, selected on the held-out conditions.
-YARDSTICK = "best-single-site"
 METHOD = "ensemble"
 
 SCENARIOS = [
@@ -58,6 +56,8 @@ PARTS = [
     "trust",
     "fallback",
     "barrier",
+    "margin-trial",
+    "extrapolation-correction",
     "wide-probes",
     "momentum",
     "step-search",
@@ -76,6 +76,7 @@ ABLATIONS = {
     "no-check": ["--no-check"],
     "noise-critics": ["--noise-critics"],
     "no-reference-log": ["--no-reference-log"],
+    "no-presence": format_settings(ablations=["presence"]),
     **PART_ABLATIONS,
 }
 POOLED_BUDGET = {
@@ -102,6 +103,11 @@ class Experiment(NamedTuple):
     learner: str
     seed: int
 
+    def needs_best_plant(self) -> bool:
+        """The best single site takes as long as a night to find, so only the main comparisons include it."""
+        is_compared = self.problem in [*SCENARIOS, "hard", *EXAMPLES, "30-sites"]
+        return is_compared and self.learner in [METHOD, "no-check", "noise-critics"]
+
     def __str__(self) -> str:
         return f"{self.problem}/{self.learner}/{self.seed}"
 
@@ -109,10 +115,12 @@ class Experiment(NamedTuple):
 def list_experiments(seeds: list[int]) -> list[Experiment]:
     """To limit the cost, most baselines and ablations run on the first seed only."""
     plan = [
-        ([*SCENARIOS, "hard", *EXAMPLES, "12-sites", "30-sites"], [METHOD, YARDSTICK], seeds),
+        ([*SCENARIOS, "hard", *EXAMPLES, "12-sites", "30-sites"], [METHOD], seeds),
         (["500-sites", *NIGHT_PROBLEMS], [METHOD], seeds),
         (["standard"], [*FEDERATED_BASELINES, "pooled", "no-check", "noise-critics", "no-reference-log"], seeds),
-        (["12-sites", "30-sites"], ["ensemble-min"], seeds),
+        (["12-sites"], ["ensemble-min"], seeds),
+        (["30-sites"], [*FEDERATED_BASELINES, "no-check", "noise-critics", "no-reference-log"], seeds),
+        (["slow-best"], ["no-presence"], seeds[:1]),
         (["30-sites"], list(PART_ABLATIONS), seeds[:1]),
         (SCENARIOS, ["fedora", "ensemble-mean"], seeds[:1]),
         (["hard", "pendulum", "hopper"], FEDERATED_BASELINES, seeds[:1]),

@@ -22,7 +22,7 @@ from results import Night, Results, compute_ceiling_gap_percent, compute_mean
 # The header, then the rows.
 Table = Iterator[list[str]]
 COMPARED_LEARNERS = [METHOD, *FEDERATED_BASELINES, "pooled"]
-YARDSTICK_KEYS = ["best_operator", "best_single_site", "ceiling"]
+BASELINE_KEYS = ["best_operator", "best_single_site", "ceiling"]
 
 
 def format_number(value: float | None, specification: str = ".1f") -> str:
@@ -46,7 +46,7 @@ def tabulate_best_plant(results: Results) -> Table:
     yield ["Task", "Seed", "Best operator", "Best single site", "Ceiling", "Policy", "Gain", "Headroom", "Refused"]
     for problem in ["standard", "hard", *EXAMPLES]:
         for night in results.load_nights(problem, METHOD):
-            scores = [format_number(night[key]) for key in [*YARDSTICK_KEYS, "score"]]
+            scores = [format_number(night[key]) for key in [*BASELINE_KEYS, "score"]]
             outcome = [format_gain(night), format_headroom([night]), str(night["rounds_refused"])]
             yield [problem, str(night["seed"]), *scores, *outcome]
 
@@ -87,15 +87,16 @@ def tabulate_scenarios(results: Results) -> Table:
 
 def tabulate_baselines(results: Results) -> Table:
     yield ["Task", "Seed", *COMPARED_LEARNERS]
-    for problem in [*SCENARIOS, "hard", "pendulum", "hopper"]:
-        for seed in results.seeds if problem == "standard" else results.seeds[:1]:
-            scores = (compute_mean(results.select_seed(seed).load_nights(problem, name)) for name in COMPARED_LEARNERS)
-            yield [problem, str(seed), *map(format_number, scores)]
+    for problem in ["30-sites", *SCENARIOS, "hard", "pendulum", "hopper"]:
+        for seed in results.seeds:
+            scores = [compute_mean(results.select_seed(seed).load_nights(problem, name)) for name in COMPARED_LEARNERS]
+            if not np.isnan(scores[1:]).all():
+                yield [problem, str(seed), *map(format_number, scores)]
 
 
 def tabulate_ablations(results: Results) -> Table:
     yield ["Task", "Change", "Change in score", "Gain over the best plant", "Headroom"]
-    for problem in ["standard", "wrong-meter", "hard", "30-sites"]:
+    for problem in ["standard", "wrong-meter", "slow-best", "hard", "30-sites"]:
 
         def format_change(night: Night, problem: str = problem) -> str:
             complete_score = compute_mean(results.select_seed(night["seed"]).load_nights(problem, METHOD))
@@ -150,7 +151,7 @@ def plot_curves(axes: Axes, results: Results, problem: str) -> None:
             curve = np.mean([night["curve"] for night in nights], axis=0)
             axes.plot(np.linspace(0, 40, len(curve) + 1)[1:], curve, f"C{index}", label=learner)
     nights = results.load_nights(problem, METHOD)
-    for key, style in zip(YARDSTICK_KEYS, [":", "-.", "--"], strict=True):
+    for key, style in zip(BASELINE_KEYS, [":", "-.", "--"], strict=True):
         axes.axhline(compute_mean(nights, key), color="gray", linestyle=style, label=key.replace("_", " "))
     axes.set(title=f"{problem}, seed {results.seeds[0]}", xlabel="round", ylabel="held-out score")
 
@@ -186,7 +187,7 @@ def write_report(directory: Path, seeds: list[int]) -> None:
 
     figure = Figure(figsize=(13, 7.5), layout="constrained")
     panels = [figure.add_subplot(2, 3, number) for number in range(1, 7)]
-    for axes, problem in zip(panels, ["standard", "wrong-meter", "hard"], strict=False):
+    for axes, problem in zip(panels, ["30-sites", "wrong-meter", "hard"], strict=False):
         plot_curves(axes, results.select_seed(seeds[0]), problem)
     plot_sizes(panels[3], results)
     plot_nights(panels[4], results, "nights")

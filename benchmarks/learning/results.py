@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from experiments import YARDSTICK, Experiment
+from experiments import Experiment
 
 # One line of `pessimist compare --json`.
 Night = dict[str, Any]
@@ -28,31 +28,16 @@ class Results:
         return {seed: [json.loads(line) for line in text.splitlines()] for seed, text in texts.items()}
 
     def load_nights(self, problem: str, learner: str) -> list[Night]:
-        """Returns each seed's only night, compared with the best plant if the single-site yardstick has finished."""
-        nights: list[Night] = [
-            night | {"seed": seed} for seed, (night,) in self.load_sequences(problem, learner).items()
+        """Returns each seed's only night, without a gain unless it was compared with the best single site too."""
+        return [
+            night
+            | {"seed": seed}
+            | ({"gain_over_best_plant": None, "headroom_share": None} if night["best_single_site"] is None else {})
+            for seed, (night,) in self.load_sequences(problem, learner).items()
         ]
-        yardsticks = self.load_sequences(problem, YARDSTICK)
-        for night in nights:
-            if night["seed"] not in yardsticks:
-                night |= {"gain_over_best_plant": None, "headroom_share": None}
-                continue
-            single_site = yardsticks[night["seed"]][0]["best_single_site"]
-            night["best_single_site"] = single_site["score"]
-            if single_site["score"] > night["best_operator"]:
-                night["gain_over_best_plant"] = compute_paired_difference(night, single_site)
-                if night["ceiling"] is not None:
-                    headroom = night["ceiling"] - single_site["score"]
-                    night["headroom_share"] = night["gain_over_best_plant"]["mean"] / headroom
-        return nights
 
     def select_seed(self, seed: int) -> "Results":
         return Results(self.directory, [seed])
-
-
-def compute_paired_difference(night: Night, baseline: Night) -> dict[str, float]:
-    differences = np.subtract(night["episode_scores"], baseline["episode_scores"])
-    return {"mean": differences.mean(), "standard_error": differences.std(ddof=1) / np.sqrt(len(differences))}
 
 
 def compute_mean(nights: list[Night], key: str = "score") -> float:

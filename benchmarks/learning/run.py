@@ -10,7 +10,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from experiments import EXAMPLES, LEARNERS, PROBLEMS, YARDSTICK, Experiment, list_experiments
+from experiments import EXAMPLES, LEARNERS, PROBLEMS, Experiment, list_experiments
 from report import write_report
 from results import get_result_path
 
@@ -35,10 +35,9 @@ def run_experiment(binary: str, experiment: Experiment, output_directory: Path) 
     path.parent.mkdir(parents=True, exist_ok=True)
     command = [binary, "compare", "--seed", str(experiment.seed)]
     command += prepare_problem(experiment.problem, experiment.seed, output_directory)
-    if experiment.learner == YARDSTICK:
-        subprocess.run([*command, "--nights", "0", "--single-site", str(path)], check=True)
-    else:
-        path.write_bytes(subprocess.check_output([*command, "--json", *LEARNERS[experiment.learner]]))
+    if experiment.needs_best_plant():
+        command += ["--single-site", str(output_directory / "single-site")]
+    path.write_bytes(subprocess.check_output([*command, "--json", *LEARNERS[experiment.learner]]))
 
 
 def main() -> None:

@@ -63,6 +63,11 @@ impl ReferenceCheck {
         &self.id
     }
 
+    /// Returns false for the check that is learned from a log.
+    pub fn is_independent(&self) -> bool {
+        !matches!(self.scorer, Scorer::Log(_))
+    }
+
     /// Returns a finite score; higher is better. Blocks for at most `reference.timeout_seconds` on a command.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let score = match &self.scorer {

@@ -231,6 +231,7 @@ impl<'a> Coordinator<'a> {
             step_scale: step_scale as f32,
             position,
             check: (!self.options.no_check).then_some(&check),
+            is_check_independent: benchmark.is_check_independent(),
         })?;
         Ok((site_indices, candidate))
     }

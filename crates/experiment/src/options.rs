@@ -12,7 +12,7 @@ use pessimist_plant::{Fleet, FleetSettings};
 use crate::benchmark::Benchmark;
 use crate::night::{Coordinator, NightOptions};
 use crate::result::NightResult;
-use crate::single_site::load_or_train;
+use crate::single_site::find_best_single_site;
 
 #[derive(clap::Args)]
 pub struct Experiment {
@@ -29,11 +29,10 @@ pub struct Experiment {
     settings: String,
     #[command(flatten)]
     night: NightOptions,
-    /// Compare with the best single-site learner: read it from FILE, or train it and write FILE if that is absent
-    #[arg(long, value_name = "FILE")]
+    /// Compare with the best single-site learner, and cache each site's result in this directory
+    #[arg(long, value_name = "DIRECTORY")]
     single_site: Option<PathBuf>,
-    /// Number of consecutive nights; between them, each site logs more rows under the released policy. With 0,
-    /// only the --single-site file is written
+    /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
     night_count: usize,
     /// Factor on the operators' exploration while they run the released policy
@@ -62,7 +61,7 @@ impl Experiment {
         };
         benchmark.reference_log.take_if(|_| self.fleet.no_reference_log);
         let best_single_site = (self.single_site.as_ref())
-            .map(|path| load_or_train(path, &benchmark, &settings, self.night.round_count.into()))
+            .map(|path| find_best_single_site(path, &benchmark, &settings, self.night.round_count.into()))
             .transpose()?;
         let mut coordinator = Coordinator::new(&benchmark, &settings, &self.night)?;
         let mut score_before_adaptation = None;

@@ -1,4 +1,4 @@
-//! The result of one night, beside its yardsticks.
+//! The result of one night, beside its baselines.
 
 use std::fmt;
 

@@ -84,14 +84,16 @@ fn cost_change_reaches_the_next_night() {
 }
 
 #[test]
-fn single_site_file_is_reused_for_its_own_fleet_only() {
+fn single_site_results_are_reused_for_unchanged_sites_only() {
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("single-site.json");
-    let arguments = format!("--sites 2 --scale 0.01 --single-site {} {TINY_NIGHT}", path.display());
-    assert!(run_experiment(&format!("{arguments} --nights 0")).unwrap().is_empty());
-    let cached: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    assert_eq!(run_night(&arguments)["best_single_site"], cached["best_single_site"]["score"]);
-    assert!(run_experiment(&format!("{arguments} --seed 1")).unwrap_err().to_string().contains("another fleet"));
+    let arguments = format!("--sites 4 --scale 0.01 --single-site {} {TINY_NIGHT}", directory.path().display());
+    let count_results = || directory.path().read_dir().unwrap().count();
+    assert_eq!(run_night(&arguments)["best_single_site"], run_night(&arguments)["best_single_site"]);
+    assert_eq!(count_results(), 4);
+    run_night(&format!("{arguments} --scenario poor-exploring"));
+    assert_eq!(count_results(), 5);
+    run_night(&format!("{arguments} --seed 1"));
+    assert_eq!(count_results(), 9);
 }
 
 #[test]

@@ -8,6 +8,8 @@ use crate::{Ablation, Settings};
 const CROSS_ACTION_WEIGHT: f32 = 0.3;
 /// A slope counts as at most this many robust standard deviations from the median.
 const OUTLIER_LIMIT: f32 = 3.0;
+/// Shrinks the regression of slopes on offsets where the sites' offsets, in standard deviations, vary less than this.
+const OFFSET_VARIANCE_FLOOR: f32 = 0.3;
 /// The state distance at which the critics have half of their say.
 const UNFAMILIAR_DISTANCE: f32 = 6.0;
 
@@ -82,10 +84,13 @@ impl CombinedEstimate {
         };
         let slopes = weighted.iter().flat_map(|&(estimate, weight)| estimate.slopes.map(|slope| (slope, weight)));
         let (slope, median, spread) = summarize_slopes(slopes.collect());
+        let slope = match settings.is_ablated(Ablation::ExtrapolationCorrection) {
+            true => slope,
+            false => slope + estimate_extrapolation_bias(&weighted, median, spread),
+        };
         let concentration: f32 = weighted.iter().map(|(_, weight)| (weight / total_weight).powi(2)).sum();
         let standard_error = spread * concentration.sqrt();
-        let get_support =
-            |member: &Member| member.trust * (-0.5 * member.estimates[index].get_squared_distance()).exp();
+        let get_support = |member: &Member| member.trust * member.estimates[index].get_support();
         Self {
             slope,
             median,
@@ -100,6 +105,22 @@ impl CombinedEstimate {
             deviation: average(|estimate| estimate.deviation.ln()).exp(),
         }
     }
+}
+
+/// A model flattens a cliff that lies beyond its data, so its slope points too far away from that data. At the edge of
+/// the fleet's logs all sites err in one direction, and a mean does not remove that. This regresses the slopes on the
+/// sites' offsets, and returns the change from their mean offset to none. It only ever points toward the data.
+fn estimate_extrapolation_bias(weighted: &[(&Estimate, f32)], median: f32, spread: f32) -> f32 {
+    let get_offset = |estimate: &Estimate| (estimate.offset / estimate.deviation).clamp(-4.0, 4.0);
+    let average = |get_value: &dyn Fn(&Estimate) -> f32| {
+        compute_weighted_mean(weighted.iter().map(|&(estimate, weight)| (get_value(estimate), weight)))
+    };
+    let (mean_offset, limit) = (average(&get_offset), OUTLIER_LIMIT * spread);
+    let variance = average(&|estimate| (get_offset(estimate) - mean_offset).powi(2));
+    let covariance = average(&|estimate| {
+        (get_offset(estimate) - mean_offset) * (estimate.get_mean_slope() - median).clamp(-limit, limit)
+    });
+    -mean_offset * (covariance / (variance + OFFSET_VARIANCE_FLOOR)).min(0.0)
 }
 
 /// Weights the sites by the action alone. State weights would pull a hot plant toward the hot operators' setpoints.
@@ -150,6 +171,16 @@ mod tests {
         assert_eq!(get_bound(1), 0.0);
         assert!(get_bound(4) < get_bound(16) && get_bound(16) < get_bound(400));
         assert!((get_bound(400) - 1.5).abs() < 0.1);
+    }
+
+    #[test]
+    fn slopes_that_grow_with_the_distance_from_the_data_are_discounted() {
+        let get_slope = |sign: f32| {
+            let offsets = [0.5, 1.0, 1.5, 2.0, 2.5];
+            combine_estimates(&offsets.map(|offset| create_estimate(sign * offset, offset))).slope
+        };
+        // Both fleets have the same weights, but only the first points away from its data.
+        assert!(get_slope(-1.0) > -0.7 * get_slope(1.0));
     }
 
     #[test]

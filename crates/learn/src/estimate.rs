@@ -47,6 +47,11 @@ impl Estimate {
     pub fn get_squared_distance(&self) -> f32 {
         (self.offset / self.deviation).powi(2)
     }
+
+    /// Returns how well the site's log covers the policy's action, from 0 to 1.
+    pub fn get_support(&self) -> f32 {
+        (-0.5 * self.get_squared_distance()).exp()
+    }
 }
 
 /// The networks of one site, in its own coordinates.

@@ -33,6 +33,8 @@ pub(crate) struct Header {
     pub influences: Option<Vec<f32>>,
     /// The range of the states that the fleet has logged.
     pub coverage: Option<Coverage>,
+    /// Whether rollouts are penalized near the ends of `coverage` too, and not only beyond them.
+    pub has_margin: bool,
 }
 
 impl Header {
@@ -61,6 +63,7 @@ impl GlobalModel {
             is_started: false,
             influences: None,
             coverage: None,
+            has_margin: true,
         };
         Ok(Self { network: create_network(architecture, &mut create_generator(settings.seed, "policy", 0)), header })
     }

@@ -1,5 +1,8 @@
 //! What changes over the rounds of a run.
 
+/// The share of a run after which the trial without the margin starts.
+const TRIAL_PROGRESS: f32 = 0.2;
+
 /// A round's position in its run. Refused rounds count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoundPosition {
@@ -17,6 +20,11 @@ impl RoundPosition {
     /// The policy does not follow the critics in the first rounds, while they are inaccurate.
     pub(crate) fn is_warmup(self) -> bool {
         self.index_in_run < self.round_count.div_ceil(16).min(3) && self.round_count > 1
+    }
+
+    /// The margin is kept for the first part of a run, so that its trial has a good policy to return to.
+    pub(crate) fn is_trial_due(self) -> bool {
+        self.get_progress() >= TRIAL_PROGRESS
     }
 
     /// Returns a factor that falls linearly from 1 at the start of the run to `final_factor` at its end.

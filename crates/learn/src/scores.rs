@@ -58,7 +58,7 @@ pub fn score_upload(bytes: &[u8], probes: &Probes) -> Result<Scores, Error> {
 
     let needs_policy = match settings.method {
         Method::Fedavg | Method::Fedora | Method::SingleSite => true,
-        _ => !parent.header.is_started && upload.policy.get_parameters().len() <= MAX_CANDIDATE_PARAMETER_COUNT,
+        _ => probes.state.is_starting() && upload.policy.get_parameters().len() <= MAX_CANDIDATE_PARAMETER_COUNT,
     };
     let policy = needs_policy.then(|| upload.convert_policy(parent)).transpose()?;
     if policy.as_ref().is_some_and(|policy| !are_all_finite(policy.get_parameters())) {

@@ -71,6 +71,12 @@ pub enum Ablation {
     RewardBaseline,
     /// The penalty on rollouts that leave the fleet's logged range.
     Barrier,
+    /// Trying without the penalty's margin in each run.
+    MarginTrial,
+    /// Correcting slopes for the distance from each site's logged actions.
+    ExtrapolationCorrection,
+    /// Shortening the step while the sites that have logged the policy's actions are absent.
+    Presence,
     /// A row's age as an input of the dynamics models.
     Recency,
     /// Noise on the critics' inputs.
@@ -114,7 +120,7 @@ pub struct Settings {
     /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
-    /// Parts of the method to turn off, in order to measure them. Each one costs quality or robustness, so leave this
+    /// Parts of the method to turn off, in order to measure them. Each helps on some task, so leave this
     /// empty otherwise. `journal/ensemble-merge.md` and `journal/dynamics-model.md` have the figures.
     pub ablations: Vec<Ablation>,
 }

@@ -25,6 +25,8 @@ const TARGET_AGREEMENT: f32 = 0.3;
 const USUAL_ROUND_COUNT: f32 = 40.0;
 /// Bounds the factor that agreeing steps put on the step size.
 const MAX_GAIN: f32 = 2.0;
+/// The step shrinks while less than this share of the fleet's support is present.
+const FULL_STEP_PRESENCE: f32 = 0.5;
 const LEARNING_RATE: f32 = 4e-3;
 
 /// What one step remembers for the next.
@@ -36,6 +38,17 @@ pub struct StepState {
     gains: Vec<f32>,
 }
 
+impl StepState {
+    pub fn is_initial(&self) -> bool {
+        self.previous_policy.is_none()
+    }
+
+    /// Drops the momentum, after `policy` has replaced the result of the last step.
+    pub fn restart_from(&mut self, policy: &Mlp) {
+        self.previous_policy = Some(policy.clone());
+    }
+}
+
 /// The inputs of one step, all in the policy's coordinates.
 pub struct Step<'a> {
     pub observations: &'a Matrix,
@@ -45,6 +58,8 @@ pub struct Step<'a> {
     pub consensus: &'a [CombinedEstimate],
     pub action_limits: &'a [[f32; 2]],
     pub site_count: usize,
+    /// For each action, the share of the fleet's support that is in `consensus`.
+    pub present_shares: &'a [f32],
     /// Each action's factor on this step. A factor other than 1 also drops the momentum.
     pub step_scales: &'a [f32],
     pub position: RoundPosition,
@@ -112,17 +127,19 @@ impl Step<'_> {
         let column: Vec<&CombinedEstimate> =
             self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
         let unit = compute_median(column.iter().map(|consensus| consensus.deviation)).max(1e-6);
-        let directions = self.compute_directions(&column, unit);
+        let directions = self.compute_directions(&column, unit, self.present_shares[action]);
+        let presence = (self.present_shares.iter().copied().fold(1.0, f32::min) / FULL_STEP_PRESENCE).min(1.0);
         let pairs = self.actions.iterate_rows().zip(previous_actions.iterate_rows());
         let previous_moves: Vec<f32> = pairs.map(|(current, previous)| current[action] - previous[action]).collect();
         let agreement = compute_cosine(&directions, &previous_moves);
         if let Some(agreement) = agreement {
-            *gain =
-                (*gain * (0.7 * (agreement - TARGET_AGREEMENT)).exp()).clamp(0.1, MAX_GAIN.max(self.get_first_gain()));
+            *gain = (*gain * (0.7 * presence * (agreement - TARGET_AGREEMENT)).exp())
+                .clamp(0.1, MAX_GAIN.max(self.get_first_gain()));
         }
         let scale = self.step_scales[action];
-        let size = self.settings.step_size * unit * *gain * scale * self.position.get_decay(FINAL_STEP_FACTOR);
-        let has_overshot = agreement.is_some_and(|agreement| agreement < 0.0);
+        let size =
+            self.settings.step_size * unit * *gain * scale * presence * self.position.get_decay(FINAL_STEP_FACTOR);
+        let has_overshot = presence > 0.5 && agreement.is_some_and(|agreement| agreement < 0.0);
         let momentum =
             if scale == 1.0 && !has_overshot && !self.settings.is_ablated(Ablation::Momentum) { MOMENTUM } else { 0.0 };
         let [min, max] = self.action_limits[action];
@@ -134,8 +151,8 @@ impl Step<'_> {
 
     /// Returns one action's direction at each probe: along the lower bound where the logs cover the state and the
     /// action, and toward the logged actions elsewhere.
-    fn compute_directions(&self, column: &[&CombinedEstimate], unit: f32) -> Vec<f32> {
-        let required_support = REQUIRED_SUPPORT * (self.site_count as f32).sqrt();
+    fn compute_directions(&self, column: &[&CombinedEstimate], unit: f32, present_share: f32) -> Vec<f32> {
+        let required_support = present_share * REQUIRED_SUPPORT * (self.site_count as f32).sqrt();
         let has_fallback = !self.settings.is_ablated(Ablation::Fallback);
 
         let get_coverage = |consensus: &CombinedEstimate| match has_fallback {

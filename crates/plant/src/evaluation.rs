@@ -70,7 +70,7 @@ impl fmt::Display for Evaluation {
         for (name, score) in [
             ("each plant's own operator", Some(self.own_operators)),
             ("median skilled operator", self.median_skilled_operator),
-            (&format!("best plant ({})", self.best_logging_site), Some(self.best_logging_policy)),
+            (&format!("best operator ({})", self.best_logging_site), Some(self.best_logging_policy)),
             ("this policy", Some(self.score)),
             ("ceiling", Some(self.ceiling)),
         ] {
@@ -79,9 +79,9 @@ impl fmt::Display for Evaluation {
         let PairedDifference { mean, standard_error } = self.gain_over_best_logging_policy;
         write!(
             formatter,
-            "Gain over the best plant: {mean:.2} (standard error {standard_error:.2}), {:.0}% of the headroom\n\
+            "Gain over the best operator: {mean:.2} (standard error {standard_error:.2}), {:.0}% of the headroom\n\
              Plants no worse than under their own operator: {:.0}%\n\
-             Unmet demand: {:.2}% (best plant: {:.2}%)",
+             Unmet demand: {:.2}% (best operator: {:.2}%)",
             100.0 * self.headroom_share,
             100.0 * self.plants_no_worse_share,
             100.0 * self.unmet_demand,

@@ -159,5 +159,6 @@ fn merge_uploads(
         step_scale: round.step_scale as f32,
         position: RoundPosition { index_in_run: round.index_in_run as usize, round_count: round_count as usize },
         check: Some(&|policy: &Policy| check.score_policy(policy).ok()),
+        is_check_independent: check.is_independent(),
     })?)
 }

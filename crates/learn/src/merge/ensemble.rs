@@ -50,7 +50,13 @@ impl<'a> Ensemble<'a> {
 
     /// After a refusal, a shorter copy of the refused step would often be refused too. So the reference check then
     /// ranks it against a few steps of other lengths, each in a random subset of the actions.
-    pub fn improve_policy(&self, model: &mut GlobalModel, state: &mut StepState, generator: &mut Generator) {
+    pub fn improve_policy(
+        &self,
+        model: &mut GlobalModel,
+        state: &mut StepState,
+        present_shares: &[f32],
+        generator: &mut Generator,
+    ) {
         let (MergeInput { probes, step_scale, check, .. }, action_count) = (self.input, model.count_actions());
         let check =
             check.filter(|_| step_scale < SEARCH_STEP_SCALE && !probes.settings.is_ablated(Ablation::StepSearch));
@@ -64,8 +70,9 @@ impl<'a> Ensemble<'a> {
             }));
         }
         let seed = generator.random();
-        let take_step =
-            |scales: &Vec<f32>| self.take_step(model, state.clone(), scales, &mut Generator::from_seed(seed));
+        let take_step = |scales: &Vec<f32>| {
+            self.take_step(model, state.clone(), scales, present_shares, &mut Generator::from_seed(seed))
+        };
         let mut results: Vec<(Mlp, StepState)> = variants.par_iter().map(take_step).collect();
         let policies: Vec<&Mlp> = results.iter().map(|(policy, _)| policy).collect();
         let best = check.map_or(0, |check| find_best_policy(&policies, model, check));
@@ -77,6 +84,7 @@ impl<'a> Ensemble<'a> {
         model: &GlobalModel,
         mut state: StepState,
         step_scales: &[f32],
+        present_shares: &[f32],
         generator: &mut Generator,
     ) -> (Mlp, StepState) {
         let MergeInput { probes, contributions, position, .. } = self.input;
@@ -86,6 +94,7 @@ impl<'a> Ensemble<'a> {
             consensus: &self.consensus,
             action_limits: &model.get_action_limits(&model.header.coordinates.action),
             site_count: contributions.len(),
+            present_shares,
             step_scales,
             position,
             settings: &probes.settings,

@@ -3,6 +3,8 @@
 mod baselines;
 mod ensemble;
 mod fleet;
+mod margin;
+mod presence;
 mod start;
 mod trust;
 
@@ -12,6 +14,8 @@ use pessimist_nn::Policy;
 use serde::{Deserialize, Serialize};
 
 use self::ensemble::Ensemble;
+use self::margin::MarginTrial;
+use self::presence::Presence;
 use self::trust::SiteRecord;
 use crate::encoding::{decode_value, encode_value};
 use crate::mixture::Mixture;
@@ -26,9 +30,16 @@ pub struct MergeState {
     pub(crate) states: Mixture,
     step: StepState,
     sites: BTreeMap<String, SiteRecord>,
+    presence: Presence,
+    margin_trial: MarginTrial,
 }
 
 impl MergeState {
+    /// Returns whether the policy has never followed the critics, so that a local policy may still replace it.
+    pub(crate) fn is_starting(&self) -> bool {
+        self.step.is_initial()
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         encode_value(self)
     }
@@ -60,6 +71,8 @@ pub struct MergeInput<'a> {
     pub position: RoundPosition,
     /// Ranks a few starting policies, and a few steps after a refusal. Nothing is trained on it, and the gate is the caller's.
     pub check: Option<ScoreFunction<'a>>,
+    /// False for a check that was learned from a log, which cannot see a failure that no log shows.
+    pub is_check_independent: bool,
 }
 
 /// One site's part in a merge.
@@ -116,9 +129,19 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
             let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
+            let present_shares = state.presence.update_shares(input, &state.sites);
             if !input.position.is_warmup() {
-                ensemble.improve_policy(&mut model, &mut state.step, generator);
+                ensemble.improve_policy(&mut model, &mut state.step, &present_shares, generator);
             }
+        }
+    }
+    if probes.parent.header.is_started && probes.settings.method != Method::SingleSite {
+        if input.position.is_warmup() && state.is_starting() {
+            start::rank_late_policies(input, &mut model);
+        }
+        if let Some(policy) = state.margin_trial.update_margin(input, &mut model.header) {
+            state.step.restart_from(&policy);
+            model.network = policy;
         }
     }
     fleet::update_header(contributions, &evidence, &mut model);

@@ -3,7 +3,7 @@
 use pessimist_nn::{Matrix, Mlp};
 use rayon::prelude::*;
 
-use super::{MergeInput, ScoreFunction};
+use super::{Contribution, MergeInput, ScoreFunction};
 use crate::GlobalModel;
 use crate::random::Generator;
 use crate::statistics::compute_median;
@@ -25,14 +25,29 @@ pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut 
     let fit = Fit::new(2 * probes.settings.policy_step_count, scale_learning_rate(8e-3, policy.get_architecture()));
     fit.fit_targets(&mut policy, &probes.observations, &medians, generator);
 
-    if let Some(check) = input.check {
-        let mut ranking: Vec<_> = contributions.iter().map(|contribution| contribution.scores).collect();
-        ranking.sort_by(|left, right| right.summary.logged_value.total_cmp(&left.summary.logged_value));
-        let local_policies = ranking.iter().filter_map(|scores| scores.policy.as_ref()).take(CANDIDATE_COUNT);
-        let candidates: Vec<&Mlp> = [&policy, &model.network].into_iter().chain(local_policies).collect();
-        policy = candidates[find_best_policy(&candidates, model, check)].clone();
-    }
-    (model.network, model.header.is_started) = (policy, true);
+    model.network = choose_policy(input, &[&policy, &model.network], contributions.iter(), model);
+    model.header.is_started = true;
+}
+
+/// Lets the local policies of sites that missed the first merge compete with its result.
+pub fn rank_late_policies(input: MergeInput, model: &mut GlobalModel) {
+    let late_sites = input.contributions.iter().filter(|site| site.staleness > 0);
+    model.network = choose_policy(input, &[&model.network], late_sites, model);
+}
+
+/// Returns the best of `policies` and of the local policies of the best `sites`, or without a check the first.
+fn choose_policy<'a>(
+    input: MergeInput,
+    policies: &[&'a Mlp],
+    sites: impl Iterator<Item = &'a Contribution<'a>>,
+    model: &GlobalModel,
+) -> Mlp {
+    let mut ranking: Vec<_> = sites.map(|site| site.scores).collect();
+    ranking.sort_by(|left, right| right.summary.logged_value.total_cmp(&left.summary.logged_value));
+    let local_policies = ranking.iter().filter_map(|scores| scores.policy.as_ref()).take(CANDIDATE_COUNT);
+    let candidates: Vec<&Mlp> = policies.iter().copied().chain(local_policies).collect();
+    let check = input.check.filter(|_| candidates.len() > 1);
+    candidates[check.map_or(0, |check| find_best_policy(&candidates, model, check))].clone()
 }
 
 /// Returns the index of the candidate with the highest score, or 0 if every check fails.

@@ -25,11 +25,14 @@ use crate::{GlobalModel, Method, RoundPosition};
 
 /// The dynamics models get this many rounds' steps before the first rollout.
 const PRETRAINING_ROUND_COUNT: usize = 3;
+/// From this many transitions on, the twins take turns at training one dynamics model, since the number of steps then
+/// limits its accuracy. With fewer, noise limits it, and only independent models show that uncertainty.
+const SHARED_MODEL_ROW_COUNT: usize = 50_000;
 const LEARNING_RATE: f32 = 8e-3;
 /// The rollouts' exploration noise at the start of a run, in standard deviations of the logged actions.
 const EXPLORATION_NOISE: f32 = 0.3;
 
-/// A dynamics model and the critic that learns from it. The twins share no trained network and no rollout.
+/// A dynamics model and the critic that learns from it. The twins share no critic and no rollout.
 #[derive(Clone, Serialize, Deserialize)]
 struct Twin {
     dynamics: Mlp,
@@ -65,8 +68,18 @@ struct Round<'a> {
     site: &'a Site,
     action_limits: Vec<[f32; 2]>,
     observation_limits: Vec<[f32; 2]>,
+    has_margin: bool,
     position: RoundPosition,
     should_stop: &'a dyn Fn() -> bool,
+}
+
+fn train_dynamics(twins: &mut [Twin; 2], dataset: &Dataset, fit: Fit, generator: &mut Generator) {
+    for index in 0..2 {
+        if dataset.transitions.count_rows() >= SHARED_MODEL_ROW_COUNT {
+            twins[index].dynamics = twins[1 - index].dynamics.clone();
+        }
+        train_residual_network(&mut twins[index].dynamics, &dataset.transitions, &dataset.residuals, fit, generator);
+    }
 }
 
 impl Night {
@@ -75,12 +88,12 @@ impl Night {
         let influences = model.header.influences.clone().unwrap_or_else(|| measure_influences(&site.log, generator));
         let (preparation, dataset) = Preparation::new(site, model, influences, generator);
         let (columns, transitions) = (&preparation.columns, &dataset.transitions);
-        let twins = [(); 2].map(|()| {
-            let mut dynamics = create_residual_network(transitions, &settings.dynamics_widths, generator);
-            let fit = Fit::new(PRETRAINING_ROUND_COUNT * count_round_steps(transitions, settings), LEARNING_RATE);
-            train_residual_network(&mut dynamics, transitions, &dataset.residuals, fit, generator);
-            Twin { dynamics, critic: Critic::new(columns, settings, generator) }
+        let mut twins = [(); 2].map(|()| Twin {
+            dynamics: create_residual_network(transitions, &settings.dynamics_widths, generator),
+            critic: Critic::new(columns, settings, generator),
         });
+        let fit = Fit::new(PRETRAINING_ROUND_COUNT * count_round_steps(transitions, settings), LEARNING_RATE);
+        train_dynamics(&mut twins, &dataset, fit, &mut Generator::from_seed(generator.random()));
         let policy = clone_policy(
             transitions,
             columns,
@@ -119,7 +132,12 @@ impl Night {
         let coordinates = &self.state.preparation.coordinates;
         let action_limits = model.get_action_limits(&coordinates.action);
         let observation_limits = model.get_observation_limits(&coordinates.observation, Some(&site.coverage));
-        let round = Round { site, action_limits, observation_limits, position, should_stop };
+        let has_margin = match site.settings.method {
+            // A site that learns alone has no check, so the choice among its checkpoints decides its trial.
+            Method::SingleSite => !position.is_trial_due(),
+            _ => model.header.has_margin,
+        };
+        let round = Round { site, action_limits, observation_limits, has_margin, position, should_stop };
         let mut policy = match model.header.is_started && site.settings.method != Method::SingleSite {
             true => model.header.coordinates.convert_policy(&model.network, coordinates),
             false => self.state.policy.clone(),
@@ -146,16 +164,7 @@ impl Night {
         let generator = &mut Generator::from_seed(seed);
         generator.set_word_pos(word_position);
         let step_count = count_round_steps(&self.dataset.transitions, &site.settings);
-        let fit = Fit { step_count, learning_rate, should_stop };
-        for twin in &mut self.state.twins {
-            train_residual_network(
-                &mut twin.dynamics,
-                &self.dataset.transitions,
-                &self.dataset.residuals,
-                fit,
-                generator,
-            );
-        }
+        train_dynamics(&mut self.state.twins, &self.dataset, Fit { step_count, learning_rate, should_stop }, generator);
     }
 
     fn build_upload(&self, site: &Site, visited_states: Mixture, policy_value: f32) -> Upload<Vec<f32>> {
@@ -186,7 +195,10 @@ impl Night {
             ((1.0 - round.site.task.discount).recip() as f32, preparation.columns.observation_count);
         let learning_rate = LEARNING_RATE * round.position.get_decay(0.5);
         let fit = Fit { step_count: settings.critic_step_count, learning_rate, should_stop: round.should_stop };
-        let safe_ranges = self.dataset.find_safe_ranges(&preparation.columns, &round.observation_limits);
+        let safe_ranges = match round.has_margin {
+            true => self.dataset.find_safe_ranges(&preparation.columns, &round.observation_limits),
+            false => round.observation_limits.clone(),
+        };
         let (mut observations, mut values) = (Vec::new(), Vec::new());
         for twin in twins {
             let simulator = Simulator {
@@ -238,6 +250,7 @@ impl Night {
             consensus: &(0..estimates.len()).map(combine).collect::<Vec<_>>(),
             action_limits: &round.action_limits,
             site_count: 1,
+            present_shares: &vec![1.0; action_count],
             step_scales: &vec![1.0; action_count],
             position: round.position,
             settings,

@@ -76,14 +76,16 @@ pub fn measure_cost(policy: &Policy) -> f32 {
     cost
 }
 
-/// A fleet without a reference log, a reference check or a gate.
+/// A fleet without a reference log or a gate.
 pub struct Fleet {
     pub settings: Settings,
     pub learners: Vec<SiteLearner>,
     pub model: GlobalModel,
     pub state: MergeState,
-    /// The policy of each merged version.
-    pub policies: Vec<Policy>,
+    /// Each merged version.
+    pub models: Vec<GlobalModel>,
+    /// A reference check that gives every policy the score of the round's index.
+    pub get_score: Option<fn(usize) -> f64>,
 }
 
 impl Fleet {
@@ -91,7 +93,7 @@ impl Fleet {
         let create_learner = |(index, log)| SiteLearner::new(task, log, &settings, &format!("site-{index}")).unwrap();
         let learners = logs.iter().enumerate().map(create_learner).collect();
         let model = GlobalModel::create_initial(task, None, &settings).unwrap();
-        Self { settings, learners, model, state: MergeState::default(), policies: Vec::new() }
+        Self { settings, learners, model, state: MergeState::default(), models: Vec::new(), get_score: None }
     }
 
     pub fn create_probes(&self, round: usize) -> Probes {
@@ -113,12 +115,20 @@ impl Fleet {
             let scores: Vec<(String, Scores)> = self.learners.par_iter_mut().enumerate().filter_map(run_site).collect();
             let contributions: Vec<_> =
                 scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
-            let input =
-                MergeInput { probes: &probes, contributions: &contributions, step_scale: 1.0, position, check: None };
+            let score = self.get_score.map(|get_score| get_score(index_in_run));
+            let check = |_: &Policy| score;
+            let input = MergeInput {
+                probes: &probes,
+                contributions: &contributions,
+                step_scale: 1.0,
+                position,
+                check: score.is_some().then_some(&check),
+                is_check_independent: true,
+            };
             let candidate = merge(input).unwrap();
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();
             self.state = MergeState::from_bytes(&candidate.merge_state.to_bytes()).unwrap();
-            self.policies.push(self.model.get_policy());
+            self.models.push(self.model.clone());
             last_candidate = Some(candidate);
         }
         last_candidate.unwrap()

@@ -1,8 +1,8 @@
 //! Whole nights on tasks with known optima.
 
-use pessimist_learn::{Method, Settings, infer_roles};
+use pessimist_learn::{GlobalModel, Method, Settings, infer_roles};
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, LogBuilder, Role, Task};
+use pessimist_task::{Coverage, Log, LogBuilder, Role, Task};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -30,8 +30,8 @@ fn the_best_version_of_every_baseline_beats_the_operators() {
     for method in [Method::EnsembleMin, Method::EnsembleMean, Method::Fedavg, Method::Fedora, Method::SingleSite] {
         let mut fleet = Fleet::new(&create_task(), &generate_logs(3, 1.0), Settings { method, ..create_settings() });
         fleet.run_night(16, |_, _| ());
-        let cost = fleet.policies.iter().map(measure_cost).fold(f32::MAX, f32::min);
-        assert!(cost < 8.0, "{method} costs {cost}");
+        let cost = fleet.models.iter().map(|model| measure_cost(&model.get_policy())).fold(f32::MAX, f32::min);
+        assert!(cost < 4.0, "{method} costs {cost}");
     }
 }
 
@@ -70,8 +70,38 @@ fn finite_garbage_from_a_minority_is_harmless() {
     let honest_candidate = Fleet::new(&create_task(), honest_logs, create_settings()).run_night(16, |_, _| ());
     let [cost, honest_cost] =
         [&candidate, &honest_candidate].map(|candidate| measure_cost(&candidate.model.get_policy()));
-    assert!(cost < honest_cost + 1.0, "cost {cost}, and {honest_cost} with only the honest sites");
+    assert!(cost < 2.0_f32.min(honest_cost + 1.0), "cost {cost}, and {honest_cost} with only the honest sites");
     assert!(candidate.evidence.iter().all(|evidence| evidence.weight.is_finite() && evidence.disagreement.is_finite()));
+}
+
+#[test]
+fn one_faulty_sensor_does_not_widen_the_coverage() {
+    let candidate =
+        Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings()).run_night(1, |site, upload| {
+            change_tensor(upload, "coverage", |bound| if site == 0 { 100.0 * bound } else { bound });
+        });
+    let coverage = Coverage::from_json(&candidate.model.get_policy().metadata[Coverage::METADATA_KEY], 2).unwrap();
+    assert_eq!(coverage.find_unseen_value(&[80.0, 84.0]), None);
+    assert!(coverage.find_unseen_value(&[80.0, 400.0]).is_some());
+}
+
+/// Returns whether each version of a night keeps the margin, under a check that gives each round's score.
+fn list_margins(get_score: fn(usize) -> f64) -> Vec<bool> {
+    let mut task = create_task();
+    task.observations[0].role = Some(Role::Disturbance);
+    let mut fleet = Fleet::new(&task, &generate_logs(2, 1.0), create_settings());
+    fleet.get_score = Some(get_score);
+    fleet.run_night(10, |_, _| ());
+    let has_margin = |model: &GlobalModel| String::from_utf8_lossy(&model.to_bytes()).contains(r#"has_margin\":true"#);
+    fleet.models.iter().map(has_margin).collect()
+}
+
+#[test]
+fn the_margin_returns_only_if_its_trial_lowers_the_score() {
+    let count_without = |margins: &[bool]| margins.iter().filter(|has_margin| !**has_margin).count();
+    let (rising, falling) = (list_margins(|round| round as f64), list_margins(|round| -(round as f64)));
+    assert!(rising[0] && count_without(&rising) == 8, "{rising:?}");
+    assert!(falling[9] && count_without(&falling) == 1, "{falling:?}");
 }
 
 #[test]
