@@ -74,10 +74,12 @@ fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scal
 }
 
 /// Draws the components of the next probes' distribution. Most are states that the policy visits at the sites with
-/// the most weight. The rest are logged states, from which the policy has to recover.
+/// the most weight. The rest are logged states, from which the policy has to recover. Earlier components stand in for
+/// the sites that are absent from this round, in proportion to their support.
 pub fn pool_states(
     input: MergeInput,
     evidence: &[SiteEvidence],
+    present_share: f32,
     model: &GlobalModel,
     generator: &mut Generator,
 ) -> Mixture {
@@ -99,5 +101,7 @@ pub fn pool_states(
     }
     let Ok(distribution) = WeightedIndex::new(weights) else { return input.probes.state.states.clone() };
     let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
-    Mixture { components: (0..count).map(|_| components[generator.sample(&distribution)].clone()).collect() }
+    let kept = input.probes.state.states.components.iter().take(((1.0 - present_share) * count as f32) as usize);
+    let drawn = (kept.len()..count).map(|_| &components[generator.sample(&distribution)]);
+    Mixture { components: drawn.chain(kept).cloned().collect() }
 }

@@ -121,6 +121,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
     };
     let mut evidence: Vec<SiteEvidence> = contributions.iter().map(create_evidence).collect();
 
+    let mut present_share = 1.0;
     match probes.settings.method {
         _ if probes.observations.get_row_count() == 0 => {}
         Method::SingleSite => baselines::select_local_policy(input, &mut model, &mut evidence),
@@ -130,6 +131,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
             let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
             let present_shares = state.presence.update_shares(input, &state.sites);
+            present_share = present_shares.iter().copied().fold(1.0, f32::min);
             if !input.position.is_warmup() {
                 ensemble.improve_policy(&mut model, &mut state.step, &present_shares, generator);
             }
@@ -145,7 +147,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         }
     }
     fleet::update_header(contributions, &evidence, &mut model);
-    state.states = fleet::pool_states(input, &evidence, &model, generator);
+    state.states = fleet::pool_states(input, &evidence, present_share, &model, generator);
     model.validate()?;
     Ok(Candidate { model, merge_state: state, evidence })
 }
