@@ -11,6 +11,8 @@ use crate::{Ablation, RoundPosition, Settings};
 
 /// The policy returns to the data where fewer sites than this, times the root of the site count, support its action.
 const REQUIRED_SUPPORT: f32 = 0.1;
+/// Larger fleets require no more support than this one, since they can measure the bias of extrapolated slopes.
+const MAX_SUPPORT_SITE_COUNT: usize = 12;
 /// The return to the data ends this many standard deviations from it, which leaves the policy room for feedback.
 const FALLBACK_TOLERANCE: f32 = 1.5;
 /// The length of a step toward the data, per standard deviation beyond the tolerance.
@@ -152,7 +154,8 @@ impl Step<'_> {
     /// Returns one action's direction at each probe: along the lower bound where the logs cover the state and the
     /// action, and toward the logged actions elsewhere.
     fn compute_directions(&self, column: &[&CombinedEstimate], unit: f32, present_share: f32) -> Vec<f32> {
-        let required_support = present_share * REQUIRED_SUPPORT * (self.site_count as f32).sqrt();
+        let required_support =
+            present_share * REQUIRED_SUPPORT * (self.site_count.min(MAX_SUPPORT_SITE_COUNT) as f32).sqrt();
         let has_fallback = !self.settings.is_ablated(Ablation::Fallback);
 
         let get_coverage = |consensus: &CombinedEstimate| match has_fallback {
