@@ -27,7 +27,7 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 |---|---|---|---|---|---|
 | 0 | before f684ffa | 3 x 120 | 35 | 2 | Test error 1 |
 | 1 | f684ffa | 24 x 120, seeds 100 to 123 | 480 | 16 | Test error 1 |
-| 2 | f684ffa | the same seeds, 54 faults each | 1,272 | 4 | **System bug** |
+| 2 | f684ffa | the same seeds, 54 faults each | 1,272 | 4 | **System bug 1** |
 | 3 | b4d0fef | 40 x 30, seeds 200 to 239, the harshest faults, 10 campaigns on 8 cores | 1,545 | 7 | Test error 2 |
 | 4 | b4d0fef | 8 x 30 with workers and interrupted replacements, 4 x 20 with 2 MB uploads | 160 | 0 | |
 | 5 | 84d18c3 | run 3 again | 1,761 | 1 | Test error 4 |
@@ -35,14 +35,24 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 7 | c4a0d81, then 57951d3 | seed 204 again, twice; only the second had correction 4 | 90 | 0 | |
 | 8 | c4a0d81 | 24 x 120, seeds 400 to 423, all 29 faults | 1,056 | 0 | |
 | 9 | c4a0d81 | run 10's seeds, stopped after two minutes | | | Runs 7 to 9 were meant for a later commit, but the machines had kept an old binary |
-| 10 | 57951d3 | 36 x 120, seeds 500 to 535, 9 campaigns on 8 cores | 1,015 | 2 | Test errors 6 and 7 |
+| 10 | 57951d3 | 36 x 120, seeds 500 to 535, 9 campaigns on 8 cores | 1,015 | 2 | System bugs 3 and 4, and test error 7 |
+| 11 | 70ade73 | seeds 529 and 533, and 601 to 609 with only the two `with_peer_down` faults; 7 campaigns on 6 cores | 60 | 7 of 7 | Test error 7 |
+| 12 | 70ade73 | seeds 611 to 615, likewise, with 5 to 7 campaigns on 6 cores | 12 | 0 of 3 | |
+| 13 | 70ade73 | 601 to 609 as in run 11, with the relays in their own process | 40 | 0 of 5 | |
+| 14 | 70ade73 | seeds 700 to 705 with the first six new scenarios; 810 and 811 with 35 faults | 142 | 8 of 8 | **System bug 2**. In 811 a paused replica also got SIGHUP when the shell that had started the test exited |
+| 15 | 70ade73 | seeds 800 and 801, 20 sites with 20 MB uploads | 47 | 1 of 2 | Open 1 |
+| 16 | b5d5649 | seeds 700 to 705, the nine new scenarios | 54 | 0 of 6 | |
+| 17 | b5d5649 | seeds 820 to 824, all 38 faults, on 4 cores | 178 | 1 of 5 | Open 2 |
+| 18 | b5d5649, then 66122e2 | seed 801 with 20 MB uploads on 2 cores, then on 6 | 5, 29 | 1 of 2 | Open 1 |
 | Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
 | Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
 | Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
 
-No run found a wrong answer or lost data.
+No run found a violation of P1 to P5 in an answer, or lost data. System bug 2 was a wrong answer to the operator.
 
-## The system bug
+## Bugs in the system
+
+### 1. A replica without state asked only its old peers
 
 Seeds 104, 106, 114 and 118 replaced two of three replicas, and later the third lost its Raft state: by a wipe, a
 rollback or corruption. It then asked only the peers in its configuration file, which no longer existed, and waited for
@@ -50,9 +60,36 @@ ever, although the leader reached it all the time. The cluster ran on two of thr
 Each step had its own passing test; only a long random sequence combined them. Requests between replicas now carry the
 sender's address, and a replica without state asks that sender too.
 
+### 2. A delayed proposal undid a later change
+
+Listing the promises of `docs/operate.md` showed that the hold, the schedule and a site's status were plain assignments.
+The first two attempts to show harm failed: a request to a paused or isolated follower stops at its read barrier. The link
+must fail between the barrier and the proposal, which a delay of 0.1 s in the relays makes easy to hit. The old proposal
+then committed after the retry and after the opposite change, in 6 of 6 attempts, so a rollback lost its hold. Since 78dfa7c
+each such command carries a revision. `delay_operator_requests` failed in 8 of 8 campaigns before that, and in none after.
+
+### 3. A download from memory did not find a corrupt file (seed 529)
+
+This had been filed as an error of the test. Corrupting an old model and downloading it led to a repair; doing the same after
+one request for its `policy.onnx`, as an agent makes after a release, led to none in 30 s. That reproduces the symptom, although
+the original logs are lost. Since 8a3d728 a node verifies the file of every model that it serves. `corrupt_blobs` is unchanged, and
+`corrupt_cached_models` makes the case certain instead of rare.
+
+### 4. Nothing committed on slow links (seed 533)
+
+The test caused the slow links (error 7), but the system had an undocumented limit. With a fixed delay in the relays, 20 sites and
+two of five replicas cut off, the leader among them, 70ade73 published a new round after:
+
+| Round trip | 0.1 s | 0.2 s | 0.4 s | 0.6 s | 0.8 s | 1.2 s | 2 s |
+|---|---|---|---|---|---|---|---|
+| Seconds, one run each | 10 | 11 | 23 | 49 | over 60 | over 60 | over 60 |
+
+At 0.8 s the leadership changed five times in a minute. At 1.2 s one leader stayed, but its lease never held. Since 8a3d728 the nodes
+lengthen their timeouts on such links, and `stall_links` requires a commit at 1 s.
+
 ## Errors in the test
 
-Corrections 1 to 4 were each checked by a model that had not written it, and changed no limit, seed or workload.
+Each correction was checked by a model that had not written it. None changed a limit or a seed, and only the fifth changed the workload.
 
 1. **A download does not always find a corrupt model.** Recent models are served from memory, so the answers were right
    and the file stayed corrupt. The first correction (4f54524) restarted the replica, and that check found it weaker:
@@ -65,18 +102,30 @@ Corrections 1 to 4 were each checked by a model that had not written it, and cha
    there, and also stops a monitor that outlived the load and reported a false stall.
 4. **Two versions can have the same model.** The fault corrupted that file twice, the second time after its repair and
    while it was cached (b408784).
+5. **The fuzz test depended on the machine's speed.** On two overloaded cores, 3 of 30 rounds were sealed with fuzzed
+   uploads in the quorum and honest ones still to come, and were refused when scoring rejected the fuzzed ones. The first
+   correction (d0e0af7) accepted `no_quorum` for any round that an honest upload missed. That was weaker: it would have hidden the
+   rejection of honest uploads. Now every round waits for all sites, a site whose fuzzed upload got an error sends a valid one,
+   no `no_quorum` is accepted, and each honest upload's outcome is checked (0526837). The refusals were also a weakness of the system,
+   which since 8a3d728 seals only a quorum of scored uploads.
+6. Seed 529 was listed here. It is system bug 3.
+7. **The relays shared the sites' event loop (seed 533).** Run 11 reproduced it. During the partition the loop was 1.5 to 3 s late at
+   each step, and a profile put 40% of its time in the sites' TLS handshakes and 19% in finding a connection's owner. Every byte
+   between the majority waited for that loop. The guess that elections never settled was wrong for the run that was examined: its leader
+   stayed in term 1. Seed 533 itself failed there after `kill_all`, with the same lag. With the relays in their own process (5627735),
+   the same seeds passed at the same load, while the sites' loop still lagged by up to 3 s. The check of that commit pointed out that the lag had
+   been a useful fault, so `stall_links` now injects it on purpose.
 
-5. **The fuzz test assumed that all honest uploads make the seal.** On two overloaded cores, 3 of 30 rounds were sealed
-   with fuzzed uploads in the quorum and honest ones still to come, and were refused when scoring rejected the fuzzed
-   ones. It now accepts `no_quorum` only for a round that an honest upload missed. The behaviour keeps P5, but wastes the
-   round's valid uploads; not counting an upload whose scoring has failed would avoid that.
-6. **Open: the released model can be in memory.** In seed 529 a run ended, and released version 60, a second before the
-   fault corrupted that version. One replica answered the download correctly without finding the damage, presumably
-   because an agent had just fetched the model. The fault should not pick the best version.
-7. **Open: the relays lag under overload.** In seed 533, at a load average near 50 on 8 cores, nothing was published for
-   60 s with two of five replicas cut off. The test's own timeouts fired 0.6 s late in the median and up to 1.4 s, and
-   the majority's links through the relays timed out. That does not prove the system blameless. The relays should move to
-   their own process, and the seed should then be repeated at the same load.
+## Open
+
+1. **Uploads of 20 MB need spare cores.** Seed 801, with 5 replicas, missed a 60 s limit for a replacement while a compiler shared its
+   cores, and a 30 s limit for the agents' uploads on 2 cores. Alone on 6 cores it passed all 29 faults. All copies pass through one Python
+   process, and the sites send a whole file again after 5 s. Lack of CPU is the likely cause, but was not isolated.
+2. **The recording sites can stall themselves.** In seed 824, all replicas were ready 2.5 s after `kill_all`, answered each other's pings, and
+   published 15 s later. The sites completed only about 25 requests a second, and the scenario's own reads missed that publication.
+   A handshake costs Python about 9 ms, and a timeout closes the connection. With 5 campaigns on 3 cores, the loop was over 1 s late 105 times.
+   Limiting the handshakes to 4 for each node cut that to 1, but requests then timed out in the queue, and 2 of 5 campaigns failed against 0 of 5, so
+   that was dropped. The history now records the lag. Several processes for the sites would not help on a machine that has no idle core.
 
 ## What is not covered
 
