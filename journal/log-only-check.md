@@ -4,7 +4,7 @@
 
 The gate needs a score, and most alliances have no simulator. The target was to refuse every planted policy that the
 simulator rates 20% worse. **It is not met**: [the manual](../docs/reference-check.md#agreement-with-a-simulator) has the
-current counts. This entry's base policies came from an earlier learner.
+current counts. The base policies used for tuning came from earlier learners.
 
 Fitted Q evaluation was not built. It needs a training run for each candidate, and one with a 200-step horizon would not
 fit in a round. A learned model is trained once.
@@ -60,7 +60,7 @@ reward for each standard deviation outside it.
 
 The penalty on observations about tripled the cost of the base policies, which then hid real differences.
 
-## Decision and what remains
+## What the second design achieved
 
 The last row, without the spread and with four members. On seeds 7 and 8 it fell from 95% to 85% (standard) and from 85%
 to 75% (hard): 62 of 73 and 40 of 53. On Pendulum, with 20,000 rows, it refused 8 of 8 at 20% and 5 of 6 at 5%.
@@ -97,3 +97,139 @@ refuse the policy of round 12 after that of round 2, which the simulator rates 2
 penalty to restore the order of those two in the hard form. It did not, since without any penalty the models rate them
 0.001 and -0.0002 apart, where the simulator has 0.006 and 0.014. With 20,000 rows the bottleneck is the models' accuracy,
 and neither change was kept.
+
+
+## Fourth design: the log's envelope (commits 98af215 and 238653f)
+
+Tuning used seeds 1 to 3 of both forms: 186 policies at 20%, of which the second design refused 155, missing 24 in the
+hard form and 7 in the standard form. To count the cost of strictness, each design also gated the 24 candidates that a
+simulator-gated night had produced on each fleet. A *wrong refusal* is a candidate that the simulator prefers to the best
+so far. Each setting ran once, and differences of three policies mean little. Scores are in the simulator's unit.
+
+### Why the second design missed
+
+1. **Wrong roles.** In 4 of 6 hard-form logs, the load itself was inferred to be controlled. The models then had to predict
+   the weather, and the reward's error was 3.7 instead of 1.3.
+2. **Drift.** I had written that drift was no problem, from rollouts under the logged actions. Under a new policy,
+   redundant sensors contradicted each other: the pressure ended about half a standard deviation from its own setpoint.
+3. **The gate's arithmetic** in the hard form, as before.
+4. **A cliff that the log does not contain.** Splitting the simulator's loss showed that nearly every miss is unmet demand.
+   That starts where the pump's capacity is about 1.1 times the flow, and the 0.1% quantile of this ratio in the logs is
+   1.06 to 1.15. A model with a reward error of 0.5 (80,000 steps, series input, edge rows oversampled) still rated a
+   20% loss there as a gain of 2.7. Accuracy does not help, and only a penalty can refuse these.
+
+### Roles
+
+Largest influence on a true disturbance, and smallest on a controlled observation, over six hard-form logs. The threshold
+is 0.002.
+
+| Test | Disturbance | Controlled |
+|---|---|---|
+| The learner's | 0.0142 | 0.0008 |
+| Held-out blocks throughout the log | 0.0234 | 0.0043 |
+| ... less two standard errors | 0.0003 | 0 |
+| Four times the training | 0.1087 | 0 |
+| Actions less their moving average, rate 0.2 | 0.0153 | 0.0121 |
+| **Changes of the actions** | 0.0022 | 0.0145, but 0 and 0.0069 in one log |
+
+A mixed log has a constant margin for each operator, which looks like an unexpected action and correlates with the plant's
+climate. A site has one operator and the fleet votes, so the learner does not suffer from it. With changes and a majority of
+three rotations, 56 of the 57 roles in the three tuning logs were right.
+
+### Models
+
+The estimated gain over the night on standard seed 2 shows the instability best. The truth is 14.9.
+
+| Model | Estimate |
+|---|---|
+| Plain network | 8.8 |
+| With a linear map | 28.3 |
+| With whitening too, as at the sites | -7.5 |
+| ... and the sites' memory | -1.7 |
+| ... or a series input | -76.6 |
+| Plain network, noise on the controlled inputs | 15.2 |
+| **Linear map and noise** | 12.2 |
+
+I expected the sites' model to transfer. It has the lowest one-step error, but it relies on staying near the log, which
+the sites enforce and a check cannot. Noise teaches the model to return to consistent states. The linear map was kept
+because without it the hard form's echo sensors still drifted. Replaying the logged errors, and chaining the short
+segments by nearest neighbours, changed nothing measurable. A separate reward network on whitened inputs had 10 to 12
+misses, against 13 for a shared one with twice the wrong refusals.
+
+Averages of past actions were neutral on heating (12 misses either way, 12 wrong refusals against 8). On the `district`
+task, whose transport delay is hours, they took the misses from 4 of 8 to none, and they were kept. Averages of past
+observations as well gave 16 misses on heating.
+
+### Offset
+
+The third design subtracted the 95% quantile of the reward, which left good policies near 0, where a relative gate permits
+nothing. The offset now leaves the logged mean at 3 standard deviations of the unexplained reward. It changes nothing
+where the mean is smaller than that, or where episodes terminate: a test with a reward of 1 per step scored 0.
+
+| Standard deviations | No offset | 4 | **3** | 2.5 |
+|---|---|---|---|---|
+| Misses, at penalty weight 4 | 35 | 20 | 18 | 16 |
+| Wrong refusals | 0 | 2 | 7 | 9 |
+
+### Penalty
+
+The quantile network sees the sensors that echo the setpoint, so it calls any slow drift supported. A plot of pressure
+against required pressure showed planted policies far outside the log that it rated as inside. Hence the convex hull in
+each plane of two variables. Each row has its best weight, on the same rollouts with the true roles:
+
+| Penalty | Misses | Wrong refusals |
+|---|---|---|
+| None | 36 | 0 |
+| Quantile network | 17 | 14 |
+| ... trained on noisy sensors | 16 | 9 |
+| ... given the disturbances only | 18 | 0 |
+| Spread of the members (four fleets; the quantile network had 11 and 14 there) | 13 | 74 |
+| Hull, weighted by each edge's sharpness, planes with an action | 16 | 3 |
+| ... in units of the reward's deviation under the same disturbances | 14 | 0 |
+| Hull, all planes, weighted also by the reward's correlation with the edge | 12 | 11 |
+| The best sum of two of about 70 such measures | 13 | 0 |
+
+Squared excesses were worse than linear ones, and a limit on the excess made no difference. The hull needs no training, and
+it replaced the quantile network. The final design, with the three-seed heating set and four other tasks at seed 1
+(`district`, `building`, `reactor`, `pendulum`; the second design missed 14 of their 35):
+
+| Weight | 0 | 4 | **6** | 8 | 12 | 16 |
+|---|---|---|---|---|---|---|
+| Heating misses, of 186 | 37 | 17 | 12 | 12 | 13 | 15 |
+| Heating wrong refusals, of 138 | 0 | 5 | 12 | 28 | 45 | 61 |
+| Other misses, of 35 | 15 | 8 | 5 | 5 | 5 | 3 |
+
+### Untuned seeds
+
+The learner changed after the tuning (commit ff659dd), and the heating bases here come from the new one. Both designs scored
+the same planted policies.
+
+| Refused at 20% (at 5%) | Second design | Fourth design |
+|---|---|---|
+| Standard, seeds 7 and 8, of 72 (89) | 61 (52) | 66 (60) |
+| Hard, seed 7, of 27 (29) | 24 (16) | 27 (20) |
+| Hard, seed 8, of 27 (29) | 23 (17) | 19 (11) |
+| Six other tasks, seed 7, of 59 (59) | 46 (37) | 52 (45) |
+
+The gain is far smaller than in tuning: 164 of 185 against 154. Hard seed 8 and Pendulum (0 of 4 against 3) got worse. With
+the earlier learner, nights gated by the second design had ended at -115.3 and -101.6 (standard) and at -129.7 and -112.8
+(hard). The fourth gives -120.2, -102.6, -118.5 and -119.9 with the new learner, so it is not clearly the better gate. It was
+kept for its refusals.
+
+Hard seed 8 has cautious operators: the delivered temperature is never within 7.7 K of the required one. The learned bases lie
+about ten times as far outside its envelope as on hard seed 2, and lose 38 to 51 points to the penalty, so that a damaged policy
+gains by being nearer. Its night refused nothing and was at -119.9 after 5 rounds, against -105.7, which points to the choice
+of the first policy. Declaring the true roles gave 21 refusals, and weights from 0 to 6 gave 18 to 21, so neither is the
+whole cause. A limit on the excess was removed because it did nothing in tuning; it was not tried here.
+
+### What remains
+
+No weight refuses all, and no penalty on distance can. The ceiling runs well beyond the logged margins without harm. A
+slightly lower pressure costs it 20%, and so does a damaged ceiling that is *nearer* to the log. A second simulator with
+its cliff a little farther out would write nearly the same log and rate the first of these as an improvement. Half of the
+tuning misses have the ceiling as their base.
+
+`building` fails for another reason. Its model gets the indoor temperature right, but credits a policy that heats less
+with a 19% saving of energy, where the truth is 5%. The log is closed-loop, with a noisy sensor and a hidden wall
+temperature, which biases a one-step regression. Slow averages of the observations reduced the false gain only from 24% to
+between 12% and 20%. Training on rollouts of several steps is the untried remedy.
