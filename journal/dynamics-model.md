@@ -45,6 +45,28 @@ in the same time, so it was removed.
 Logs of 2,000 rows overfitted: 150 steps and a whitening floor of 0.1 took a battery task from -15% to 43% of its headroom.
 A round now makes at most about eight passes over the log.
 
+## Steps or data?
+
+On heating, the models' accuracy limits the policy. The figures are costs above the ceiling, as in
+[ensemble-merge.md](ensemble-merge.md#extrapolated-slopes). Three times the dynamics steps gave 3.33 against 3.73, and four
+times every budget gave 2.43 against about 3.35. So we looked for more accuracy in the same time, on one site over 20 rounds:
+
+| Training | Reward error, in thousandths | Time per fit |
+|---|---|---|
+| Adam, batches of 128 | 35 | 122 ms |
+| Three times the steps | 21 | 270 ms |
+| SOAP with persistent state, batches of 128 / 512 | 23 / 25 | 336 / 194 ms |
+| Rows drawn in proportion to their error | 30 | 173 ms |
+| Three layers of 64 | 36 | 96 ms |
+
+None clearly beats more steps of Adam. Letting the twins take turns at one model doubles its steps for nothing, and gave 2.73
+against 3.22. It helps a single site at least as much, so it raises the baseline too.
+
+On small noisy logs the same change did harm: district 39% against 46%, reactor 18% against 32%. Their models overfit: the
+held-out error of one sensor rose from 0.69 to 0.93 during a night. We expected weight decay, adapted to the gap between
+held-out and training error, to cure both. It closed the gap, but it also flattened the cliffs: district 0% with one model,
+and 44% against 50% with two. So small logs keep independent twins and no decay. Commit 97db1f2 has the rejected code.
+
 ## Roles and echoes
 
 The hard form once scored 130 to 400 under every setting. The return temperature's influence was 0.0038 against a threshold

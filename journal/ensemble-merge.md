@@ -93,3 +93,55 @@ With a lower limit of 1.5, a clean fleet of 12 lost 0.3 on the standard form and
 Four sites then overshot the optimum of a test task (cost 2.0 against 0.9), so the limit is 2.5.
 
 Still open: honest sites are flagged on tasks with few disturbances (5 of 12 on a reservoir task, up to 7 of 24 on Pendulum).
+
+## Extrapolated slopes
+
+The figures in this section and the next two are costs above the ceiling, from single runs on tuning seed 0. The fleet is
+the skilled sites and a quarter of the others, out of 64 at scale 0.5, unless stated. Runs with nearly equal settings
+differed by up to 0.3.
+
+Every change that made the merge less conservative raised both the cost and the unmet demand: twice the support's width
+gave 4.54 against 3.73 on 40 sites, and `pessimism` 0 gave 4.44 against 4.02. Adding 1 K to the final policy's supply
+temperature *lowered* its cost by 0.2. So the slopes were biased toward the cliff. Near the optimum almost all sites have
+their data on the safe side, which is the boundary bias of a kernel mean, and a local linear regression is its usual cure.
+
+| Change | Without | With |
+|---|---|---|
+| Regression of slopes on offsets | 3.44 | 3.36 |
+| The same, on a later learner with half the curvature | 3.68 | 3.07 |
+| The same on all 120 sites, 24 rounds | 2.89 | 3.10 |
+| With it, the required support of 12 sites for 120 | 3.10 | 2.90 |
+| A fixed push toward the data, of 0.3 spreads per deviation | 3.44 | 3.63 |
+
+The correction steadies small fleets, and on a large one it replaces part of the required support. The last change was
+chosen on seed 0, but after a first evaluation on seeds 101 and 102 (109.41 and 110.97) had shown no gain at 120 sites.
+
+Longer steps late in a run made the supply temperature oscillate with a period of about two hours (3.39 to 4.02). None of
+these cured that reliably: noise on the policy's inputs (3.32, 3.85), more wide probes (3.59), and zero slopes at the
+support limit (3.02, then 3.13 against 3.28, and no gain on the hard form). Zero slopes at a saturation cost the battery
+task a quarter of its gain. Less weight on the curvature gave the best single run (2.69), but overshot the optimum of a
+test task (cost 2.5 against a limit of 2). Commit 97db1f2 has the rejected code as patches.
+
+## Absent sites
+
+With the skilled sites one or two rounds late, the policy no longer beat the best single site. We blamed stale slopes, and
+were wrong. A third of the rounds had no skilled site at all, and those rounds did two kinds of harm.
+
+| Change | Before | After |
+|---|---|---|
+| Shorten the step, and the required support, by the share of the fleet's support that is present | 5.29 | 3.83 |
+| Carry the unused length over to the next round | 5.23 | 5.48 |
+| Keep the absent sites' probes | 5.23 | 3.98 |
+| With that, adapt the step size more slowly | 3.98 | 3.99 |
+
+The first row had other step settings than the rest. The probes mattered because they come from the last merge: after a round
+of average sites, the skilled critics were asked about states that the policy never visits.
+
+## The margin's trial
+
+The penalty near the ends of the logged range cost the heating task 0.6 (4.02 against 3.42), since its best summer pressure
+lies there. Without the margin, the independent district task fell from 40% of its headroom to -39%, and the reservoir from 58%
+to 19%. A thirtieth of the penalty kept only part of each (2.95 against 2.69, and 29% against 39%). No statistic of the logs
+separates a cliff from a habit, so each run now tries without the margin and lets the reference check decide. The district
+task then reached 50% and 35% in two runs, and the reservoir 60%. A site that learns alone makes the same trial, so the
+baseline gained from it too.

@@ -18,10 +18,10 @@ reading most of the learner. Two of them, `greenhouse` and `crane`, were never r
 | `crane` | 5, 1 | Held out: an underdamped load, and no disturbance |
 
 A case has 12 sites with a median of 20,000 rows and no declared roles, unless `cases.py` says otherwise. Every site is
-a different plant. Operators share a hand-written rule: a quarter are near its optimised parameters, half are average,
+a different plant. Operators share one rule: a quarter are near its optimised parameters, half are average,
 and a quarter are poor and nearly deterministic. Their noise is 5% of the action range, with a correlation of 0.8.
 
-The **best operator** is the best site's rule, run without noise on 512 held-out plants. The **yardstick** is a neural
+The **best operator** is the best site's rule, run without noise on 512 held-out plants. The **ceiling** is a neural
 correction to the rule, trained on the simulator by evolution strategies (`calibrate.py`). It is a strong controller, not
 an upper bound. **Headroom** is the distance between them. The best single-site learner is not measured here.
 
@@ -40,7 +40,7 @@ standard errors.
 
 The two simulators that no tuning saw:
 
-| Case | Seed | Policy | Best operator | Yardstick | Gain (standard error) | Headroom closed | Rounds refused |
+| Case | Seed | Policy | Best operator | Ceiling | Gain (standard error) | Headroom closed | Rounds refused |
 |---|---|---|---|---|---|---|---|
 | crane | 1 | 79.217 | 77.097 | 81.529 | +2.12 (0.07) | 48% | 0 of 40 |
 | crane | 2 | 79.049 | 77.037 | 81.529 | +2.01 (0.08) | 45% | 0 of 40 |
@@ -57,7 +57,7 @@ The two simulators that no tuning saw:
 
 The other six:
 
-| Case | Seed | Policy | Best operator | Yardstick | Gain (standard error) | Headroom closed | Rounds refused |
+| Case | Seed | Policy | Best operator | Ceiling | Gain (standard error) | Headroom closed | Rounds refused |
 |---|---|---|---|---|---|---|---|
 | battery | 1 | 1262.5 | 1098.3 | 1337.2 | +164.18 (3.27) | 69% | 0 of 40 |
 | battery | 2 | 1274.1 | 1104.5 | 1337.2 | +169.55 (3.17) | 73% | 0 of 40 |
@@ -149,7 +149,7 @@ Nothing crashed. Reward scale and offset, CSV and loose limits made no differenc
 
 The figures are percent of the headroom for the released policy: in-process, seed 0, 12 to 20 rounds, one run each. The
 learner changed between the groups, so compare only within a row. Differences under about 10 points are noise, and on `building` under 25. The battery
-figures use an earlier yardstick of 1189, so they can pass 100. All of these tasks declared a terminal column.
+figures use an earlier ceiling of 1189, so they can pass 100. All of these tasks declared a terminal column.
 
 | Cause | Change | Before | After |
 |---|---|---|---|
@@ -197,5 +197,5 @@ effect on the score was not measured by itself.
 - The margin was at first used only for tasks with a terminal column. The generator declared that column for every task,
   which hid that an ordinary heating task would lose the margin and end below its best operator.
 - The step limit for small logs was rejected after one round of runs, in which the margin bug had pinned the battery.
-- The first battery yardstick started from the optimised rule, which is a local optimum, and the learner passed it. The
+- The first battery ceiling started from the optimised rule, which is a local optimum, and the learner passed it. The
   search now starts from two rules.

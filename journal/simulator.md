@@ -39,7 +39,7 @@ seeds 0, 1 and 2, with the 96-step warm-up then in use:
 | With specialities (chosen) | 115.1, 115.1, 118.2 | 123.1, 121.1, 125.0 |
 
 I considered giving the other two setpoints only the worse part of their ranges, to keep the prototype's marginal
-distributions. No operator would then be good at everything, which weakens the yardstick, so I did not try it.
+distributions. No operator would then be good at everything, which weakens the baseline, so I did not try it.
 
 ## Logs
 
@@ -62,4 +62,4 @@ Both are reported.
 ## Frozen
 
 The simulator, operators, evaluation and ceiling are frozen at commit 64b3c4a. The test
-`yardsticks_of_the_default_fleet_are_frozen` fails if they move. The logs have not changed since eeb7537.
+`baselines_of_the_default_fleet_are_frozen` fails if they move. The logs have not changed since eeb7537.

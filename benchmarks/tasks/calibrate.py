@@ -1,4 +1,4 @@
-"""Optimises each simulator's skilled rule and its yardstick directly on the simulator, and writes calibration.json."""
+"""Optimises each simulator's skilled rule and its ceiling directly on the simulator, and writes calibration.json."""
 
 import json
 from concurrent.futures import ProcessPoolExecutor
@@ -19,7 +19,7 @@ from simulation import (
 )
 
 CALIBRATION_PATH = Path(__file__).with_name("calibration.json")
-POPULATION_SIZE, PLANT_COUNT, HIDDEN_WIDTH, YARDSTICK_ITERATION_COUNT = 96, 24, 24, 1000
+POPULATION_SIZE, PLANT_COUNT, HIDDEN_WIDTH, CEILING_ITERATION_COUNT = 96, 24, 24, 1000
 
 
 def score_population(simulator_type: type[Simulator], controller: Controller, iteration: int) -> Array:
@@ -39,7 +39,7 @@ def optimise_rule(simulator_type: type[Simulator]) -> Array:
     return mean
 
 
-def optimise_yardstick(simulator_type: type[Simulator], rule: Array) -> Controller:
+def optimise_ceiling(simulator_type: type[Simulator], rule: Array) -> Controller:
     """Trains a neural correction to `rule` with antithetic evolution strategies and Adam."""
     generator, rule_controller = np.random.default_rng(0), create_rule_controller(simulator_type, rule)
     noise = Noise(TUNING_SEED, 256)
@@ -67,13 +67,13 @@ def optimise_yardstick(simulator_type: type[Simulator], rule: Array) -> Controll
     parameters = np.zeros(first_size + (HIDDEN_WIDTH + input_width) * action_count)
     parameters[:first_size] = generator.normal(0, input_width**-0.5, first_size)
     momentum, variance = np.zeros_like(parameters), np.zeros_like(parameters)
-    for iteration in range(YARDSTICK_ITERATION_COUNT):
+    for iteration in range(CEILING_ITERATION_COUNT):
         directions = generator.normal(size=(POPULATION_SIZE // 2, len(parameters)))
         directions = np.vstack([directions, -directions])
         scores = score_population(simulator_type, create_controller(parameters + 0.025 * directions), iteration)
         gradient = (scores.argsort().argsort() / POPULATION_SIZE - 0.5) @ directions
         momentum, variance = 0.9 * momentum + 0.1 * gradient, 0.99 * variance + 0.01 * gradient**2
-        learning_rate = 0.015 * (1 - iteration / YARDSTICK_ITERATION_COUNT)
+        learning_rate = 0.015 * (1 - iteration / CEILING_ITERATION_COUNT)
         parameters = parameters + learning_rate * momentum / np.sqrt(variance / (1 - 0.99 ** (iteration + 1)) + 1e-12)
     return create_controller(parameters[None])
 
@@ -82,9 +82,9 @@ def calibrate_simulator(name: str) -> dict[str, object]:
     simulator_type = SIMULATORS[name]
     rule = optimise_rule(simulator_type)
     # The optimised rule can be a local optimum, so the search also starts from the average one.
-    controllers = (optimise_yardstick(simulator_type, start) for start in [rule, np.array(simulator_type.average_rule)])
-    yardstick = max(compute_held_out_returns(simulator_type, controller).mean() for controller in controllers)
-    return {"skilled_rule": [float(f"{value:.4g}") for value in rule], "yardstick": float(f"{yardstick:.6g}")}
+    controllers = (optimise_ceiling(simulator_type, start) for start in [rule, np.array(simulator_type.average_rule)])
+    ceiling = max(compute_held_out_returns(simulator_type, controller).mean() for controller in controllers)
+    return {"skilled_rule": [float(f"{value:.4g}") for value in rule], "ceiling": float(f"{ceiling:.6g}")}
 
 
 if __name__ == "__main__":

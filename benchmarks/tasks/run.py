@@ -15,7 +15,7 @@ from check import SIMULATORS, compute_held_out_returns, load_policy
 from generate import write_task_directory
 
 TABLE_HEADER = """\
-| Case | Seed | Policy | Best operator | Yardstick | Gain (standard error) | Headroom closed | Rounds refused |
+| Case | Seed | Policy | Best operator | Ceiling | Gain (standard error) | Headroom closed | Rounds refused |
 |---|---|---|---|---|---|---|---|"""
 
 
@@ -39,12 +39,12 @@ def run_case(binary: str, work_directory: Path, name: str, seed: int) -> str:
         refused_count += json.loads((directory / "out/summary.json").read_text())["rounds_refused"]
 
     returns = compute_held_out_returns(SIMULATORS[case.simulator], load_policy(f"{directory}/out/policy.onnx"))
-    yardstick = json.loads(CALIBRATION_PATH.read_text())[case.simulator]["yardstick"]
+    ceiling = json.loads(CALIBRATION_PATH.read_text())[case.simulator]["ceiling"]
     gains = returns - operator_returns
     return (
-        f"| {name} | {seed} | {returns.mean():.5g} | {operator_returns.mean():.5g} | {yardstick:.5g} "
+        f"| {name} | {seed} | {returns.mean():.5g} | {operator_returns.mean():.5g} | {ceiling:.5g} "
         f"| {gains.mean():+.2f} ({gains.std(ddof=1) / np.sqrt(len(gains)):.2f}) "
-        f"| {gains.mean() / (yardstick - operator_returns.mean()):.0%} "
+        f"| {gains.mean() / (ceiling - operator_returns.mean()):.0%} "
         f"| {refused_count} of {case.night_count * case.round_count} |"
     )
 

@@ -18,7 +18,7 @@ fn paired_difference_matches_a_worked_example() {
 
 /// The published results hold for these values. A change to them needs a new `SIMULATOR_VERSION` and new results.
 #[test]
-fn yardsticks_of_the_default_fleet_are_frozen() {
+fn baselines_of_the_default_fleet_are_frozen() {
     let evaluator = Evaluator::new(&Fleet::new(FleetSettings::default()).unwrap());
     let evaluation = evaluator.evaluate_policy(&load_ceiling()).unwrap();
     let actual = [
