@@ -77,6 +77,22 @@ the same cost.
 
 With 8 arenas the leader's CPU time was the same as in the two runs beside it. With 2 it was 19% above the default's.
 
+Three more bounds were measured together: a read buffer of at most 64 kB a connection, at most 80 uploads being copied at
+once with smaller write blocks in a crowd, and 40 MB of cached scores. `burst.py` on 8 idle cores, three alternating runs:
+
+| | `70ade73` | `33eab30` |
+|---|---|---|
+| Leader at 1,000 sites | 866 to 887 MB | 633 to 655 MB |
+| Followers at 1,000 sites | 439 to 462 MB | 219 to 244 MB |
+| 120 x 20 MB acknowledged | 2.89, 2.96, 3.02 s | 3.20, 3.23, 4.02 s |
+
+The slower burst is probably the smaller read buffer, which was not isolated. Flat memory needs a merge that streams the
+scores.
+
+Seeding TLS from the operating system instead of CPU jitter cut `cluster create` from 0.07 s (`dev` build) to 0.02 s
+(`release`), and removes 1.7% of a first round's samples. The import is about 5% more, half of it column statistics that
+only `check-log` prints. About 70% is the learner.
+
 ## Against the baseline
 
 Wall times of alternating runs at `6da961a`, on an idle 32-core machine with AVX2. [The manual](../docs/performance.md) has the
