@@ -44,6 +44,9 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 16 | b5d5649 | seeds 700 to 705, the nine new scenarios | 54 | 0 of 6 | |
 | 17 | b5d5649 | seeds 820 to 824, all 38 faults, on 4 cores | 178 | 1 of 5 | Open 2 |
 | 18 | b5d5649, then 66122e2 | seed 801 with 20 MB uploads on 2 cores, then on 6 | 5, 29 | 1 of 2 | Open 1 |
+| 19 | ae95084 | run 10's seeds, 12 campaigns on 14 cores, of which other programs left about 6 | 227 | 29 of 36 | Open 2. Only liveness limits, mostly before the first fault. Every failed history records stalls of the sites |
+| 20 | ae95084 | the same, with a scheduling priority that secured about 13 cores. Run 10 had less CPU for each campaign | 1,044 | 0 of 36 | |
+| 21 | ae95084 | seeds 700 and 701, the nine new scenarios | 18 | 0 of 2 | |
 | Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
 | Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
 | Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
