@@ -35,9 +35,9 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
     let mut last_answered_start: Option<Instant> = None;
     loop {
         let start = Instant::now();
-        // The margin covers the request's delay. A heartbeat that is still missed is replaced by the site's next one.
-        let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + PING_INTERVAL).as_millis() as u64);
         let timeout = coordinator.consensus.scale_timeout(PING_TIMEOUT);
+        // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
+        let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
         let result = peer.send_ping(max_age_ms, timeout).await.and_then(|reply| match &reply.health.name {
             name if *name == peer.name => Ok(reply),
             name => Err(peer.create_error(ErrorCode::Unavailable, format!("node {name} answers at its address"))),
