@@ -19,7 +19,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request body that delivers no byte for this long fails. The client can resume an upload.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A connection keeps its read buffer, which would otherwise grow to 400 kB with the first upload.
-const MAX_BUFFER_BYTES: usize = 256 << 10;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 pub async fn serve_connections(mut listener: TlsListener, router: Router) -> Infallible {
     loop {
