@@ -54,3 +54,25 @@ the threshold cost no CPU time that I could measure.
 Memory still grows with concurrent connections. With 333 uploads of 20 MB at once on each of three replicas, the peaks
 were 1.4 to 1.5 GB, against 0.5 to 0.8 GB with 83 on each of twelve nodes. That was before the limit on arenas. The likely
 cause is each connection's block and HTTP read buffer, which `axum::serve` cannot cap; I did not confirm it.
+
+## The HTTP read buffer
+
+The burst took 3.2 s (3.2-4.0) at 33eab30, against about 3.0 s at 72455b5, on different machines. I suspected the new
+64 KiB `MAX_BUFFER_BYTES`, and timed it (43550cc) alternately with 256 KiB (1755922) on an idle AMD EPYC with 8 cores in use.
+The commands were `burst.py --networks wide-critics --round-count 2` and `burst.py --networks default --site-count 1000`.
+
+| Three runs each | 64 KiB | 256 KiB |
+|---|---|---|
+| 120 x 20 MB, all acknowledged, s | 3.07, 3.08, 2.64 | 3.03, 3.00, 3.24 |
+| Last acknowledgement to close, s | 10.13, 9.49, 8.34 | 9.64, 9.83, 11.38 |
+| Status p99, ms | 13, 11, 11 | 17, 13, 15 |
+| Peak memory of a replica, MB | 465, 478, 476 | 500, 481, 487 |
+| 1,000 sites, leader's peak, MB | 649, 664, 640 | 681, 667, 683 |
+| 1,000 sites, worst round's status p99, ms | 60, 101, 131 | 89, 71, 57 |
+
+The guess was not confirmed. The larger buffer's median lies inside the smaller one's range, and it costs the leader about
+30 MB at 1,000 sites, so be42553 restores 64 KiB. The apparent regression is smaller than the spread between runs.
+No election happened. Every 20 MB round's merged policy was refused as `below_previous`, after the acknowledgements.
+
+After each 256 KiB run, `benchmarks/night.py fleet` ran the default night on all 32 cores: 133.8, 145.9 and 129.9 s, each
+with an avoidable cost of 107.17 and no lost upload. The host was contended during the slowest. It was not timed with 64 KiB.
