@@ -1,14 +1,14 @@
 //! `pessimist advise`.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_site::SiteConfig;
-use pessimist_task::{Advice, Advisor, Coverage, Task};
-use serde_json::json;
+use pessimist_task::{Advisor, Coverage, Task};
 
+use super::advice_encoding::{EncodedBatch, Encoder};
 use super::load_site_config;
 use crate::output::ignore_broken_pipe;
 
@@ -37,16 +37,21 @@ pub struct Arguments {
 pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     let site = load_site_config(arguments.config.as_deref())?;
     let (task, policy, coverage) = load_policy(arguments, &site)?;
-    let compute_action = |observation: &[f32]| {
-        policy.compute_actions(&Matrix::from_slice(1, observation.len(), observation)).get_row(0).to_vec()
+    let compute_actions = |observations: &[f32]| {
+        let column_count = policy.get_observation_count();
+        let observations = Matrix::from_slice(observations.len() / column_count, column_count, observations);
+        policy.compute_actions(&observations).as_slice().to_vec()
     };
-    let advisor = Advisor::new(&task, &site.format, &site.limits, coverage, &compute_action)?;
+    let advisor = Advisor::new(&task, &site.format, &site.limits, coverage, &compute_actions)?;
+    let action_names = task.actions.iter().map(|action| action.name.as_str()).collect();
+    let encoder = Encoder { action_names, is_json: arguments.json };
     let result = if arguments.live {
-        write_advice(advisor.follow_stream(std::io::stdin().lock())?, &task, arguments)
+        let stream = advisor.follow_stream(io::stdin().lock())?;
+        write_batches(&encoder, stream.map(|advice| encoder.encode_batch(&[advice])))
     } else {
         let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
         ensure!(!logs.is_empty(), "give a LOG to replay, or --live to read standard input");
-        write_advice(advisor.replay_log(logs)?, &task, arguments)
+        write_batches(&encoder, advisor.replay_log(logs, |batch| encoder.encode_batch(&batch))?)
     };
     ignore_broken_pipe(result)
 }
@@ -81,56 +86,18 @@ fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task
     Ok((task, policy, coverage))
 }
 
-fn write_advice(all_advice: impl Iterator<Item = Advice>, task: &Task, arguments: &Arguments) -> std::io::Result<()> {
-    let mut output = std::io::BufWriter::new(std::io::stdout().lock());
-    let action_names: Vec<_> = task.actions.iter().map(|action| action.name.clone()).collect();
-    if !arguments.json {
-        let header = [&["timestamp", "series", "status"].map(String::from)[..], &action_names, &["reason".into()]];
-        write_csv_row(&mut output, header.concat().into_iter().map(escape_formula))?;
-        output.flush()?;
-    }
-    let (mut row_count, mut declined_count) = (0, 0);
-    for Advice { timestamp, series, outcome } in all_advice {
-        let (status, setpoints, reason) = match outcome {
-            Ok(answer) => (if answer.is_limited { "limited" } else { "ok" }, Some(answer.setpoints), None),
-            Err(reason) => ("declined", None, Some(reason)),
-        };
-        (row_count, declined_count) = (row_count + 1, declined_count + usize::from(reason.is_some()));
-        if arguments.json {
-            // Through text, because widening 0.1f32 would print as 0.10000000149011612.
-            let shorten = |value: f32| json!(value.to_string().parse::<f64>().ok());
-            let setpoints = setpoints.map(|values| {
-                action_names.iter().cloned().zip(values.into_iter().map(shorten)).collect::<serde_json::Map<_, _>>()
-            });
-            let line = json!({"timestamp": timestamp, "series": series, "status": status, "setpoints": setpoints, "reason": reason});
-            writeln!(output, "{line}")?;
-        } else {
-            let timestamp = timestamp.map(|timestamp| timestamp.to_string()).unwrap_or_default();
-            let values =
-                (0..action_names.len()).map(|index| setpoints.as_ref().map(|values| values[index].to_string()));
-            let cells = [timestamp, escape_formula(series), status.into()].into_iter();
-            write_csv_row(
-                &mut output,
-                cells.chain(values.chain([reason.map(escape_formula)]).map(Option::unwrap_or_default)),
-            )?;
-        }
-        if arguments.live {
-            output.flush()?;
-        }
-    }
+fn write_batches(encoder: &Encoder, batches: impl Iterator<Item = io::Result<EncodedBatch>>) -> io::Result<()> {
+    let mut output = io::stdout().lock();
+    output.write_all(&encoder.encode_header()?)?;
     output.flush()?;
+    let (mut row_count, mut declined_count) = (0, 0);
+    for batch in batches {
+        let batch = batch?;
+        output.write_all(&batch.bytes)?;
+        output.flush()?;
+        row_count += batch.row_count;
+        declined_count += batch.declined_count;
+    }
     eprintln!("answered {} of {row_count} rows and declined {declined_count}", row_count - declined_count);
     Ok(())
-}
-
-fn write_csv_row(output: &mut impl Write, cells: impl Iterator<Item = String>) -> std::io::Result<()> {
-    let mut writer = csv::WriterBuilder::new().buffer_capacity(256).from_writer(Vec::new());
-    writer.write_record(cells)?;
-    writer.flush()?;
-    output.write_all(writer.get_ref())
-}
-
-/// Keeps a spreadsheet from running a name as a formula.
-fn escape_formula(text: String) -> String {
-    if text.starts_with(['=', '+', '-', '@', '\t', '\r']) { format!("'{text}") } else { text }
 }

@@ -1,5 +1,6 @@
 //! Commands that read a plant's log.
 
+mod advice_encoding;
 mod advise;
 mod check_log;
 

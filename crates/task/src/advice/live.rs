@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::BufRead;
 
-use super::{Advice, Advisor};
+use super::{Advice, Advisor, Step};
 use crate::ImportError;
 use crate::align::{HeldValues, find_nearest_index};
 use crate::derive::derive_fields;
@@ -70,7 +70,8 @@ impl<'a> LiveAdvisor<'a> {
         let max_step_microseconds = settings.step_microseconds + settings.tolerance_microseconds;
         let expiry = timestamp.saturating_sub(max_step_microseconds.saturating_mul(self.history_step_count as i64));
         table.remove_first_rows(table.timestamps.partition_point(|&timestamp| timestamp < expiry));
-        self.advisor.advise_row(&chain, row_count - 1, 0, &series)
+        let step = Step { row: row_count - 1, chain_start: 0, series_index: 0 };
+        self.advisor.advise_steps(&chain, &[series], &[step]).remove(0)
     }
 }
 

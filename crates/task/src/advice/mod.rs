@@ -11,12 +11,19 @@ pub use coverage::Coverage;
 use jiff::Timestamp;
 use limits::ActionLimits;
 pub use limits::Limits;
+use rayon::prelude::*;
 
+use crate::align::AlignedRows;
 use crate::import::read_derived_rows;
 use crate::report::convert_timestamp;
 use crate::settings::Settings;
-use crate::table::{Slot, Table};
+use crate::table::{SeriesRows, Slot, Table};
 use crate::{ImportError, ImportErrorKind, LogFormat, Task, list_log_files};
+
+/// A network's kernels cost as much for one row as for a full panel of rows.
+const BATCH_ROW_COUNT: usize = 1024;
+/// Bounds the advice that a replay holds in memory.
+const PARALLEL_BATCH_COUNT: usize = 128;
 
 /// The answer to one row.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,8 +43,17 @@ pub struct Recommendation {
     pub is_limited: bool,
 }
 
-/// Maps an observation to an action, both in the task's units.
-pub type PolicyFunction<'a> = &'a dyn Fn(&[f32]) -> Vec<f32>;
+/// Maps row-major observations to row-major actions, both in the task's units. The actions of declined rows, whose
+/// observations may be non-finite, are ignored.
+pub type PolicyFunction<'a> = &'a (dyn Fn(&[f32]) -> Vec<f32> + Sync);
+
+/// A table row to advise on. The rows from `chain_start` to `row` are one step apart, and their expressions have been
+/// evaluated.
+struct Step {
+    row: usize,
+    chain_start: usize,
+    series_index: usize,
+}
 
 pub struct Advisor<'a> {
     settings: Settings,
@@ -62,13 +78,24 @@ impl<'a> Advisor<'a> {
         Ok(Self { history_step_counts: settings.schema.count_history_steps(), settings, limits, coverage, policy })
     }
 
-    /// Returns the advice for each step of a log, by series and then by time.
-    pub fn replay_log(&self, paths: &[impl AsRef<Path>]) -> Result<impl Iterator<Item = Advice>, ImportError> {
-        let rows = read_derived_rows(&list_log_files(paths)?, &self.settings, |slot| self.is_needed(slot))?;
-        let steps = rows.chains.into_iter().flat_map(|chain| chain.rows.clone().map(move |row| (chain.clone(), row)));
-        Ok(steps.map(move |(chain, row)| {
-            self.advise_row(&rows.table, row, chain.rows.start, &rows.series_names[chain.series_index])
-        }))
+    /// Returns `convert_batch` of the advice for each batch of a log's steps, by series and then by time. The batches
+    /// are computed and converted on all cores.
+    pub fn replay_log<T: Send>(
+        &self,
+        paths: &[impl AsRef<Path>],
+        convert_batch: impl Fn(Vec<Advice>) -> T + Sync,
+    ) -> Result<impl Iterator<Item = T>, ImportError> {
+        let AlignedRows { table, chains, series_names, .. } =
+            read_derived_rows(&list_log_files(paths)?, &self.settings, |slot| self.is_needed(slot))?;
+        let mut steps = chains.into_iter().flat_map(|SeriesRows { series_index, rows }| {
+            rows.clone().map(move |row| Step { row, chain_start: rows.start, series_index })
+        });
+        let compute_batches = move || {
+            let steps: Vec<_> = steps.by_ref().take(PARALLEL_BATCH_COUNT * BATCH_ROW_COUNT).collect();
+            let advise_batch = |steps| convert_batch(self.advise_steps(&table, &series_names, steps));
+            (!steps.is_empty()).then(|| steps.par_chunks(BATCH_ROW_COUNT).map(advise_batch).collect::<Vec<_>>())
+        };
+        Ok(std::iter::from_fn(compute_batches).flatten())
     }
 
     /// Returns the advice for each row of CSV or JSON Lines, without reading ahead. An unreadable row is declined.
@@ -84,17 +111,24 @@ impl<'a> Advisor<'a> {
         }
     }
 
-    /// The rows from `chain_start` to `row` are one step apart, and their expressions have been evaluated.
-    fn advise_row(&self, table: &Table, row: usize, chain_start: usize, series: &str) -> Advice {
-        let outcome = self.check_state(table, row, chain_start).and_then(|()| {
+    fn advise_steps(&self, table: &Table, series_names: &[String], steps: &[Step]) -> Vec<Advice> {
+        let observations: Vec<_> = steps.iter().map(|step| table.get_observation(step.row)).collect();
+        let actions = (self.policy)(&observations.concat());
+        let advise_step = |(&Step { row, chain_start, series_index }, action): (&Step, &[f32])| {
             // A row's own setpoint is the decision being advised on, so the ramp starts from the previous row's.
             let find_current = |index: usize| {
                 let candidates = [row.saturating_sub(1).max(chain_start), row].map(|row| table.get_action(row)[index]);
                 candidates.into_iter().find(|value| value.is_finite())
             };
-            self.apply_limits((self.policy)(table.get_observation(row)), find_current)
-        });
-        Advice { timestamp: Some(convert_timestamp(table.timestamps[row])), series: series.into(), outcome }
+            Advice {
+                timestamp: Some(convert_timestamp(table.timestamps[row])),
+                series: series_names[series_index].clone(),
+                outcome: self
+                    .check_state(table, row, chain_start)
+                    .and_then(|()| self.apply_limits(action, find_current)),
+            }
+        };
+        steps.iter().zip(actions.chunks_exact(table.action_count)).map(advise_step).collect()
     }
 
     fn check_state(&self, table: &Table, row: usize, chain_start: usize) -> Result<(), String> {
@@ -122,11 +156,11 @@ impl<'a> Advisor<'a> {
 
     fn apply_limits(
         &self,
-        action: Vec<f32>,
+        action: &[f32],
         find_current: impl Fn(usize) -> Option<f32>,
     ) -> Result<Recommendation, String> {
         let mut recommendation = Recommendation { setpoints: Vec::new(), is_limited: false };
-        for (index, (value, limits)) in action.into_iter().zip(&self.limits).enumerate() {
+        for (index, (&value, limits)) in action.iter().zip(&self.limits).enumerate() {
             let name = &self.settings.task.actions[index].name;
             if !value.is_finite() {
                 return Err(format!("the policy gives {value} for {name}"));

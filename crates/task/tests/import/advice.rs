@@ -1,13 +1,13 @@
 use std::io::{BufReader, Read};
 
-use pessimist_task::{Advice, Advisor, Coverage, LogBuilder, Task};
+use pessimist_task::{Advice, Advisor, Coverage, LogBuilder, PolicyFunction, Task};
 
 use crate::expressions::add_observation;
 use crate::support::*;
 
 /// Sets the setpoint to the last observation divided by ten.
-fn select_action(observation: &[f32]) -> Vec<f32> {
-    vec![observation[observation.len() - 1] / 10.0]
+fn select_actions<const OBSERVATION_COUNT: usize>(observations: &[f32]) -> Vec<f32> {
+    observations.iter().skip(OBSERVATION_COUNT - 1).step_by(OBSERVATION_COUNT).map(|value| value / 10.0).collect()
 }
 
 /// The fleet has seen outdoor temperatures from -10 to 10, and anything else from 0 to 2000.
@@ -16,7 +16,8 @@ fn create_advisor(task: &str, format: &str, limits: &str) -> Advisor<'static> {
     let count = task.observations.len();
     let coverage = Coverage::from_values(&[&[-10.0, 0.0, 0.0][..count], &[10.0, 2000.0, 2000.0][..count]].concat());
     let (format, limits) = (toml::from_str(format).unwrap(), toml::from_str(limits).unwrap());
-    Advisor::new(&task, &format, &limits, coverage, &select_action).unwrap()
+    let policy: PolicyFunction = if count == 2 { &select_actions::<2> } else { &select_actions::<3> };
+    Advisor::new(&task, &format, &limits, coverage, policy).unwrap()
 }
 
 fn summarize_advice(advice: impl IntoIterator<Item = Advice>) -> Vec<String> {
@@ -28,7 +29,7 @@ fn summarize_advice(advice: impl IntoIterator<Item = Advice>) -> Vec<String> {
 /// Also checks that the same text as a live stream gets the same advice.
 fn collect_advice(advisor: &Advisor, text: &str) -> Vec<String> {
     let (_directory, paths) = write_files(&[text]);
-    let replayed: Vec<_> = advisor.replay_log(&paths).unwrap().collect();
+    let replayed: Vec<_> = advisor.replay_log(&paths, |batch| batch).unwrap().flatten().collect();
     assert_eq!(advisor.follow_stream(text.as_bytes()).unwrap().collect::<Vec<_>>(), replayed);
     summarize_advice(replayed)
 }
@@ -42,12 +43,20 @@ fn advice_sees_the_same_derived_observations_as_import() {
     );
     let format = "time_zone = 'Europe/Berlin'";
     let (log, _) = import_files(&task, &[&text], format).unwrap();
-    let expected = (0..log.count_rows()).map(|row| format!("{:.2}", select_action(log.get_observation(row))[0]));
+    let expected = (0..log.count_rows()).map(|row| format!("{:.2}", select_actions::<3>(log.get_observation(row))[0]));
     let (declined, answered): (Vec<_>, Vec<_>) = collect_advice(&create_advisor(&task, format, ""), &text)
         .into_iter()
         .partition(|text| text.starts_with("derived"));
     assert_eq!(answered, expected.collect::<Vec<_>>());
     assert_eq!(declined, ["derived needs 4 earlier steps"; 8]);
+}
+
+#[test]
+fn a_replay_of_many_batches_keeps_the_order_of_its_rows() {
+    let loads = (0..150_000).map(|step| (step, step % 1999));
+    let rows: String = loads.clone().map(|(step, load)| format!("{},1,{load}\n", 300 * step)).collect();
+    let advice = collect_advice(&create_advisor(TASK, "", ""), &format!("timestamp,outdoor_temperature,load\n{rows}"));
+    assert!(advice.into_iter().eq(loads.map(|(_, load)| format!("{:.2}", load as f32 / 10.0))));
 }
 
 #[test]
