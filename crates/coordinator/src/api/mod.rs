@@ -3,6 +3,7 @@
 mod access;
 mod certificates;
 mod cluster;
+mod completion;
 mod connections;
 mod internal;
 mod middleware;

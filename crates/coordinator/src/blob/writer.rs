@@ -1,5 +1,6 @@
 //! Streams a body to a staging file while hashing it.
 
+use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering;
@@ -17,6 +18,8 @@ pub(super) const BLOCK_BYTES: usize = 256 << 10;
 /// Blocks shrink to share this memory when many sites send at once.
 const BLOCK_BUDGET_BYTES: usize = 32 << 20;
 const MIN_BLOCK_BYTES: usize = 32 << 10;
+/// The writeback of a file starts after each this many bytes.
+const WRITEBACK_BYTES: u64 = 2 << 20;
 
 /// An incomplete blob. Dropping it deletes its file.
 pub struct BlobWriter {
@@ -49,7 +52,7 @@ impl BlobWriter {
         store.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         let output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
         let writer_count = store.0.writer_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let block_bytes = (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, BLOCK_BYTES);
+        let block_bytes = (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, if std::env::var_os("X_BLOCK").is_some() { 2 * BLOCK_BYTES } else { BLOCK_BYTES });
         Self { store, key, size_bytes, offset: 0, block: Vec::new(), block_bytes, output }
     }
 
@@ -98,9 +101,13 @@ impl BlobWriter {
         let _slot = self.store.0.write_slots.acquire().await;
         let mut output = self.output.take().ok_or_else(|| std::io::Error::other("an earlier write failed"))?;
         let mut block = std::mem::take(&mut self.block);
+        let is_writeback_due = self.offset / WRITEBACK_BYTES > (self.offset - block.len() as u64) / WRITEBACK_BYTES;
         let write_block = move || {
             output.hasher.update(&block);
             output.file.write_all(&block)?;
+            if is_writeback_due && std::env::var_os("X_WB").is_some() {
+                start_writeback(output.file.as_file());
+            }
             block.clear();
             Ok::<_, BlobError>((Some(output), block))
         };
@@ -117,6 +124,16 @@ impl BlobWriter {
             return Err(BlobError::HashMismatch { expected: self.key.hash, actual });
         }
         Ok(StagedBlob { store: self.store.clone(), key: self.key, size_bytes: self.size_bytes, file })
+    }
+}
+
+/// In a burst all bodies end at about the same time, so the disk would be idle until then. This is only a hint:
+/// `install_file` makes the file durable, and its fsync also reports the errors of these writes.
+fn start_writeback(_file: &File) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call accesses no memory of ours, and `_file` keeps the descriptor open.
+    unsafe {
+        libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(_file), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
     }
 }
 

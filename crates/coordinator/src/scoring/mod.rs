@@ -14,7 +14,7 @@ use std::time::Instant;
 use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
-use pessimist_learn::{GlobalModel, MergeState, Probes, score_upload};
+use pessimist_learn::{GlobalModel, MergeState, Probes, Scores, score_upload};
 use pessimist_ledger::{Hash, Rejection, RejectionReason};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
@@ -151,7 +151,9 @@ impl Coordinator {
                 .unwrap_or_else(|_| Err(pessimist_learn::Error::Malformed("scoring the upload panicked".into())));
             duration_histogram.observe(start.elapsed().as_secs_f64());
             drop((bytes, own_copy, slot));
-            sender.send(result.map(|scores| scores.to_bytes().into()).map_err(|error| create_rejection(&error))).ok();
+            // The copy drops the encoder's spare capacity, which would nearly double the memory of the cached results.
+            let encode_scores = |scores: Scores| Bytes::copy_from_slice(&scores.to_bytes());
+            sender.send(result.map(encode_scores).map_err(|error| create_rejection(&error))).ok();
         });
         receiver.await.map_err(|_| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
     }
