@@ -36,7 +36,7 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
     http1::Builder::new()
         .timer(TokioTimer::new())
-        .max_buf_size(std::env::var("X_BUF").map_or(MAX_BUFFER_BYTES, |x| x.parse().unwrap()))
+        .max_buf_size(MAX_BUFFER_BYTES)
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
         .await

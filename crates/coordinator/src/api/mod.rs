@@ -3,7 +3,6 @@
 mod access;
 mod certificates;
 mod cluster;
-mod completion;
 mod connections;
 mod internal;
 mod middleware;

@@ -8,7 +8,6 @@ use pessimist_protocol::wire::{PageQuery, SitePageQuery, TransferQuery, Transfer
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller, SiteCaller};
-use super::completion::run_to_completion;
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::blob::BlobKey;
@@ -52,9 +51,6 @@ async fn send_upload(
 ) -> Result<Json<Upload>> {
     caller.require_own_site(&site)?;
     // A separate task is not cancelled when the connection breaks, so it keeps a partial body and commits a whole one.
-    if std::env::var_os("X_INLINE").is_some() {
-        return run_to_completion(async move { coordinator.ingest_upload(&caller.certificate, site, round, query, body).await }).await.map(Json);
-    }
     let task =
         tokio::spawn(async move { coordinator.ingest_upload(&caller.certificate, site, round, query, body).await });
     task.await?.map(Json)

@@ -15,11 +15,11 @@ use pessimist_protocol::runtime::run_blocking;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
-use super::writer::BLOCK_BYTES;
 use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob};
 
 /// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
 const MAX_WRITER_COUNT: usize = 8;
+const READ_BLOCK_BYTES: usize = 256 << 10;
 
 /// A handle to the blob directory. Clones share state.
 #[derive(Clone)]
@@ -150,7 +150,7 @@ impl BlobStore {
         run_blocking(move || {
             store.scan_file(key, |file, hasher| {
                 // Hashing each block while it is in the CPU cache saves a second pass over memory.
-                for block in buffer.get_mut_slice(size_bytes as usize).chunks_mut(BLOCK_BYTES) {
+                for block in buffer.get_mut_slice(size_bytes as usize).chunks_mut(READ_BLOCK_BYTES) {
                     file.read_exact(block)?;
                     hasher.update(block);
                 }

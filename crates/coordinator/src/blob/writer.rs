@@ -13,12 +13,12 @@ use tempfile::NamedTempFile;
 
 use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};
 
-/// BLAKE3 is 3.6 times slower on TLS-record-sized updates than on blocks of this size.
-pub(super) const BLOCK_BYTES: usize = 256 << 10;
+/// Each block wakes a blocking thread, and BLAKE3 is over three times slower on TLS-record-sized updates.
+const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// Blocks shrink to share this memory when many sites send at once.
 const BLOCK_BUDGET_BYTES: usize = 32 << 20;
 const MIN_BLOCK_BYTES: usize = 32 << 10;
-/// The writeback of a file starts after each this many bytes.
+/// The interval at which a growing file's writeback is started.
 const WRITEBACK_BYTES: u64 = 2 << 20;
 
 /// An incomplete blob. Dropping it deletes its file.
@@ -52,7 +52,8 @@ impl BlobWriter {
         store.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         let output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
         let writer_count = store.0.writer_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let block_bytes = (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, if std::env::var_os("X_BLOCK").is_some() { 2 * BLOCK_BYTES } else { BLOCK_BYTES });
+        let block_bytes =
+            (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
         Self { store, key, size_bytes, offset: 0, block: Vec::new(), block_bytes, output }
     }
 
@@ -105,7 +106,7 @@ impl BlobWriter {
         let write_block = move || {
             output.hasher.update(&block);
             output.file.write_all(&block)?;
-            if is_writeback_due && std::env::var_os("X_WB").is_some() {
+            if is_writeback_due {
                 start_writeback(output.file.as_file());
             }
             block.clear();

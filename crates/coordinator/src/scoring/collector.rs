@@ -144,7 +144,7 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
         (peer.health.clone(), async move {
             let is_own = coordinator.is_own_peer(&peer);
             let call = if is_own {
-                Either::Left(coordinator.compute_scores(request))
+                Either::Left(coordinator.take_scores(request))
             } else {
                 Either::Right(peer.request_scores(request))
             };

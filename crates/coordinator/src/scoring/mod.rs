@@ -136,6 +136,13 @@ impl Coordinator {
         Ok(outcome)
     }
 
+    /// [`Self::compute_scores`] for the leader's own collector, which keeps the result, so that the cache need not.
+    async fn take_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
+        let round = self.get_round_scores(&request.probes).await?;
+        let cached_outcome = round.outcomes.lock().remove(&request.upload.hash).unwrap_or_default();
+        cached_outcome.get_or_try_init(|| self.run_scoring_job(round, request.upload)).await.cloned()
+    }
+
     async fn run_scoring_job(&self, round: Arc<RoundScores>, key: BlobKey) -> Result<ScoreOutcome> {
         let slot = self.scorer.slots.clone().acquire_owned().await;
         let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.buffers).await {
