@@ -1,28 +1,30 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
+mod hand_back;
+mod release;
+mod training;
+
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
-use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Hash, Release, Round, SiteId, UploadStatus, Version, is_stale};
+use pessimist_ledger::{Hash, Round, SiteId, UploadStatus, Version};
 use pessimist_protocol::pki::{Credentials, Role};
-use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteHealth, SiteView};
+use pessimist_protocol::wire::{ErrorCode, PageQuery, SiteHealth, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
 use crate::SiteConfig;
 use crate::heartbeat::{RETRY_DELAY, Report, WarningLimiter, run_heartbeat, run_renewal};
-use crate::history::{HistoryWriter, read_history};
+use crate::history::HistoryWriter;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
-use crate::trainer::{BusyTrainer, Problem, Trainer, run_in_background};
+use crate::trainer::BusyTrainer;
 
 /// After this long a failing call returns to the main loop, which logs the cause and decides again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-const HAND_BACK_BATCH_SIZE: usize = 200;
 
 /// Runs until the process is killed or the cluster refuses the site. It needs only a single-threaded runtime.
 pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
@@ -207,67 +209,6 @@ impl Agent<'_> {
         Ok(model)
     }
 
-    /// The outer error is worth a retry in the same round. A `Problem` is not.
-    async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
-        let head = self.state.get_head().expect("training needs a head").clone();
-        let model = self.fetch_latest_model(&head).await?;
-        let trainer = match self.trainer.take() {
-            Some(trainer) => trainer.wait_until_idle().await,
-            None => self.create_trainer(round).await?,
-        };
-        let mut trainer = match trainer {
-            Ok(trainer) => trainer,
-            Err(problem) => return Ok(Err(problem)),
-        };
-        self.report.borrow_mut().progress.finish_phase(Instant::now());
-
-        let (views, storage, job_round) = (self.views.clone(), self.storage.clone(), round.clone());
-        // A site that was too slow last time stops in the last round that can still merge its work.
-        let version_margin = u64::from(self.has_gone_stale);
-        let result = run_in_background(move || {
-            let upload =
-                trainer.train_round(&job_round, &model, || is_work_obsolete(&views, &job_round, version_margin))?;
-            if is_work_obsolete(&views, &job_round, 0) {
-                return Ok((trainer, None));
-            }
-            storage
-                .write_slot(Slot::Outbox, job_round.round, &upload)
-                .map_err(|error| Problem::new(format!("{error:#}"), error))?;
-            Ok((trainer, Some(upload)))
-        });
-        let (trainer, upload) = match result.await {
-            Ok(output) => output,
-            Err(problem) => return Ok(Err(problem)),
-        };
-        let (views, job_round) = (self.views.clone(), round.clone());
-        self.trainer = Some(trainer.finish_round(move || is_work_obsolete(&views, &job_round, version_margin)));
-        self.training_problem = None;
-        self.has_gone_stale = is_work_obsolete(&self.views, round, version_margin);
-        self.report.borrow_mut().progress.finish_phase(Instant::now());
-        let Some(upload) = upload else {
-            tracing::info!(
-                round = round.round,
-                "abandoned the round, since its run ended or its base version is stale"
-            );
-            self.state.skip_round(round.round);
-            return Ok(Ok(()));
-        };
-        self.state.fill_outbox(round.round);
-        self.send_upload(round.round, upload, false).await.map(Ok)
-    }
-
-    async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {
-        let (run, first_round) = (round.run, get_first_round(round));
-        let spec = self.client.get_run_description(run).await?.spec;
-        self.storage.write_task(&spec.task_text)?;
-        self.report.borrow_mut().timing = spec.timing;
-        let (config, site, storage) = (self.config.clone(), self.site.clone(), self.storage.clone());
-        let result = run_in_background(move || Trainer::create(&config, site, storage, first_round, spec)).await;
-        let transition_count = result.as_ref().ok().map(|trainer| trainer.transition_count);
-        self.report.borrow_mut().health.transition_count = transition_count;
-        Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))
-    }
-
     async fn send_upload(&mut self, round: u64, contents: Bytes, is_retry: bool) -> anyhow::Result<()> {
         match self.client.send_upload(&self.site, round, contents, is_retry).await {
             Ok(upload) => self.append_records(&[Record::Upload(upload)]).await?,
@@ -294,78 +235,8 @@ impl Agent<'_> {
         self.state.finish_following(round);
         Ok(())
     }
-
-    async fn install_release(&mut self, release: Release, epoch: u64) -> anyhow::Result<()> {
-        let manifests = self.client.list_manifests(PageQuery { from: Some(release.version), limit: Some(1) }).await?;
-        let version = Version::parse(manifests.first().context("the cluster returned no manifest")?.as_bytes())?;
-        ensure!(version.hash == release.hash, "the manifest of version {} has another hash", release.version);
-        let model = self.client.download_model(&version.manifest).await?;
-        let onnx = GlobalModel::from_bytes(&model)?.get_policy().to_onnx();
-        let task_text = self.fetch_task_text(&version).await?;
-        let storage = self.storage.clone();
-        tokio::task::spawn_blocking(move || {
-            storage.write_slot(Slot::ReleasedModel, release.version, &model)?;
-            anyhow::Ok(storage.install_policy(&release, task_text.as_deref(), &onnx)?)
-        })
-        .await??;
-        tracing::info!(release = release.release, version = release.version, "installed the released policy");
-        self.append_records(&[Record::Release { release, epoch }]).await
-    }
-
-    /// Returns `None` for a version whose run was lost in a restore.
-    async fn fetch_task_text(&self, version: &Version) -> anyhow::Result<Option<String>> {
-        match self.client.get_run_description(version.manifest.run).await {
-            Ok(RunDescription { spec, .. }) => {
-                Ok((spec.task_hash == version.manifest.task_hash).then_some(spec.task_text))
-            }
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// Reports last, so that a cluster which has heard from every site also has everything that they hold.
-    async fn hand_back_history(&mut self, view: &SiteView) -> anyhow::Result<()> {
-        let mut manifests = Vec::new();
-        read_history(&self.config.data_directory, self.client.get_credentials(), |record| {
-            if let Record::Manifest(text) = record
-                && Some(Version::parse(text.as_bytes())?.manifest.version) > view.latest_version
-            {
-                manifests.push(text);
-            }
-            Ok(())
-        })?;
-        let mut results = Vec::new();
-        for batch in manifests.chunks(HAND_BACK_BATCH_SIZE) {
-            results.push(self.client.restore_manifests(batch.to_vec()).await);
-        }
-        for slot in [Slot::ReleasedModel, Slot::LatestModel] {
-            if let Some((version, model)) = self.storage.read_slot(slot)? {
-                results.push(self.client.restore_model(version, model).await);
-            }
-        }
-        let mut is_complete = true;
-        for error in results.into_iter().filter_map(Result::err) {
-            if error.get_code().is_none() {
-                return Err(anyhow!(error));
-            }
-            tracing::warn!(%error, "the restored cluster refused part of this site's history");
-            is_complete = false;
-        }
-        self.client.report_history(&self.state.get_history()).await?;
-        tracing::info!(manifest_count = manifests.len(), "handed the history back to the restored cluster");
-        self.state.finish_hand_back(view.epoch, is_complete);
-        Ok(())
-    }
 }
 
 fn get_first_round(round: &Round) -> u64 {
     round.round.saturating_sub(round.index_in_run.into())
-}
-
-/// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
-fn is_work_obsolete(views: &watch::Receiver<Option<SiteView>>, round: &Round, version_margin: u64) -> bool {
-    views.borrow().as_ref().is_some_and(|view| {
-        view.active_run != Some(round.run)
-            || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
-    })
 }

@@ -1,0 +1,82 @@
+//! One round's training, from the base version to the outbox.
+
+use std::time::Instant;
+
+use pessimist_ledger::{Round, is_stale};
+use pessimist_protocol::wire::SiteView;
+use tokio::sync::watch;
+
+use super::{Agent, get_first_round};
+use crate::storage::Slot;
+use crate::trainer::{Problem, Trainer, run_in_background};
+
+impl Agent<'_> {
+    /// The outer error is worth a retry in the same round. A `Problem` is not.
+    pub(super) async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
+        let head = self.state.get_head().expect("training needs a head").clone();
+        let model = self.fetch_latest_model(&head).await?;
+        let trainer = match self.trainer.take() {
+            Some(trainer) => trainer.wait_until_idle().await,
+            None => self.create_trainer(round).await?,
+        };
+        let mut trainer = match trainer {
+            Ok(trainer) => trainer,
+            Err(problem) => return Ok(Err(problem)),
+        };
+        self.report.borrow_mut().progress.finish_phase(Instant::now());
+
+        let (views, storage, job_round) = (self.views.clone(), self.storage.clone(), round.clone());
+        // A site that was too slow last time stops in the last round that can still merge its work.
+        let version_margin = u64::from(self.has_gone_stale);
+        let result = run_in_background(move || {
+            let upload =
+                trainer.train_round(&job_round, &model, || is_work_obsolete(&views, &job_round, version_margin))?;
+            if is_work_obsolete(&views, &job_round, 0) {
+                return Ok((trainer, None));
+            }
+            storage
+                .write_slot(Slot::Outbox, job_round.round, &upload)
+                .map_err(|error| Problem::new(format!("{error:#}"), error))?;
+            Ok((trainer, Some(upload)))
+        });
+        let (trainer, upload) = match result.await {
+            Ok(output) => output,
+            Err(problem) => return Ok(Err(problem)),
+        };
+        let (views, job_round) = (self.views.clone(), round.clone());
+        self.trainer = Some(trainer.finish_round(move || is_work_obsolete(&views, &job_round, version_margin)));
+        self.training_problem = None;
+        self.has_gone_stale = is_work_obsolete(&self.views, round, version_margin);
+        self.report.borrow_mut().progress.finish_phase(Instant::now());
+        let Some(upload) = upload else {
+            tracing::info!(
+                round = round.round,
+                "abandoned the round, since its run ended or its base version is stale"
+            );
+            self.state.skip_round(round.round);
+            return Ok(Ok(()));
+        };
+        self.state.fill_outbox(round.round);
+        self.send_upload(round.round, upload, false).await.map(Ok)
+    }
+
+    async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {
+        let (run, first_round) = (round.run, get_first_round(round));
+        let spec = self.client.get_run_description(run).await?.spec;
+        self.storage.write_task(&spec.task_text)?;
+        self.report.borrow_mut().timing = spec.timing;
+        let (config, site, storage) = (self.config.clone(), self.site.clone(), self.storage.clone());
+        let result = run_in_background(move || Trainer::create(&config, site, storage, first_round, spec)).await;
+        let transition_count = result.as_ref().ok().map(|trainer| trainer.transition_count);
+        self.report.borrow_mut().health.transition_count = transition_count;
+        Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))
+    }
+}
+
+/// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
+fn is_work_obsolete(views: &watch::Receiver<Option<SiteView>>, round: &Round, version_margin: u64) -> bool {
+    views.borrow().as_ref().is_some_and(|view| {
+        view.active_run != Some(round.run)
+            || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
+    })
+}
