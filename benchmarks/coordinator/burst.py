@@ -18,8 +18,9 @@ from pathlib import Path
 REPLICA_NAMES = ["a", "b", "c"]
 FIRST_PORT = 9700
 DISTINCT_UPLOAD_COUNT = 4
-# Both wide cases make 20 MB. Only the sites' own step counts are reduced.
-SHORT_TRAINING = {"critic_step_count": 20, "rollout_count": 16, "rollout_length": 64}
+# Both wide cases make 20 MB, and reduce only the sites' own arithmetic. A run this short multiplies `step_size` by 5,
+# and the gate refuses such a step along barely trained critics, so it is set to a fifth of its default.
+SHORT_TRAINING = {"critic_step_count": 20, "rollout_count": 16, "rollout_length": 64, "step_size": 0.04}
 LEARNER_SETTINGS = {
     "default": {},
     "wide": {"critic_widths": [900] * 3, "policy_widths": [900] * 3, **SHORT_TRAINING},
