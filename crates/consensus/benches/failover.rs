@@ -13,7 +13,7 @@ const LOAD_DURATION: Duration = Duration::from_secs(3);
 const FAILOVER_COUNT: usize = 10;
 
 async fn commit_command(node: &Consensus) {
-    node.propose(Command::SetReleaseHold { held: false }).await.unwrap();
+    node.propose_command(Command::SetReleaseHold { held: false }).await.unwrap();
 }
 
 async fn measure_load(label: &str, client_count: usize, run_operation: impl AsyncFn(usize)) {
@@ -58,7 +58,7 @@ async fn main() {
     for _ in 0..FAILOVER_COUNT {
         let leader = find_leader(&nodes);
         let start = Instant::now();
-        nodes[leader].shutdown().await;
+        nodes[leader].stop_node().await;
         commit_command(&nodes[(leader + 1) % 3]).await;
         failovers.push(start.elapsed().as_secs_f64());
         let start = Instant::now();
@@ -68,9 +68,9 @@ async fn main() {
     println!("stop of the leader to the next commit: {}", format_milliseconds(failovers));
     println!("restart of one replica: {}", format_milliseconds(restarts));
 
-    join_all(nodes.iter().map(Consensus::shutdown)).await;
+    join_all(nodes.iter().map(Consensus::stop_node)).await;
     let start = Instant::now();
     let nodes = join_all(configs.iter().map(start_node)).await;
     println!("restart of all replicas: {:.2?}", start.elapsed());
-    join_all(nodes.iter().map(Consensus::shutdown)).await;
+    join_all(nodes.iter().map(Consensus::stop_node)).await;
 }

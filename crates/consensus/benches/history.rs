@@ -31,7 +31,7 @@ struct History {
 
 impl History {
     async fn commit_command(&self, command: Command) -> Response {
-        self.node.propose(command).await.unwrap().into_result().unwrap()
+        self.node.propose_command(command).await.unwrap().into_result().unwrap()
     }
 
     fn create_blob(&self, content: &str) -> Blob {
@@ -115,7 +115,7 @@ async fn measure_status(node: &Consensus) -> String {
     for _ in 0..1_000 {
         let start = Instant::now();
         node.wait_for_read_barrier().await.unwrap();
-        node.read(|ledger| {
+        node.read_ledger(|ledger| {
             let round = ledger.get_round(ledger.get_state()?.last_round)?;
             StoreResult::Ok((round, ledger.list_runs(None, 1)?, ledger.get_latest_version()?, ledger.get_release()?))
         })
@@ -150,7 +150,7 @@ async fn measure_crash_restart(node: Consensus, config: &Config) -> Consensus {
         fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
         fs::File::open(copy.join(entry.file_name())).unwrap().sync_all().unwrap();
     }
-    node.shutdown().await;
+    node.stop_node().await;
     fs::remove_dir_all(&state_directory).unwrap();
     fs::rename(copy, state_directory).unwrap();
     measure_step("restart after a crash", start_node(config)).await
@@ -186,16 +186,17 @@ async fn main() {
     }
 
     let node = measure_crash_restart(history.node, &configs[0]).await;
-    node.shutdown().await;
+    node.stop_node().await;
     let node = measure_step("restart after a shutdown", start_node(&configs[0])).await;
-    let upload_count = measure_step("audit", async { node.read(audit_ledger).unwrap() }).await;
+    let upload_count = measure_step("audit", async { node.read_ledger(audit_ledger).unwrap() }).await;
     assert_eq!(upload_count as u64, run_count * ROUNDS_PER_RUN * SITE_COUNT as u64);
-    measure_step("export", async { node.read(|ledger| export_ledger(ledger, io::sink())).unwrap().unwrap() }).await;
+    measure_step("export", async { node.read_ledger(|ledger| export_ledger(ledger, io::sink())).unwrap().unwrap() })
+        .await;
     let backup_path = backup_directory.join("ledger.redb");
     measure_step("backup", download_ledger(&configs[0], &backup_path)).await.unwrap();
 
     node.admit_replica(configs[1].node.clone()).await.unwrap();
     let joined = measure_step("snapshot to a new replica, and its promotion", start_node(&configs[1])).await;
-    assert_eq!(joined.read(audit_ledger).unwrap(), upload_count);
-    join_all([node.shutdown(), joined.shutdown()]).await;
+    assert_eq!(joined.read_ledger(audit_ledger).unwrap(), upload_count);
+    join_all([node.stop_node(), joined.stop_node()]).await;
 }

@@ -33,7 +33,7 @@ pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> 
         match transport.download_ledger(&report.peer.consensus_address, target, path.into()).await {
             Ok(staged) => {
                 let path = path.to_path_buf();
-                return Ok(run_blocking(move || staged.persist(&path).map(drop)).await?);
+                return Ok(run_blocking(move || staged.persist_database(&path).map(drop)).await?);
             }
             Err(error) => last_error = error,
         }
@@ -43,7 +43,7 @@ pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> 
 
 /// Makes the stopped node of `config` the only voter of a new epoch with the ledger of a backup. Returns the epoch.
 pub async fn restore_ledger(config: &Config, ledger: LedgerView) -> Result<u64, Error> {
-    let directory = DataDirectory::lock(&config.data_directory)?;
+    let directory = DataDirectory::acquire_lock(&config.data_directory)?;
     let reports = check_no_leader(config).await?;
     let cluster = create_cluster(&ledger, &reports)?;
     let config = config.clone();
@@ -53,7 +53,7 @@ pub async fn restore_ledger(config: &Config, ledger: LedgerView) -> Result<u64, 
 
 /// Makes the stopped node of `config` the only voter of a new epoch with its own ledger and log. Returns the epoch.
 pub async fn override_quorum(config: &Config) -> Result<u64, Error> {
-    let directory = DataDirectory::lock(&config.data_directory)?;
+    let directory = DataDirectory::acquire_lock(&config.data_directory)?;
     let reports = check_no_leader(config).await?;
     let (directory, storage) =
         run_blocking(move || directory.open_storage().map(|storage| (directory, storage))).await?;

@@ -15,7 +15,7 @@ use crate::supervisor::supervise_node;
 use crate::types::Proposal;
 use crate::{BlobHook, Config, Error, LedgerView, Peer, Phase, Status};
 
-/// A running node. Clones share it, and it runs until [`Consensus::shutdown`].
+/// A running node. Clones share it, and it runs until [`Consensus::stop_node`].
 #[derive(Clone)]
 pub struct Consensus {
     pub(crate) node: Arc<Node>,
@@ -53,14 +53,14 @@ impl Consensus {
             runtime.block_on(supervise_node(&handle));
             // This waits for the blocking threads, which close the files.
             drop(runtime);
-            handle.node.directory.unlock();
+            handle.node.directory.release_lock();
         };
         std::thread::Builder::new().name("raft".into()).spawn(run_thread).map_err(Error::from_unavailable)?;
         Ok(consensus)
     }
 
     /// Returns when the port and the data directory are free.
-    pub async fn shutdown(&self) {
+    pub async fn stop_node(&self) {
         self.stop_requested.cancel();
         self.stopped.cancelled().await;
     }
@@ -79,7 +79,7 @@ impl Consensus {
     }
 
     /// Commits `command` through the leader, at most once, and returns when this node has applied it.
-    pub async fn propose(&self, command: Command) -> Result<Response, Error> {
+    pub async fn propose_command(&self, command: Command) -> Result<Response, Error> {
         let command = pessimist_ledger::encode(&command).into();
         let response = self.run_in_session(|node, session| async move {
             let origin_index = node.status.borrow().applied_index;
@@ -88,13 +88,13 @@ impl Consensus {
         pessimist_ledger::decode(&response.await?).map_err(Error::from_unavailable)
     }
 
-    /// After this returns, [`Consensus::read`] sees every command that was committed before the call.
+    /// After this returns, [`Consensus::read_ledger`] sees every command that was committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<(), Error> {
         self.run_in_session(|node, session| async move { session.wait_for_read_barrier(&node).await }).await
     }
 
     /// Runs `query` on one consistent view of the local ledger. It may read from the disk.
-    pub fn read<T>(&self, query: impl FnOnce(&LedgerView) -> T) -> Result<T, Error> {
+    pub fn read_ledger<T>(&self, query: impl FnOnce(&LedgerView) -> T) -> Result<T, Error> {
         let view = self.node.get_current_session()?.storage.state_machine.create_view()?;
         Ok(query(&view))
     }

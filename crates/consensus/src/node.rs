@@ -49,7 +49,7 @@ pub struct Node {
 impl Node {
     pub fn new(config: Config) -> Result<Self, Error> {
         Ok(Self {
-            directory: DataDirectory::lock(&config.data_directory)?,
+            directory: DataDirectory::acquire_lock(&config.data_directory)?,
             transport: Transport::new(&config.credentials, Some(config.node.consensus_address.clone())),
             callers: Mutex::default(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),

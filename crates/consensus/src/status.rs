@@ -51,7 +51,7 @@ pub struct Status {
     pub phase: Phase,
     pub leader: Option<NodeId>,
     pub term: u64,
-    /// `Consensus::read` sees at least this entry.
+    /// `Consensus::read_ledger` sees at least this entry.
     pub applied_index: u64,
     pub members: Vec<Member>,
 }

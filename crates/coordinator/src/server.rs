@@ -62,7 +62,7 @@ pub async fn run_coordinator(
         outcome = tasks.join_next() => Err(anyhow!("a background task ended: {outcome:?}")),
     };
     tasks.shutdown().await;
-    coordinator.consensus.shutdown().await;
+    coordinator.consensus.stop_node().await;
     result
 }
 

@@ -100,7 +100,7 @@ impl Coordinator {
 
     /// Reads one local snapshot of the ledger. It is linearizable only after `wait_for_read_barrier`.
     pub fn read_ledger<T>(&self, query: impl FnOnce(&LedgerView) -> StoreResult<T>) -> Result<T> {
-        Ok(self.consensus.read(query)??)
+        Ok(self.consensus.read_ledger(query)??)
     }
 
     /// Returns once the local ledger holds every entry that was committed before the call.
@@ -119,7 +119,7 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
-        Ok(self.consensus.propose(command).await?.into_result()?)
+        Ok(self.consensus.propose_command(command).await?.into_result()?)
     }
 
     /// Returns a wrapper for a command, which makes the ledger refuse it if `subject` is updated after this call.

@@ -65,5 +65,5 @@ impl Adam {
 /// Polyak averaging: moves `target` toward `source` by the fraction `rate`.
 pub fn blend_parameters(target: &mut [f32], source: &[f32], rate: f32) {
     assert_eq!(target.len(), source.len(), "parameter count");
-    (get_kernels().blend)(target, source, rate);
+    (get_kernels().blend_values)(target, source, rate);
 }

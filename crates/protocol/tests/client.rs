@@ -231,7 +231,7 @@ fn token_survives_line_wrapping_but_not_truncation() {
 #[test]
 fn authority_with_another_key_is_refused() {
     let (cluster, other) = (Cluster::new(), Cluster::new());
-    cluster.authority.save(cluster.directory.path()).unwrap();
+    cluster.authority.save_files(cluster.directory.path()).unwrap();
     Authority::load(cluster.directory.path()).unwrap();
     std::fs::write(cluster.directory.path().join("ca.pem"), other.authority.get_certificate_pem()).unwrap();
     assert!(Authority::load(cluster.directory.path()).err().unwrap().to_string().contains("not the key of ca.pem"));

@@ -49,13 +49,13 @@ pub struct LogStore {
 impl LogStore {
     pub fn create(path: &Path, identity: Identity) -> StorageResult<()> {
         Database::create(path)?
-            .write(Durability::Immediate, |table| put_row(table, IDENTITY_KEY, &encode_record(&identity)))
+            .run_transaction(Durability::Immediate, |table| put_row(table, IDENTITY_KEY, &encode_record(&identity)))
     }
 
     /// Blocks while it loads the log. The file closes when the last clone is dropped.
     pub fn open(path: &Path, faults: FaultLatch) -> StorageResult<(Self, Identity)> {
         let database = Database::open(path)?;
-        let table = database.read()?;
+        let table = database.open_read_table()?;
         let identity = table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
         let mut contents = LogContents {
             vote: table.get_record(VOTE_KEY)?,
@@ -127,7 +127,7 @@ fn create_stopped_fault() -> Fault {
 fn run_writer(database: &Database, mut queue: mpsc::UnboundedReceiver<Write>, faults: &FaultLatch) {
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, usize::MAX) > 0 {
-        let result = faults.record_failure(database.write(Durability::Immediate, |table| {
+        let result = faults.record_failure(database.run_transaction(Durability::Immediate, |table| {
             for write in &batch {
                 if let Some((start, end)) = write.deleted {
                     delete_rows(table, &create_index_key(ENTRY_PREFIX, start), &create_index_key(ENTRY_PREFIX, end))?;

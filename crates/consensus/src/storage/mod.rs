@@ -35,7 +35,7 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    pub fn lock(path: &Path) -> Result<Self, Error> {
+    pub fn acquire_lock(path: &Path) -> Result<Self, Error> {
         let describe_error = |error| Error::Storage(format!("cannot open {}: {error}", path.display()));
         fs::create_dir_all(path).map_err(describe_error)?;
         // Locking the directory itself needs no free space.
@@ -49,7 +49,7 @@ impl DataDirectory {
         }
     }
 
-    pub fn unlock(&self) {
+    pub fn release_lock(&self) {
         // On failure, the lock is released when the process exits.
         self.lock.unlock().ok();
     }
@@ -104,7 +104,8 @@ impl DataDirectory {
         LogStore::create(&directory.join(LOG_FILE), identity)?;
         let ledger_path = directory.join(LEDGER_FILE);
         let staged = StagedLedger::create(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
-        let state_machine = StateMachine::new(staged.persist(&ledger_path)?, &ledger_path, FaultLatch::default());
+        let state_machine =
+            StateMachine::new(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
         initialize(&state_machine)?;
         state_machine.make_durable()?;
         drop(state_machine);
@@ -165,7 +166,7 @@ mod tests {
     impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for TemporaryStorage {
         async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), openraft::StorageError<TypeConfig>> {
             let temporary = TempDir::new().unwrap();
-            let directory = DataDirectory::lock(temporary.path()).unwrap();
+            let directory = DataDirectory::acquire_lock(temporary.path()).unwrap();
             let identity = Identity { cluster: Cluster { id: 1, epoch: 0 }, node_id: 1 };
             directory.create_storage(identity, None, |_| Ok(())).unwrap();
             let storage = directory.open_storage().unwrap().unwrap();

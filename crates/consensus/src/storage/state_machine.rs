@@ -47,7 +47,7 @@ impl StagedLedger {
         let directory = destination.parent().expect("destination is a file");
         let path = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?.into_temp_path();
         let database = Database::create(&path)?;
-        database.write(Durability::Immediate, |table| {
+        database.run_transaction(Durability::Immediate, |table| {
             let mut result = Ok(());
             produce_chunks(&mut |chunk| {
                 result = chunk.iter().try_for_each(|(key, value)| put_row(table, key, value));
@@ -59,7 +59,7 @@ impl StagedLedger {
     }
 
     /// Atomically replaces `destination`.
-    pub fn persist(self, destination: &Path) -> StorageResult<Database> {
+    pub fn persist_database(self, destination: &Path) -> StorageResult<Database> {
         self.path.persist(destination).map_err(io::Error::from)?;
         sync_parent_directory(destination)?;
         Ok(self.database)
@@ -92,11 +92,12 @@ impl StateMachine {
 
     pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
         let faults = &self.faults;
-        self.get_database().write(Durability::None, |table| LedgerWriter { table, faults }.apply_entries(entries))
+        self.get_database()
+            .run_transaction(Durability::None, |table| LedgerWriter { table, faults }.apply_entries(entries))
     }
 
     pub fn make_durable(&self) -> StorageResult<()> {
-        self.get_database().write(Durability::Immediate, |_| Ok(()))
+        self.get_database().run_transaction(Durability::Immediate, |_| Ok(()))
     }
 
     fn create_snapshot(&self) -> StorageResult<Snapshot> {
@@ -163,7 +164,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 SnapshotData::Received(staged) => staged,
                 SnapshotData::Local(view) => StagedLedger::create(&state_machine.path, |sink| view.visit_chunks(sink))?,
             };
-            let database = Arc::new(staged.persist(&state_machine.path)?);
+            let database = Arc::new(staged.persist_database(&state_machine.path)?);
             let replaced = std::mem::replace(&mut *state_machine.database.write().expect("no holder panics"), database);
             // Closing writes to the disk, so it happens after the lock is released.
             drop(replaced);

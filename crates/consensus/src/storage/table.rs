@@ -34,7 +34,7 @@ impl Database {
     /// Creates the table in the new or empty file at `path`.
     pub fn create(path: &Path) -> StorageResult<Self> {
         let database = Self::from_redb(redb::Builder::new().set_cache_size(CACHE_BYTES).create(path)?, path)?;
-        database.write(Durability::None, |_| Ok(()))?;
+        database.run_transaction(Durability::None, |_| Ok(()))?;
         Ok(database)
     }
 
@@ -56,12 +56,12 @@ impl Database {
         Ok(database)
     }
 
-    pub fn read(&self) -> StorageResult<ReadTable> {
+    pub fn open_read_table(&self) -> StorageResult<ReadTable> {
         Ok(self.database.begin_read()?.open_table(ROWS)?)
     }
 
     /// Runs `function` in one transaction. A durable commit also makes all earlier commits durable.
-    pub fn write<T>(
+    pub fn run_transaction<T>(
         &self,
         durability: Durability,
         function: impl FnOnce(&mut WriteTable) -> StorageResult<T>,

@@ -25,7 +25,7 @@ pub struct LedgerView {
 
 impl LedgerView {
     pub(crate) fn new(database: Arc<Database>, faults: FaultLatch) -> StorageResult<Self> {
-        Ok(Self { table: faults.record_failure(database.read())?, faults, _database: database })
+        Ok(Self { table: faults.record_failure(database.open_read_table())?, faults, _database: database })
     }
 
     pub(crate) fn get_applied_state(&self) -> StorageResult<SnapshotMeta> {

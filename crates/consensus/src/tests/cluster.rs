@@ -128,7 +128,7 @@ impl TestCluster {
     }
 
     pub async fn stop_node(&mut self, index: usize) {
-        self.nodes[index].take().expect("the node is running").shutdown().await;
+        self.nodes[index].take().expect("the node is running").stop_node().await;
     }
 
     pub async fn stop_all_nodes(&mut self) {
@@ -261,7 +261,7 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        self.nodes.iter().flatten().for_each(|node| futures::executor::block_on(node.shutdown()));
+        self.nodes.iter().flatten().for_each(|node| futures::executor::block_on(node.stop_node()));
     }
 }
 
@@ -274,13 +274,13 @@ fn replace_directory(source: &Path, destination: &Path) {
 }
 
 pub async fn register_site(node: &Consensus, name: &str) -> Result<(), Error> {
-    let response = node.propose(Command::RegisterSites { sites: vec![name.parse().unwrap()] }).await?;
+    let response = node.propose_command(Command::RegisterSites { sites: vec![name.parse().unwrap()] }).await?;
     assert_eq!(response, Response::Done);
     Ok(())
 }
 
 pub async fn read_sites(node: &Consensus) -> Result<BTreeSet<String>, Error> {
     node.wait_for_read_barrier().await?;
-    let sites = node.read(|ledger| ledger.list_sites(None, usize::MAX))?;
+    let sites = node.read_ledger(|ledger| ledger.list_sites(None, usize::MAX))?;
     Ok(sites.map_err(Error::from_unavailable)?.into_iter().map(|site| site.id.to_string()).collect())
 }

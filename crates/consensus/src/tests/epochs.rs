@@ -10,7 +10,7 @@ async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
         cluster.wait_for_status(index, |status| status.epoch == epoch).await;
     }
     cluster.wait_for_complete_membership().await;
-    assert_eq!(cluster.get_node(0).read(|ledger| ledger.get_state()).unwrap().unwrap().epoch, epoch);
+    assert_eq!(cluster.get_node(0).read_ledger(|ledger| ledger.get_state()).unwrap().unwrap().epoch, epoch);
 }
 
 #[tokio::test]

@@ -20,11 +20,11 @@ async fn every_replica_commits_and_reads() {
         for index in 0..voter_count {
             let name = format!("site-{index}");
             cluster.commit_site(index, &name).await;
-            let local_site = cluster.get_node(index).read(|ledger| ledger.get_site(&name.parse().unwrap()));
+            let local_site = cluster.get_node(index).read_ledger(|ledger| ledger.get_site(&name.parse().unwrap()));
             assert!(local_site.unwrap().unwrap().is_some(), "propose returns after the local apply");
             assert_eq!(cluster.read_sites((index + 1) % voter_count).await.len(), index + 1);
         }
-        let ledger_nodes = cluster.get_node(0).read(|ledger| ledger.list_nodes()).unwrap().unwrap();
+        let ledger_nodes = cluster.get_node(0).read_ledger(|ledger| ledger.list_nodes()).unwrap().unwrap();
         assert_eq!(ledger_nodes.len(), voter_count);
     }
 }
@@ -105,10 +105,10 @@ async fn repeated_proposal_is_applied_once() {
     let proposal = Proposal { origin_index: 1, nonce: 1, command };
     let session = consensus.node.get_current_session().unwrap();
     let first = session.commit_proposal(&consensus.node, proposal.clone()).await.unwrap();
-    assert!(matches!(consensus.propose(create_command(SiteStatus::Active)).await, Ok(Response::Site(_))));
+    assert!(matches!(consensus.propose_command(create_command(SiteStatus::Active)).await, Ok(Response::Site(_))));
     let second = session.commit_proposal(&consensus.node, proposal).await.unwrap();
     assert_eq!(first, second);
-    let site = consensus.read(|ledger| ledger.get_site(&"site".parse().unwrap())).unwrap().unwrap().unwrap();
+    let site = consensus.read_ledger(|ledger| ledger.get_site(&"site".parse().unwrap())).unwrap().unwrap().unwrap();
     assert_eq!(site.status, SiteStatus::Active);
 }
 

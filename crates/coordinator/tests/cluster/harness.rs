@@ -113,7 +113,7 @@ impl Cluster {
                 nodes: nodes.clone(),
             };
             if !node.worker {
-                authority.save(&config.credentials_directory).unwrap();
+                authority.save_files(&config.credentials_directory).unwrap();
             }
             edit_config(&mut config);
             config

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
-pub fn measure(
+pub fn measure_scoring(
     head: &Architecture,
     precision: Precision,
     head_count: usize,

@@ -83,8 +83,10 @@ fn main() -> anyhow::Result<()> {
             let gflops = rate * trainer.count_flops_per_step() as f64 / 1e9;
             json!({"steps_per_second": rate.round(), "best_steps_per_second": best_rate.round(), "gflops": gflops.round(), "critic_loss": critic_loss})
         }
-        Benchmark::Fit { step_count } => rayon::scope(|_| regression::measure(critic, precision, step_count))?,
-        Benchmark::Score { head_count, row_count } => ensemble::measure(&critic, precision, head_count, row_count)?,
+        Benchmark::Fit { step_count } => rayon::scope(|_| regression::measure_fit(critic, precision, step_count))?,
+        Benchmark::Score { head_count, row_count } => {
+            ensemble::measure_scoring(&critic, precision, head_count, row_count)?
+        }
     };
     println!("{result}");
     Ok(())

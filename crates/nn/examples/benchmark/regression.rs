@@ -26,7 +26,7 @@ fn compute_rms_difference(left: &[f32], right: &[f32]) -> f32 {
     (left.iter().zip(right).map(|(left, right)| (left - right).powi(2)).sum::<f32>() / left.len() as f32).sqrt()
 }
 
-pub fn measure(architecture: Architecture, precision: Precision, step_count: usize) -> anyhow::Result<Value> {
+pub fn measure_fit(architecture: Architecture, precision: Precision, step_count: usize) -> anyhow::Result<Value> {
     let mut rng = SmallRng::seed_from_u64(0);
     let width = architecture.input_width;
     let [inputs, probes] =

@@ -31,7 +31,7 @@ impl TrainedNetwork {
         Ok(Self { target: online.clone(), online, optimizer: Adam::new(gradient.len(), LEARNING_RATE), gradient })
     }
 
-    fn descend(&mut self, tape: &mut Tape, output_gradient: &Matrix) {
+    fn descend_gradient(&mut self, tape: &mut Tape, output_gradient: &Matrix) {
         self.online.run_backward(tape, output_gradient, Some(&mut self.gradient), None);
         self.optimizer.apply_gradient(self.online.get_parameters_mut(), &self.gradient);
     }
@@ -121,7 +121,7 @@ impl Trainer {
                 loss += (*value - target).powi(2) / BATCH_SIZE as f32;
                 *value = 2.0 * (*value - target) / BATCH_SIZE as f32;
             }
-            critic.descend(&mut self.critic_tape, &errors);
+            critic.descend_gradient(&mut self.critic_tape, &errors);
         }
         loss
     }
@@ -142,7 +142,7 @@ impl Trainer {
             let cloning_error = self.policy_inputs[index] - self.inputs[index];
             self.input_gradient[index] + 2.0 * cloning_error / (BATCH_SIZE * ACTION_COUNT) as f32
         });
-        self.actor.descend(&mut self.actor_tape, &action_gradient);
+        self.actor.descend_gradient(&mut self.actor_tape, &action_gradient);
     }
 }
 

@@ -36,7 +36,7 @@ fn compute_sigmoid<V: Vector>(value: V, slope: f32) -> V {
 
 /// Returns the activation and its derivative.
 #[inline(always)]
-fn activate<V: Vector, const IS_TANH: bool>(value: V) -> (V, V) {
+fn compute_activation<V: Vector, const IS_TANH: bool>(value: V) -> (V, V) {
     let one = V::splat(1.0);
     if IS_TANH {
         let output = V::splat(-1.0).add_product(compute_sigmoid(value, 2.0), V::splat(2.0));
@@ -56,12 +56,12 @@ pub fn apply_activation<V: Vector, const IS_TANH: bool>(values: &mut [f32], deri
         move || match derivatives {
             Some(derivatives) => {
                 for (value, derivative) in values.iter_mut().zip(cast_slice_mut::<f32, V>(derivatives)) {
-                    (*value, *derivative) = activate::<V, IS_TANH>(*value);
+                    (*value, *derivative) = compute_activation::<V, IS_TANH>(*value);
                 }
             }
             None => {
                 for value in values {
-                    *value = activate::<V, IS_TANH>(*value).0;
+                    *value = compute_activation::<V, IS_TANH>(*value).0;
                 }
             }
         },

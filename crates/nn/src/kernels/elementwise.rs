@@ -39,7 +39,7 @@ pub fn apply_adam<V: Vector>(step: AdamStep) {
     );
 }
 
-pub fn blend<V: Vector>(target: &mut [f32], source: &[f32], rate: f32) {
+pub fn blend_values<V: Vector>(target: &mut [f32], source: &[f32], rate: f32) {
     V::run_with_features(
         #[inline(always)]
         move || {

@@ -72,13 +72,13 @@ pub struct Kernels {
     pub panel_width: usize,
     pub load_panel: fn(samples: &[f32], panel: &mut [f32]),
     pub store_panel: fn(panel: &[f32], samples: &mut [f32]),
-    pub multiply: fn(Product),
+    pub compute_product: fn(Product),
     pub add_weight_gradient: fn(deltas: PanelRows, inputs: PanelRows, sums: &mut [f32]),
     pub add_row_sums: fn(rows: PanelRows, sums: &mut [f32]),
     pub apply_tanh: fn(values: &mut [f32], derivatives: Option<&mut [f32]>),
     pub apply_silu: fn(values: &mut [f32], derivatives: Option<&mut [f32]>),
     pub apply_adam: fn(AdamStep),
-    pub blend: fn(target: &mut [f32], source: &[f32], rate: f32),
+    pub blend_values: fn(target: &mut [f32], source: &[f32], rate: f32),
     pub are_all_finite: fn(values: &[f32]) -> bool,
     pub bf16: Option<Bf16Kernels>,
     /// Returns `f32` kernels with half the panel width and the same results, for a batch that would half fill a panel.
@@ -90,7 +90,7 @@ pub struct Kernels {
 pub struct Bf16Kernels {
     /// Rounds `low[i]` and `high[i]` into `packed[i]`. A `high` that is shorter than `low` is extended with zeros.
     pub pack_pairs: fn(low: &[f32], high: &[f32], packed: &mut [f32]),
-    pub multiply: fn(Product),
+    pub compute_product: fn(Product),
 }
 
 impl Kernels {
@@ -101,13 +101,13 @@ impl Kernels {
             panel_width: N * V::LANE_COUNT,
             load_panel: transpose::load_panel::<V, N>,
             store_panel: transpose::store_panel::<V, N>,
-            multiply: product::multiply::<V, N>,
+            compute_product: product::compute_product::<V, N>,
             add_weight_gradient: weight_gradient::add_weight_gradient::<V, N, GRADIENT_ROWS>,
             add_row_sums: weight_gradient::add_row_sums::<V, N>,
             apply_tanh: activation::apply_activation::<V, true>,
             apply_silu: activation::apply_activation::<V, false>,
             apply_adam: elementwise::apply_adam::<V>,
-            blend: elementwise::blend::<V>,
+            blend_values: elementwise::blend_values::<V>,
             are_all_finite: elementwise::are_all_finite::<V>,
             bf16: None,
             create_half_width: None,

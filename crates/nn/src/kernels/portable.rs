@@ -13,7 +13,7 @@ pub struct Portable([f32; 4]);
 
 impl Portable {
     #[inline(always)]
-    fn combine(self, other: Self, operation: impl Fn(f32, f32) -> f32) -> Self {
+    fn combine_lanes(self, other: Self, operation: impl Fn(f32, f32) -> f32) -> Self {
         Self(from_fn(|lane| operation(self.0[lane], other.0[lane])))
     }
 }
@@ -25,7 +25,7 @@ macro_rules! implement_operators {
 
             #[inline(always)]
             fn $method(self, other: Self) -> Self {
-                self.combine(other, f32::$method)
+                self.combine_lanes(other, f32::$method)
             }
         }
     )*};
@@ -61,17 +61,17 @@ impl Vector for Portable {
 
     #[inline(always)]
     fn clamp_below(self, limit: Self) -> Self {
-        self.combine(limit, |value, limit| if value < limit { limit } else { value })
+        self.combine_lanes(limit, |value, limit| if value < limit { limit } else { value })
     }
 
     #[inline(always)]
     fn clamp_above(self, limit: Self) -> Self {
-        self.combine(limit, |value, limit| if value > limit { limit } else { value })
+        self.combine_lanes(limit, |value, limit| if value > limit { limit } else { value })
     }
 
     #[inline(always)]
     fn keep_where_positive(self, condition: Self) -> Self {
-        self.combine(condition, |value, condition| if condition > 0.0 { value } else { 0.0 })
+        self.combine_lanes(condition, |value, condition| if condition > 0.0 { value } else { 0.0 })
     }
 
     #[inline(always)]

@@ -42,7 +42,7 @@ pub enum Epilogue<'a> {
     },
 }
 
-pub fn multiply<V: Vector, const N: usize>(mut product: Product) {
+pub fn compute_product<V: Vector, const N: usize>(mut product: Product) {
     let output_stride = if let Epilogue::Accumulate { stride } = product.epilogue { stride } else { N * V::LANE_COUNT };
     let row_count = product.output.len().div_ceil(output_stride);
     let term_count = product.input.len() / (N * V::LANE_COUNT);
@@ -80,7 +80,7 @@ fn multiply_tiles<V: Vector, const N: usize, const ROWS: usize>(
                 let mut pointer = weights.as_ptr().wrapping_add(start * row_stride);
                 for &term in input {
                     for (row, sums) in sums.iter_mut().enumerate() {
-                        // SAFETY: `multiply` checked the index of the last row's last term.
+                        // SAFETY: `compute_product` checked the index of the last row's last term.
                         let weight = V::splat(unsafe { *pointer.wrapping_add(row * row_stride) });
                         for vector in 0..N {
                             sums[vector] = sums[vector].add_product(term[vector], weight);

@@ -19,7 +19,7 @@ pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
             ..Kernels::new::<Avx512<false>, 4, 4>()
         }),
         InstructionSet::Avx512Bf16 if has_bf16 => {
-            let bf16 = Bf16Kernels { pack_pairs, multiply: product::multiply::<Avx512<true>, 4> };
+            let bf16 = Bf16Kernels { pack_pairs, compute_product: product::compute_product::<Avx512<true>, 4> };
             Some(Kernels { bf16: Some(bf16), ..find_kernels(InstructionSet::Avx512)? })
         }
         _ => None,

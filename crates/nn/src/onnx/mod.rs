@@ -68,7 +68,7 @@ impl Policy {
         let mut network = Mlp::from_parameters(architecture.clone(), read_values("layer"))?;
         for layer in architecture.iterate_layers() {
             let weights = &mut network.get_parameters_mut()[layer.get_weight_range()];
-            weights.copy_from_slice(&transpose(weights, layer.input_width, layer.output_width));
+            weights.copy_from_slice(&transpose_matrix(weights, layer.input_width, layer.output_width));
         }
         let mut policy = Self::new(
             network,
@@ -101,7 +101,7 @@ fn build_graph(policy: &Policy) -> schema::Graph {
         let [weight, bias] = ["weight", "bias"].map(|name| format!("layer{index}.{name}"));
         let shape = [layer.output_width];
         // `[input, output]` is the layout that `Gemm` takes without attributes.
-        let weights = transpose(&parameters[layer.get_weight_range()], layer.output_width, layer.input_width);
+        let weights = transpose_matrix(&parameters[layer.get_weight_range()], layer.output_width, layer.input_width);
         let weights: Constant = (&weight, &[layer.input_width, layer.output_width], &weights);
         append_node(&mut graph, "Gemm", &[weights, (&bias, &shape, &parameters[layer.get_bias_range()])]);
         match layer.activation {
@@ -130,7 +130,7 @@ fn build_graph(policy: &Policy) -> schema::Graph {
     graph
 }
 
-fn transpose(values: &[f32], row_count: usize, column_count: usize) -> Vec<f32> {
+fn transpose_matrix(values: &[f32], row_count: usize, column_count: usize) -> Vec<f32> {
     (0..column_count).flat_map(|column| (0..row_count).map(move |row| values[row * column_count + column])).collect()
 }
 

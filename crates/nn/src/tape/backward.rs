@@ -98,7 +98,7 @@ impl Tape {
             let (output, input) = split_panel(deltas, &layout.input, &layout.output);
             let weights = &parameters[layer.get_weight_range()];
             let product = Product { weights, row_stride: 1, term_stride: layer.input_width, input, output, epilogue };
-            self.packed.multiply(kernels, layout, layer_index, product);
+            self.packed.compute_product(kernels, layout, layer_index, product);
         }
         if let Some(input_gradient) = input_gradient {
             (kernels.store_panel)(&deltas[self.layouts[0].input.clone()], input_gradient);

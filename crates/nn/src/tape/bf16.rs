@@ -54,12 +54,12 @@ impl PackedOperands {
     }
 
     /// Computes `product`. A BF16 layer uses the packed weights of slot `index`, in place of `product.weights`.
-    pub fn multiply(&mut self, kernels: &Kernels, layout: &LayerLayout, index: usize, product: Product) {
-        let Some(bf16) = &layout.bf16 else { return (kernels.multiply)(product) };
+    pub fn compute_product(&mut self, kernels: &Kernels, layout: &LayerLayout, index: usize, product: Product) {
+        let Some(bf16) = &layout.bf16 else { return (kernels.compute_product)(product) };
         let input = pack_row_halves(bf16, product.input, kernels.panel_width, &mut self.inputs);
         // Forward packing halves the length of a weight row. Backward, `row_stride` is 1 and stays 1.
         let row_stride = product.row_stride.div_ceil(2);
-        (bf16.multiply)(Product { weights: self.weights[index].as_slice(), row_stride, input, ..product });
+        (bf16.compute_product)(Product { weights: self.weights[index].as_slice(), row_stride, input, ..product });
     }
 
     /// Adds the weight gradient: in BF16, as a product of the deltas and the transposed inputs. The `f32` kernel sums
@@ -83,7 +83,7 @@ impl PackedOperands {
                 let block_start = start.min(input_count - panel_width);
                 packed_inputs[block_start * panel_width..start * panel_width].fill(0.0);
                 (kernels.load_panel)(&packed_inputs[block_start * panel_width..][..transposed.len()], transposed);
-                (bf16.multiply)(Product {
+                (bf16.compute_product)(Product {
                     weights: packed_deltas,
                     row_stride: panel_width,
                     term_stride: 1,

@@ -41,7 +41,7 @@ impl Tape {
                 let weights = &parameters[layer.get_weight_range()];
                 let product =
                     Product { weights, row_stride: layer.input_width, term_stride: 1, input, output, epilogue };
-                self.packed.multiply(&kernels, layout, layer_index, product);
+                self.packed.compute_product(&kernels, layout, layer_index, product);
                 apply_activation(&kernels, layout, panel, is_recorded);
             }
             (kernels.store_panel)(&panel[output_range.clone()], self.output.get_row_range_mut(rows));

@@ -193,7 +193,7 @@ impl Shard {
         for (index, panel) in values.chunks_exact_mut(layout.derivative.end).enumerate() {
             let input = input.gather_panels(index..index + 1, layout.input.len(), panels);
             let output = &mut panel[layout.output.clone()];
-            packed.multiply(
+            packed.compute_product(
                 kernels,
                 layout,
                 0,
@@ -222,7 +222,7 @@ impl Shard {
             let input = panels.concatenate_slices(next_deltas, next.layer.output_width * kernels.panel_width);
             let epilogue =
                 select_derivative(&self.layout, &self.values.as_slice()[index * self.layout.derivative.end..]);
-            packed.multiply(
+            packed.compute_product(
                 kernels,
                 next,
                 0,

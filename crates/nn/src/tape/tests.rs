@@ -13,7 +13,7 @@ fn create_tapes(precision: Precision) -> impl Iterator<Item = (InstructionSet, T
         .filter_map(move |set| Some((set, Tape { kernels: set.find_kernels()?, ..Tape::new(precision) })))
 }
 
-fn widen(values: &[f32]) -> Vec<f64> {
+fn convert_to_f64(values: &[f32]) -> Vec<f64> {
     values.iter().map(|&value| value.into()).collect()
 }
 
@@ -37,7 +37,7 @@ fn evaluate_reference(architecture: &Architecture, parameters: &[f64], input: &[
     })
 }
 
-fn differentiate(origin: &[f64], function: impl Fn(&[f64]) -> f64) -> Vec<f64> {
+fn compute_numeric_gradient(origin: &[f64], function: impl Fn(&[f64]) -> f64) -> Vec<f64> {
     const STEP: f64 = 1e-8;
     let (base, mut point) = (function(origin), origin.to_vec());
     let differentiate_coordinate = |index: usize| {
@@ -93,17 +93,18 @@ impl Case {
     }
 
     fn run_reference(&self) -> [Vec<f64>; 3] {
-        let (architecture, parameters) = (self.network.get_architecture(), widen(self.network.get_parameters()));
+        let (architecture, parameters) =
+            (self.network.get_architecture(), convert_to_f64(self.network.get_parameters()));
         let (mut output, mut parameter_gradient, mut input_gradient) = (vec![], vec![0.0; parameters.len()], vec![]);
         for (input, output_gradient) in
-            self.input.iterate_rows().map(widen).zip(self.output_gradient.iterate_rows().map(widen))
+            self.input.iterate_rows().map(convert_to_f64).zip(self.output_gradient.iterate_rows().map(convert_to_f64))
         {
             let compute_loss = |parameters: &[f64], input: &[f64]| {
                 compute_dot_product(&evaluate_reference(architecture, parameters, input), &output_gradient)
             };
             output.extend(evaluate_reference(architecture, &parameters, &input));
-            input_gradient.extend(differentiate(&input, |input| compute_loss(&parameters, input)));
-            let terms = differentiate(&parameters, |parameters| compute_loss(parameters, &input));
+            input_gradient.extend(compute_numeric_gradient(&input, |input| compute_loss(&parameters, input)));
+            let terms = compute_numeric_gradient(&parameters, |parameters| compute_loss(parameters, &input));
             parameter_gradient.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
         }
         [output, parameter_gradient, input_gradient]
@@ -168,7 +169,7 @@ fn bf16_approximates_f32() {
             let (actual, expected) = (case.run(&mut tape), case.run(&mut f32_tape));
             assert_eq!(actual != expected, set == InstructionSet::Avx512Bf16);
             for (actual, expected) in actual.iter().zip(expected) {
-                assert_close(actual, &widen(&expected), 1e-2, &format!("{set:?}, {widths:?}"));
+                assert_close(actual, &convert_to_f64(&expected), 1e-2, &format!("{set:?}, {widths:?}"));
             }
         }
     }
@@ -190,7 +191,7 @@ fn tanh_is_accurate_and_bounded() {
     let network = Mlp::from_parameters(architecture, vec![1.0, 0.0]).unwrap();
     let points: Vec<f32> =
         (-12_000..=12_000).map(|index| index as f32 / 1000.0).chain([f32::MIN, f32::INFINITY]).collect();
-    let expected: Vec<f64> = widen(&points).into_iter().map(f64::tanh).collect();
+    let expected: Vec<f64> = convert_to_f64(&points).into_iter().map(f64::tanh).collect();
     for (set, mut tape) in create_tapes(Precision::F32) {
         let actual = network.predict_output(&Matrix::from_slice(points.len(), 1, &points), &mut tape).as_slice();
         assert_close(actual, &expected, 5e-7, &format!("{set:?}"));

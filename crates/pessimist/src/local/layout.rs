@@ -93,7 +93,7 @@ impl LayoutWriter<'_> {
             nodes: self.nodes.clone(),
         };
         self.issue_credentials(&config.credentials_directory, Role::Node, &node.name)?;
-        self.authority.save(&config.credentials_directory)?;
+        self.authority.save_files(&config.credentials_directory)?;
         let config_path = directory.join("coordinator.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
         let kind = ProcessKind::Replica { address: node.api_address.clone(), data_directory: config.data_directory };
@@ -131,7 +131,7 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
             return Ok((Authority::load(&authority_directory)?, nodes));
         }
     } else {
-        Authority::generate()?.save(&authority_directory)?;
+        Authority::generate()?.save_files(&authority_directory)?;
     }
     let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
     write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;

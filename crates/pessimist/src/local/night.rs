@@ -71,7 +71,7 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     drop(supervisor);
     drop(progress);
     let write_result = outputs.and_then(|outputs| {
-        outputs.write(&task_directory, &arguments.output_directory, started_at.elapsed())?;
+        outputs.write_files(&task_directory, &arguments.output_directory, started_at.elapsed())?;
         outputs.check_outcome()
     });
     run_result.and(write_result)

@@ -44,7 +44,12 @@ impl Outputs {
     }
 
     /// Also prints the policy's held-out result, if the task directory is a generated fleet.
-    pub fn write(&self, task_directory: &TaskDirectory, output_directory: &Path, wall_time: Duration) -> Result<()> {
+    pub fn write_files(
+        &self,
+        task_directory: &TaskDirectory,
+        output_directory: &Path,
+        wall_time: Duration,
+    ) -> Result<()> {
         let write_file = |name: &str, contents: &[u8]| {
             let path = output_directory.join(name);
             write_atomically(&path, contents, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))

@@ -110,7 +110,7 @@ impl ClusterDirectory {
             self.path.display()
         );
         let mut directories = vec![self.path.join("authority"), self.path.join("operator"), self.path.join("monitor")];
-        self.authority.save(&directories[0])?;
+        self.authority.save_files(&directories[0])?;
         self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &nodes)?;
         self.issue_credentials(&directories[2], &Identity::new(Role::Monitor, "monitor"), &nodes)?;
         for replica in replicas {
@@ -125,7 +125,7 @@ impl ClusterDirectory {
         let credentials_directory = directory.join("credentials");
         self.issue_credentials(&credentials_directory, &Identity::new(Role::Node, &node.name), nodes)?;
         if nodes.iter().any(|config| config.name == node.name && !config.worker) {
-            self.authority.save(&credentials_directory)?;
+            self.authority.save_files(&credentials_directory)?;
         }
         // The task directory may hold the sites' logs, or this cluster directory with its keys.
         let excluded = [task_directory.canonicalize()?.join("sites"), self.path.canonicalize()?];

@@ -71,7 +71,7 @@ impl Authority {
     }
 
     /// Writes `ca.pem` and `ca-key.pem`. A replica's credentials directory needs both in order to enrol and renew.
-    pub fn save(&self, directory: &Path) -> Result<(), PkiError> {
+    pub fn save_files(&self, directory: &Path) -> Result<(), PkiError> {
         create_directory(directory)?;
         let key_pem = self.issuer.key().serialize_pem();
         write_atomically(&directory.join(AUTHORITY_KEY_FILE), key_pem.as_bytes(), PRIVATE_MODE)?;
