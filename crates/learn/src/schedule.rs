@@ -1,10 +1,12 @@
 //! What changes over the rounds of a run.
 
+use serde::{Deserialize, Serialize};
+
 /// The share of a run after which the trial without the margin starts.
 const TRIAL_PROGRESS: f32 = 0.2;
 
 /// A round's position in its run. Refused rounds count.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundPosition {
     /// Starts at 0.
     pub index_in_run: usize,

@@ -15,7 +15,7 @@ use crate::combination::{CombinedEstimate, Member};
 use crate::estimate::SiteNetworks;
 use crate::mixture::{Mixture, SAMPLE_SIZE};
 use crate::probes::sample_probes;
-use crate::random::Generator;
+use crate::random::{Generator, create_generator};
 use crate::scaling::Scaling;
 use crate::statistics::compute_mean;
 use crate::step::{Step, StepState, compute_actions};
@@ -39,14 +39,6 @@ struct Twin {
     critic: Critic,
 }
 
-/// A round's dynamics fit, which its upload does not depend on. It continues the round's random stream.
-#[derive(Clone, Serialize, Deserialize)]
-struct PendingFit {
-    learning_rate: f32,
-    seed: [u8; 32],
-    word_position: u128,
-}
-
 /// Everything that a site has learned, in the coordinates of `preparation`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NightState {
@@ -55,7 +47,8 @@ pub struct NightState {
     twins: [Twin; 2],
     policy: Mlp,
     step_state: StepState,
-    pending_fit: Option<PendingFit>,
+    /// The round whose dynamics fit is still to be done. Its upload does not depend on that fit.
+    pending_fit: Option<RoundPosition>,
 }
 
 pub struct Night {
@@ -150,19 +143,17 @@ impl Night {
         if policy.get_architecture() == self.state.policy.get_architecture() {
             self.state.policy = policy;
         }
-        self.state.pending_fit = (position.index_in_run + 1 < position.round_count).then(|| PendingFit {
-            learning_rate: LEARNING_RATE * position.get_decay(0.1),
-            seed: generator.get_seed(),
-            word_position: generator.get_word_pos(),
-        });
+        self.state.pending_fit = (position.index_in_run + 1 < position.round_count).then_some(position);
         self.build_upload(site, visited_states, policy_value).into_tensors()
     }
 
     /// Trains the dynamics models for the next round, unless that has been done.
     pub fn finish_round(&mut self, site: &Site, should_stop: &dyn Fn() -> bool) {
-        let Some(PendingFit { learning_rate, seed, word_position }) = self.state.pending_fit.take() else { return };
-        let generator = &mut Generator::from_seed(seed);
-        generator.set_word_pos(word_position);
+        let Some(position) = self.state.pending_fit.take() else { return };
+        // With a random stream of their own, a site's models are the same under every method and policy.
+        let purpose = format!("dynamics/{}", site.id);
+        let generator = &mut create_generator(site.settings.seed, &purpose, position.index_in_run as u64);
+        let learning_rate = LEARNING_RATE * position.get_decay(0.1);
         let step_count = count_round_steps(&self.dataset.transitions, &site.settings);
         train_dynamics(&mut self.state.twins, &self.dataset, Fit { step_count, learning_rate, should_stop }, generator);
     }
