@@ -33,8 +33,6 @@ pub(crate) struct Header {
     pub influences: Option<Vec<f32>>,
     /// The range of the states that the fleet has logged.
     pub coverage: Option<Coverage>,
-    /// The part of `coverage` that several sites of the last merge have logged. It has no margin.
-    pub confirmed_coverage: Option<Coverage>,
     /// Whether rollouts are penalized near the ends of `coverage` too, and not only beyond them.
     pub has_margin: bool,
 }
@@ -65,7 +63,6 @@ impl GlobalModel {
             is_started: false,
             influences: None,
             coverage: None,
-            confirmed_coverage: None,
             has_margin: true,
         };
         Ok(Self { network: create_network(architecture, &mut create_generator(settings.seed, "policy", 0)), header })
@@ -111,12 +108,10 @@ impl GlobalModel {
     /// Returns the range of each observation that both the task and the fleet's logs allow, normalized by `scaling`.
     /// The fleet's logs include those of `own_coverage`.
     pub(crate) fn get_observation_limits(&self, scaling: &Scaling, own_coverage: Option<&Coverage>) -> Vec<[f32; 2]> {
-        self.normalize_coverage(scaling, Coverage::merge(self.header.coverage.iter().chain(own_coverage)).as_ref())
-    }
-
-    /// Returns the part of each observation's range in `coverage` that the task allows, normalized by `scaling`.
-    pub(crate) fn normalize_coverage(&self, scaling: &Scaling, coverage: Option<&Coverage>) -> Vec<[f32; 2]> {
-        let (count, coverage) = (self.count_observations(), coverage.map(Coverage::to_values));
+        let (count, coverage) = (
+            self.count_observations(),
+            Coverage::merge(self.header.coverage.iter().chain(own_coverage)).map(|union| union.to_values()),
+        );
         let get_limits = |(index, &Variable { min, max, .. }): (usize, &Variable)| {
             let [low, high] = coverage.as_ref().map_or([min, max], |bounds| [bounds[index], bounds[count + index]]);
             [low, high.max(low)].map(|raw| scaling.normalize_value(index, raw.min(max).max(min)))

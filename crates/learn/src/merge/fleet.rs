@@ -37,14 +37,12 @@ pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], 
     // A site that never explores measures no influence, so an upper quantile decides.
     let get_influence = |index| compute_quantile(summaries.iter().map(|summary| summary.influences[index]), 0.7);
     header.influences.get_or_insert_with(|| (0..summaries[0].influences.len()).map(get_influence).collect());
-    let [confirmed, union] = pool_coverages(&summaries);
-    header.coverage = Coverage::merge([&union].into_iter().chain(&header.coverage));
-    header.confirmed_coverage = Some(confirmed);
+    header.coverage = Coverage::merge([&pool_coverages(&summaries)].into_iter().chain(&header.coverage));
 }
 
-/// Returns the range that several sites confirm, and the union of all sites' ranges. The union reaches at most half
-/// a width further, since otherwise one faulty sensor would make every plant's advice accept its values.
-fn pool_coverages(summaries: &[&Summary]) -> [Coverage; 2] {
+/// Returns the union of the sites' ranges, but at most half its width beyond what several sites confirm. Otherwise one
+/// faulty sensor would make every plant's advice accept its values.
+fn pool_coverages(summaries: &[&Summary]) -> Coverage {
     let sites: Vec<Vec<f32>> = summaries.iter().map(|summary| summary.coverage.to_values()).collect();
     let (count, width) = (sites.len(), sites[0].len() / 2);
     let outlier_count = if count < 3 { 0 } else { count.div_ceil(20) };
@@ -56,10 +54,10 @@ fn pool_coverages(summaries: &[&Summary]) -> [Coverage; 2] {
         });
         let (low, high) = (lows[outlier_count], highs[count - 1 - outlier_count]);
         let allowance = 0.5 * (high - low).max(0.0);
-        ((low, high), (lows[0].max(low - allowance), highs[count - 1].min(high + allowance)))
+        (lows[0].max(low - allowance), highs[count - 1].min(high + allowance))
     };
-    let (confirmed, union) = (0..width).map(pool_bounds).unzip();
-    [confirmed, union].map(|(lows, highs): (Vec<f32>, Vec<f32>)| Coverage::from_values(&[lows, highs].concat()))
+    let (lows, highs): (Vec<f32>, Vec<f32>) = (0..width).map(pool_bounds).unzip();
+    Coverage::from_values(&[lows, highs].concat())
 }
 
 /// Adds the typical variance within a site to the variance between sites, using quantiles against outliers.

@@ -61,8 +61,7 @@ struct Round<'a> {
     site: &'a Site,
     action_limits: Vec<[f32; 2]>,
     observation_limits: Vec<[f32; 2]>,
-    /// The part of `observation_limits` in which rollouts are not penalized.
-    safe_ranges: Vec<[f32; 2]>,
+    has_margin: bool,
     position: RoundPosition,
     should_stop: &'a dyn Fn() -> bool,
 }
@@ -131,11 +130,7 @@ impl Night {
             Method::SingleSite => !position.is_trial_due(),
             _ => model.header.has_margin,
         };
-        let safe_ranges = match has_margin {
-            true => self.dataset.find_safe_ranges(&self.state.preparation, model, &observation_limits),
-            false => observation_limits.clone(),
-        };
-        let round = Round { site, action_limits, observation_limits, safe_ranges, position, should_stop };
+        let round = Round { site, action_limits, observation_limits, has_margin, position, should_stop };
         let mut policy = match model.header.is_started && site.settings.method != Method::SingleSite {
             true => model.header.coordinates.convert_policy(&model.network, coordinates),
             false => self.state.policy.clone(),
@@ -191,6 +186,10 @@ impl Night {
             ((1.0 - round.site.task.discount).recip() as f32, preparation.columns.observation_count);
         let learning_rate = LEARNING_RATE * round.position.get_decay(0.5);
         let fit = Fit { step_count: settings.critic_step_count, learning_rate, should_stop: round.should_stop };
+        let safe_ranges = match round.has_margin {
+            true => self.dataset.find_safe_ranges(&preparation.columns, &round.observation_limits),
+            false => round.observation_limits.clone(),
+        };
         let (mut observations, mut values) = (Vec::new(), Vec::new());
         for twin in twins {
             let simulator = Simulator {
@@ -205,7 +204,7 @@ impl Night {
                 action_limits: &round.action_limits,
                 observation_limits: &round.observation_limits,
                 discount: 1.0 - (settings.horizon_factor * task_horizon).recip(),
-                safe_ranges: &round.safe_ranges,
+                safe_ranges: &safe_ranges,
                 noise_scale: EXPLORATION_NOISE * round.position.get_decay(0.5),
                 settings,
             };

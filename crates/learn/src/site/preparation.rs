@@ -44,23 +44,18 @@ pub struct Dataset {
 }
 
 impl Dataset {
-    /// Narrows the fleet's `limits` at each end that neither this site nor several others often approach, since
-    /// operators avoid an end for a reason. A task without disturbances keeps them: it is usually a mechanism whose
-    /// best motions are extreme.
-    pub fn find_safe_ranges(&self, preparation: &Preparation, model: &GlobalModel, limits: &[[f32; 2]]) -> Vec<[f32; 2]> {
-        let Preparation { columns, coordinates, .. } = preparation;
+    /// Narrows the fleet's `limits` at each end that this site rarely approaches, since operators avoid an end for a
+    /// reason. A task without disturbances keeps them: it is usually a mechanism whose best motions are extreme.
+    pub fn find_safe_ranges(&self, columns: &Columns, limits: &[[f32; 2]]) -> Vec<[f32; 2]> {
         let (mut ranges, stride) = (limits.to_vec(), self.transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
-        let confirmed_ranges = (model.header.confirmed_coverage.as_ref())
-            .map(|coverage| model.normalize_coverage(&coordinates.observation, Some(coverage)));
+
         for &observation in columns.controlled.iter().filter(|_| !columns.disturbances.is_empty()) {
             let values = || self.transitions.inputs.iterate_rows().step_by(stride).map(|row| row[observation]);
-            let own = [RARE_SHARE, 1.0 - RARE_SHARE].map(|share| compute_quantile(values(), share));
-            let confirmed = confirmed_ranges.as_ref().map_or(own, |ranges| ranges[observation]);
             let [low, high] = limits[observation];
             let margin = MAX_MARGIN * (high - low);
             ranges[observation] = [
-                own[0].min(confirmed[0]).min(low + margin).max(low),
-                own[1].max(confirmed[1]).max(high - margin).min(high),
+                compute_quantile(values(), RARE_SHARE).min(low + margin).max(low),
+                compute_quantile(values(), 1.0 - RARE_SHARE).max(high - margin).min(high),
             ];
         }
         for saturation in &self.saturations {
