@@ -114,7 +114,8 @@ impl<'a> Coordinator<'a> {
             let position = RoundPosition { index_in_run, round_count };
             self.round += 1;
             self.train_sites(&benchmark.task, &mut sites, position)?;
-            let (site_indices, candidate) = self.merge_uploads(benchmark, &mut sites, position, step_scale)?;
+            let (site_indices, candidate) =
+                self.merge_uploads(benchmark, &mut sites, position, step_scale, baselines.previous_score)?;
             let policy = candidate.model.get_policy();
             let score = self.score_policy(benchmark, &policy)?;
             let is_published = check_gate(score, &baselines).is_ok();
@@ -206,6 +207,7 @@ impl<'a> Coordinator<'a> {
         sites: &mut [SimulatedSite],
         position: RoundPosition,
         step_scale: f64,
+        parent_score: f64,
     ) -> Result<(Vec<usize>, pessimist_learn::Candidate)> {
         let (site_indices, uploads): (Vec<usize>, Vec<Upload>) = (sites.iter_mut().enumerate())
             .filter_map(|(index, site)| {
@@ -231,7 +233,8 @@ impl<'a> Coordinator<'a> {
             step_scale: step_scale as f32,
             position,
             check: (!self.options.no_check).then_some(&check),
-            is_check_independent: benchmark.is_check_independent(),
+            independent_parent_score: (!self.options.no_check && benchmark.is_check_independent())
+                .then_some(parent_score),
         })?;
         Ok((site_indices, candidate))
     }

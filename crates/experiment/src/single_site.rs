@@ -32,7 +32,14 @@ pub(crate) fn find_best_single_site(
 
     let score_site = |(site_index, id): (usize, &String)| -> Result<HeldOutScores> {
         let log = benchmark.load_site_log(site_index)?;
-        let inputs = (id, &settings, round_count, reference_score, model.to_bytes(), &log.rewards);
+        let inputs = (
+            id,
+            &settings,
+            round_count,
+            reference_score,
+            model.to_bytes(),
+            [&log.observations, &log.actions, &log.rewards],
+        );
         let path = cache_directory.join(format!("{}.json", blake3::hash(&serde_json::to_vec(&inputs)?)));
         if path.exists() {
             return serde_json::from_slice(&fs::read(&path)?)

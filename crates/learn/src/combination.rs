@@ -79,9 +79,6 @@ impl CombinedEstimate {
             members.iter().map(|member| (&member.estimates[index], member.get_weight(index))).collect();
         let total_weight = weighted.iter().map(|(_, weight)| weight).sum::<f32>().max(f32::MIN_POSITIVE);
         let weighted: Vec<_> = weighted.into_iter().filter(|&(_, weight)| weight > 1e-5 * total_weight).collect();
-        let average = |get_value: fn(&Estimate) -> f32| {
-            compute_weighted_mean(weighted.iter().map(|&(estimate, weight)| (get_value(estimate), weight)))
-        };
         let slopes = weighted.iter().flat_map(|&(estimate, weight)| estimate.slopes.map(|slope| (slope, weight)));
         let (slope, median, spread) = summarize_slopes(slopes.collect());
         let slope = match settings.is_ablated(Ablation::ExtrapolationCorrection) {
@@ -96,15 +93,19 @@ impl CombinedEstimate {
             median,
             spread,
             lower_bound: slope.signum() * (slope.abs() - settings.pessimism * standard_error).max(0.0),
-            curvature: average(|estimate| estimate.curvature).max(0.0),
+            curvature: average_estimates(&weighted, |estimate| estimate.curvature).max(0.0),
             total_weight,
             site_count: concentration.max(1e-6).recip(),
             support: members.iter().map(get_support).sum(),
             familiarity: 1.0 / (1.0 + (state_distance / UNFAMILIAR_DISTANCE).powi(4)),
             data_direction: find_data_direction(members, index),
-            deviation: average(|estimate| estimate.deviation.ln()).exp(),
+            deviation: average_estimates(&weighted, |estimate| estimate.deviation.ln()).exp(),
         }
     }
+}
+
+fn average_estimates(weighted: &[(&Estimate, f32)], get_value: impl Fn(&Estimate) -> f32) -> f32 {
+    compute_weighted_mean(weighted.iter().map(|&(estimate, weight)| (get_value(estimate), weight)))
 }
 
 /// A model flattens a cliff that lies beyond its data, so its slope points too far away from that data. At the edge of
@@ -112,12 +113,9 @@ impl CombinedEstimate {
 /// sites' offsets, and returns the change from their mean offset to none. It only ever points toward the data.
 fn estimate_extrapolation_bias(weighted: &[(&Estimate, f32)], median: f32, spread: f32) -> f32 {
     let get_offset = |estimate: &Estimate| (estimate.offset / estimate.deviation).clamp(-4.0, 4.0);
-    let average = |get_value: &dyn Fn(&Estimate) -> f32| {
-        compute_weighted_mean(weighted.iter().map(|&(estimate, weight)| (get_value(estimate), weight)))
-    };
-    let (mean_offset, limit) = (average(&get_offset), OUTLIER_LIMIT * spread);
-    let variance = average(&|estimate| (get_offset(estimate) - mean_offset).powi(2));
-    let covariance = average(&|estimate| {
+    let (mean_offset, limit) = (average_estimates(weighted, get_offset), OUTLIER_LIMIT * spread);
+    let variance = average_estimates(weighted, |estimate| (get_offset(estimate) - mean_offset).powi(2));
+    let covariance = average_estimates(weighted, |estimate| {
         (get_offset(estimate) - mean_offset) * (estimate.get_mean_slope() - median).clamp(-limit, limit)
     });
     -mean_offset * (covariance / (variance + OFFSET_VARIANCE_FLOOR)).min(0.0)

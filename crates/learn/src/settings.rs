@@ -81,6 +81,10 @@ pub enum Ablation {
     Recency,
     /// Noise on the critics' inputs.
     CriticJitter,
+    /// Learning the critics' curvatures anew in each round.
+    CurvatureReset,
+    /// Discarding dynamics fits that overfit a small log.
+    Validation,
 }
 
 /// The defaults serve every task: each scale comes from the data.

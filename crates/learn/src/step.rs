@@ -81,6 +81,11 @@ pub fn compute_action_error(output: f32, target: f32, [min, max]: [f32; 2]) -> f
     (output - target) * if output.clamp(min, max) == target { 0.02 } else { 1.0 }
 }
 
+/// A round is as complete as its least supported action.
+pub fn find_least_share(present_shares: &[f32]) -> f32 {
+    present_shares.iter().copied().fold(1.0, f32::min)
+}
+
 /// Clamps each column of `values` to its `[min, max]`.
 pub fn apply_limits(values: &mut Matrix, limits: &[[f32; 2]]) {
     for row in values.iterate_rows_mut() {
@@ -130,7 +135,7 @@ impl Step<'_> {
             self.consensus.iter().skip(action).step_by(self.action_limits.len()).collect();
         let unit = compute_median(column.iter().map(|consensus| consensus.deviation)).max(1e-6);
         let directions = self.compute_directions(&column, unit, self.present_shares[action]);
-        let presence = (self.present_shares.iter().copied().fold(1.0, f32::min) / FULL_STEP_PRESENCE).min(1.0);
+        let presence = (find_least_share(self.present_shares) / FULL_STEP_PRESENCE).min(1.0);
         let pairs = self.actions.iterate_rows().zip(previous_actions.iterate_rows());
         let previous_moves: Vec<f32> = pairs.map(|(current, previous)| current[action] - previous[action]).collect();
         let agreement = compute_cosine(&directions, &previous_moves);

@@ -55,9 +55,15 @@ impl Driver {
         self.set_phase(DriverPhase::Merging);
         let sites: Vec<SiteId> = usable.iter().map(|(receipt, _)| receipt.site.clone()).collect();
         let job = (collector.round_scores.clone(), round.clone(), check.clone());
+        let baselines = coordinator.read_ledger(|ledger| ledger.get_run(round.run))?.and_then(|run| run.baselines);
+        let baselines = baselines.ok_or_else(|| Error::new(ErrorCode::Conflict, "the run has no baselines"))?;
+        let parent_score = baselines.previous_score;
         // Inside the rayon pool, the fit of a wide policy uses every core.
-        let merge_job =
-            move || rayon::scope(|_| merge_uploads(&job.0.probes, &usable, &job.1, context.spec.round_count, &job.2));
+        let merge_job = move || {
+            rayon::scope(|_| {
+                merge_uploads(&job.0.probes, &usable, &job.1, context.spec.round_count, &job.2, parent_score)
+            })
+        };
         let candidate = match run_blocking(merge_job).await {
             Ok(candidate) => candidate,
             Err(error) => return Ok(refuse_round(RefusalReason::MergeFailed, format!("{error:#}"), None)),
@@ -82,8 +88,6 @@ impl Driver {
                 return Ok(refuse_round(RefusalReason::CheckFailed, detail, None));
             }
         };
-        let baselines = coordinator.read_ledger(|ledger| ledger.get_run(round.run))?.and_then(|run| run.baselines);
-        let baselines = baselines.ok_or_else(|| Error::new(ErrorCode::Conflict, "the run has no baselines"))?;
         if let Err(reason) = check_gate(score, &baselines) {
             let [candidate, previous, best] =
                 [score, baselines.previous_score, baselines.best_score].map(|score| score as f32);
@@ -144,6 +148,7 @@ fn merge_uploads(
     round: &Round,
     round_count: u32,
     check: &ReferenceCheck,
+    parent_score: f64,
 ) -> anyhow::Result<Candidate> {
     let contributions: Vec<_> = uploads
         .iter()
@@ -159,6 +164,6 @@ fn merge_uploads(
         step_scale: round.step_scale as f32,
         position: RoundPosition { index_in_run: round.index_in_run as usize, round_count: round_count as usize },
         check: Some(&|policy: &Policy| check.score_policy(policy).ok()),
-        is_check_independent: check.is_independent(),
+        independent_parent_score: check.is_independent().then_some(parent_score),
     })?)
 }

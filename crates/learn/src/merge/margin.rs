@@ -12,7 +12,7 @@ use crate::Ablation;
 use crate::model::Header;
 use crate::site::complete_roles;
 
-/// Rounds between two comparisons, unless a candidate is refused.
+/// Rounds between two comparisons, unless a candidate is refused. A dip between them does not end the trial.
 const COMPARISON_INTERVAL: usize = 3;
 /// The trial survives a fall of this share of the score, since scores vary from round to round.
 const TOLERANCE: f64 = 0.003;
@@ -34,10 +34,8 @@ impl MarginTrial {
         let MergeInput { probes, position, step_scale, .. } = input;
         // Only a task with disturbances has a margin.
         let roles = complete_roles(&header.list_roles(), header.influences.as_ref()?);
-        let is_possible = input.is_check_independent
-            && roles.contains(&Role::Disturbance)
-            && !probes.settings.is_ablated(Ablation::MarginTrial);
-        let Some(check) = input.check.filter(|_| is_possible) else {
+        let is_possible = roles.contains(&Role::Disturbance) && !probes.settings.is_ablated(Ablation::MarginTrial);
+        let Some(score) = input.independent_parent_score.filter(|_| is_possible) else {
             (*self, header.has_margin) = (Self::Pending, true);
             return None;
         };
@@ -46,17 +44,14 @@ impl MarginTrial {
             *self = Self::Pending;
         }
         let policy = &probes.parent.network;
-        let score_parent = || check(&probes.parent.get_policy()).filter(|score| score.is_finite());
         match self {
             Self::Pending if position.is_trial_due() || !header.has_margin => {
-                let score = score_parent()?;
                 *self = Self::Running { best_score: score, best_policy: policy.clone() };
                 header.has_margin = false;
             }
             Self::Running { best_score, best_policy }
                 if step_scale < 1.0 || position.index_in_run.is_multiple_of(COMPARISON_INTERVAL) =>
             {
-                let score = score_parent()?;
                 if score > *best_score {
                     (*best_score, *best_policy) = (score, policy.clone());
                 }

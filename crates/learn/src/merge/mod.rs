@@ -20,7 +20,7 @@ use self::trust::SiteRecord;
 use crate::encoding::{decode_value, encode_value};
 use crate::mixture::Mixture;
 use crate::random::create_generator;
-use crate::step::StepState;
+use crate::step::{StepState, find_least_share};
 use crate::{Error, GlobalModel, Method, Probes, RoundPosition, Scores};
 
 /// What the coordinator remembers beside a version. Sites never download it. Version 0 has the default.
@@ -71,8 +71,8 @@ pub struct MergeInput<'a> {
     pub position: RoundPosition,
     /// Ranks a few starting policies, and a few steps after a refusal. Nothing is trained on it, and the gate is the caller's.
     pub check: Option<ScoreFunction<'a>>,
-    /// False for a check that was learned from a log, which cannot see a failure that no log shows.
-    pub is_check_independent: bool,
+    /// The parent's score, unless the check was learned from a log and so cannot see a failure that no log shows.
+    pub independent_parent_score: Option<f64>,
 }
 
 /// One site's part in a merge.
@@ -131,7 +131,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
         Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
             let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
             let present_shares = state.presence.update_shares(input, &state.sites);
-            present_share = present_shares.iter().copied().fold(1.0, f32::min);
+            present_share = find_least_share(&present_shares);
             if !input.position.is_warmup() {
                 ensemble.improve_policy(&mut model, &mut state.step, &present_shares, generator);
             }

@@ -84,6 +84,15 @@ impl Critic {
         );
     }
 
+    /// A curvature from earlier rollouts, such as the barrier's, would otherwise shorten the steps for many rounds.
+    fn reset_curvatures(&mut self, action_count: usize) {
+        let network = &mut self.advantage.network;
+        let layer = network.get_architecture().iterate_layers().last().expect("a network has a layer");
+        let parameters = network.get_parameters_mut();
+        parameters[layer.get_weight_range()][action_count * layer.input_width..].fill(0.0);
+        parameters[layer.get_bias_range()][action_count..].fill(0.0);
+    }
+
     /// Regresses each slope target on the state and on the exploration noise, whose coefficient is the curvature.
     fn fit_slopes(&mut self, targets: &Targets, simulator: &Simulator, fit: Fit, generator: &mut Generator) {
         let Columns { observation_count, action_count, .. } = *simulator.columns;
@@ -96,6 +105,9 @@ impl Critic {
         let curvature_units = slope_units.iter().zip(&noise_units).map(|(slope, noise)| slope / noise);
         let deviation = slope_units.iter().copied().chain(curvature_units).collect();
         self.advantage.set_output_scaling(Scaling { mean: vec![0.0; 2 * action_count], deviation });
+        if !simulator.settings.is_ablated(Ablation::CurvatureReset) {
+            self.reset_curvatures(action_count);
+        }
 
         let mut observations = take_columns(&targets.states, observation_count);
         if !simulator.settings.is_ablated(Ablation::CriticJitter) {

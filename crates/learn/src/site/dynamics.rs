@@ -25,6 +25,9 @@ const SMALL_LOG_FLOOR: f64 = 200.0;
 const HUBER_LIMIT: f32 = 5.0;
 /// The weight of the termination loss, whose positive examples are rare.
 const TERMINAL_WEIGHT: f32 = 3.0;
+const FOLD_COUNT: usize = 10;
+/// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
+const BLOCK_ROW_COUNT: usize = 37;
 
 /// The terms that the twins share.
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,10 +179,12 @@ pub fn count_round_steps(transitions: &Transitions, settings: &Settings) -> usiz
     settings.dynamics_step_count.min((transitions.count_rows() / 16).max(100))
 }
 
+/// With a `validation_fold`, that fold's rows are held out, and a fit that raises their error is discarded.
 pub fn train_residual_network(
     network: &mut Mlp,
     transitions: &Transitions,
     residuals: &Residuals,
+    validation_fold: Option<usize>,
     fit: Fit,
     generator: &mut Generator,
 ) {
@@ -187,18 +192,42 @@ pub fn train_residual_network(
     // The reward gets a third of the loss however many observations there are.
     let reward_weight = 0.5 * reward_column.max(2) as f32;
     let has_terminals = transitions.get_terminal_rate() > 0.0;
-    fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
-        for ((gradient, output), target) in gradient.iter_mut().zip(output).zip(residuals.values.get_row(row)) {
-            *gradient = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
+    let write_errors = |row, output: &[f32], errors: &mut [f32]| {
+        for ((error, output), target) in errors.iter_mut().zip(output).zip(residuals.values.get_row(row)) {
+            *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }
-        gradient[reward_column] *= reward_weight;
         if has_terminals {
             let is_terminal = transitions.successors[row] == Successor::Terminal;
             let probability = compute_terminal_probability(output[reward_column + 1]);
-            gradient[reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
+            errors[reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
             if is_terminal {
-                gradient[..reward_column].fill(0.0);
+                errors[..reward_column].fill(0.0);
             }
         }
+    };
+    // Folds count from the end, so that a log of a few rows holds none out.
+    let is_held_out = |row: usize| validation_fold == Some(FOLD_COUNT - 1 - row / BLOCK_ROW_COUNT % FOLD_COUNT);
+    let previous_network = network.clone();
+    fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
+        if is_held_out(row) {
+            return gradient.fill(0.0);
+        }
+        write_errors(row, output, gradient);
+        gradient[reward_column] *= reward_weight;
     });
+
+    let rows: Vec<usize> = (0..transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
+    let width = residuals.features.get_column_count();
+    let features = Matrix::from_fn(rows.len(), width, |index, column| residuals.features[(rows[index], column)]);
+    let measure_loss = |network: &Mlp| {
+        let mut errors = vec![0.0; reward_column + 2];
+        compute_mean(rows.iter().zip(predict_rows(network, &features).iterate_rows()).map(|(&row, output)| {
+            write_errors(row, output, &mut errors);
+            errors[reward_column] *= reward_weight.sqrt();
+            errors.iter().map(|error| error * error).sum()
+        }))
+    };
+    if measure_loss(network) > measure_loss(&previous_network) {
+        *network = previous_network;
+    }
 }

@@ -21,12 +21,12 @@ use crate::statistics::compute_mean;
 use crate::step::{Step, StepState, compute_actions};
 use crate::training::Fit;
 use crate::upload::{Summary, Upload};
-use crate::{GlobalModel, Method, RoundPosition};
+use crate::{Ablation, GlobalModel, Method, RoundPosition, Settings};
 
 /// The dynamics models get this many rounds' steps before the first rollout.
 const PRETRAINING_ROUND_COUNT: usize = 3;
 /// From this many transitions on, the twins take turns at training one dynamics model, since the number of steps then
-/// limits its accuracy. With fewer, noise limits it, and only independent models show that uncertainty.
+/// limits its accuracy. With fewer, noise limits it, so each twin has its own model and its own validation rows.
 const SHARED_MODEL_ROW_COUNT: usize = 50_000;
 const LEARNING_RATE: f32 = 8e-3;
 /// The rollouts' exploration noise at the start of a run, in standard deviations of the logged actions.
@@ -66,12 +66,15 @@ struct Round<'a> {
     should_stop: &'a dyn Fn() -> bool,
 }
 
-fn train_dynamics(twins: &mut [Twin; 2], dataset: &Dataset, fit: Fit, generator: &mut Generator) {
+fn train_dynamics(twins: &mut [Twin; 2], dataset: &Dataset, settings: &Settings, fit: Fit, generator: &mut Generator) {
+    let Dataset { transitions, residuals, .. } = dataset;
+    let is_shared = transitions.count_rows() >= SHARED_MODEL_ROW_COUNT;
     for index in 0..2 {
-        if dataset.transitions.count_rows() >= SHARED_MODEL_ROW_COUNT {
+        if is_shared {
             twins[index].dynamics = twins[1 - index].dynamics.clone();
         }
-        train_residual_network(&mut twins[index].dynamics, &dataset.transitions, &dataset.residuals, fit, generator);
+        let fold = (!is_shared && !settings.is_ablated(Ablation::Validation)).then_some(index);
+        train_residual_network(&mut twins[index].dynamics, transitions, residuals, fold, fit, generator);
     }
 }
 
@@ -86,7 +89,7 @@ impl Night {
             critic: Critic::new(columns, settings, generator),
         });
         let fit = Fit::new(PRETRAINING_ROUND_COUNT * count_round_steps(transitions, settings), LEARNING_RATE);
-        train_dynamics(&mut twins, &dataset, fit, &mut Generator::from_seed(generator.random()));
+        train_dynamics(&mut twins, &dataset, settings, fit, &mut Generator::from_seed(generator.random()));
         let policy = clone_policy(
             transitions,
             columns,
@@ -155,7 +158,8 @@ impl Night {
         let generator = &mut create_generator(site.settings.seed, &purpose, position.index_in_run as u64);
         let learning_rate = LEARNING_RATE * position.get_decay(0.1);
         let step_count = count_round_steps(&self.dataset.transitions, &site.settings);
-        train_dynamics(&mut self.state.twins, &self.dataset, Fit { step_count, learning_rate, should_stop }, generator);
+        let fit = Fit { step_count, learning_rate, should_stop };
+        train_dynamics(&mut self.state.twins, &self.dataset, &site.settings, fit, generator);
     }
 
     fn build_upload(&self, site: &Site, visited_states: Mixture, policy_value: f32) -> Upload<Vec<f32>> {

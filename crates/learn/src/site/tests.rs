@@ -3,7 +3,7 @@
 use pessimist_nn::{Architecture, Mlp};
 use pessimist_task::{Log, LogBuilder, Role, Task};
 
-use super::dynamics::{Trend, create_residual_network};
+use super::dynamics::{Trend, create_residual_network, train_residual_network};
 use super::rollout::{Simulator, Step};
 use super::sample::sample_log;
 use super::saturation::apply_saturations;
@@ -13,7 +13,8 @@ use crate::Settings;
 use crate::estimate::create_behavior_architecture;
 use crate::random::{create_generator, sample_normal};
 use crate::scaling::{Coordinates, Scaling};
-use crate::training::{create_architecture, create_network};
+use crate::statistics::compute_root_mean_square;
+use crate::training::{Fit, create_architecture, create_network, predict_rows};
 
 const DISCOUNT: f32 = 0.9;
 /// The logged policy's weights on the inflow and the level, and its bias.
@@ -105,6 +106,23 @@ fn slopes_match_finite_differences_of_the_return() {
     let expected = (compute_return(0.01) - compute_return(-0.01)) / 0.02;
     let actual = sum_discounted(run_rollout(&log, 0.0).1.slopes.as_slice().iter().copied());
     assert!(expected.abs() > 0.1 && (actual / expected - 1.0).abs() < 0.01, "{actual}, expected {expected}");
+}
+
+#[test]
+fn validation_keeps_a_fit_of_real_residuals_and_discards_one_of_noise() {
+    let ((transitions, columns), generator) =
+        (build_transitions(&generate_log(1000, 0.5, 0.5)), &mut create_generator(0, "model", 0));
+    let real = Trend::fit(&transitions, &columns, &Settings::default(), generator);
+    let [real, mut noise] = [(); 2].map(|()| real.compute_residuals(&transitions, &columns));
+    noise.values.as_mut_slice().fill_with(|| sample_normal(generator));
+    let mut measure_output = |residuals, validation_fold| {
+        let mut network = create_residual_network(&transitions, &[64, 64], generator);
+        train_residual_network(&mut network, &transitions, residuals, validation_fold, Fit::new(1000, 8e-3), generator);
+        compute_root_mean_square(predict_rows(&network, &residuals.features).iterate_rows().map(|row| row[0]))
+    };
+    assert!(measure_output(&real, Some(0)) > 0.5);
+    assert!(measure_output(&noise, None) > 0.3);
+    assert_eq!(measure_output(&noise, Some(0)), 0.0);
 }
 
 #[test]

@@ -115,15 +115,13 @@ impl Fleet {
             let scores: Vec<(String, Scores)> = self.learners.par_iter_mut().enumerate().filter_map(run_site).collect();
             let contributions: Vec<_> =
                 scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
-            let score = self.get_score.map(|get_score| get_score(index_in_run));
-            let check = |_: &Policy| score;
             let input = MergeInput {
                 probes: &probes,
                 contributions: &contributions,
                 step_scale: 1.0,
                 position,
-                check: score.is_some().then_some(&check),
-                is_check_independent: true,
+                check: None,
+                independent_parent_score: self.get_score.map(|get_score| get_score(index_in_run)),
             };
             let candidate = merge(input).unwrap();
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();

@@ -87,7 +87,7 @@ fn a_repeated_merge_gives_the_same_bytes() {
         let probes = fleet.create_probes(3);
         let contributions = [Contribution { site: "a", staleness: 1, scores: &score_upload(&bytes, &probes).unwrap() }];
         let input = MergeInput {
-            is_check_independent: false,
+            independent_parent_score: None,
             probes: &probes,
             contributions: &contributions,
             step_scale: 0.5,
