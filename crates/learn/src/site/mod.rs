@@ -13,6 +13,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod transitions;
+mod whitening;
 
 pub(crate) use influence::complete_roles;
 pub use influence::infer_roles;
