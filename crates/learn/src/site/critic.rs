@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rollout::{Simulator, Step, take_columns};
 use super::targets::{Bootstrap, Targets, compute_targets, count_value_columns};
-use super::transitions::{Columns, Transitions};
-use super::whitening::Whitening;
+use super::transitions::Columns;
 use crate::estimate::create_critic_architecture;
 use crate::random::{Generator, sample_normal};
 use crate::scaling::Scaling;
@@ -23,8 +22,6 @@ use crate::{Ablation, Settings};
 /// The noise on the advantage stream's inputs, in standard deviations. It keeps the critic smooth just outside this
 /// site's states, where the probes from other sites lie.
 const INPUT_JITTER: f32 = 0.04;
-/// The advantage stream's whitening amplifies no direction more than one with this variance.
-const CRITIC_FLOOR: f64 = 0.02;
 /// Slope errors beyond this many typical slopes count linearly.
 const HUBER_LIMIT: f32 = 5.0;
 /// State derivatives are clipped at this multiple of the last round's mean norm.
@@ -36,24 +33,20 @@ pub struct Critic {
     value: ScaledNetwork,
     /// The slopes, then the curvatures.
     advantage: ScaledNetwork,
-    /// Maps observations to the inputs of `advantage`.
-    whitening: Whitening,
     /// The mean norm of the last targets' state derivatives.
     typical_norm: f32,
 }
 
 impl Critic {
-    pub fn new(transitions: &Transitions, columns: &Columns, settings: &Settings, generator: &mut Generator) -> Self {
+    pub fn new(columns: &Columns, settings: &Settings, generator: &mut Generator) -> Self {
         let value = create_architecture(columns.count_state_columns(), &[64, 64], count_value_columns(columns));
         let advantage = create_critic_architecture(columns.observation_count, columns.action_count, settings);
         let (value, advantage) = (ScaledNetwork::new(value, generator), ScaledNetwork::new(advantage, generator));
-        let observations = take_columns(&transitions.inputs, columns.observation_count);
-        let whitening = Whitening::fit(&observations, CRITIC_FLOOR, settings);
-        Self { value, advantage, whitening, typical_norm: f32::INFINITY }
+        Self { value, advantage, typical_norm: f32::INFINITY }
     }
 
     pub fn get_advantage_network(&self) -> Mlp {
-        self.whitening.fold_into(&self.advantage.get_raw_network())
+        self.advantage.get_raw_network()
     }
 
     /// Learns from one batch of rollouts, and returns their targets. `max_norm` bounds the state derivatives.
@@ -126,7 +119,7 @@ impl Critic {
         };
         fit.train_network(
             &mut self.advantage.network,
-            &self.whitening.transform_rows(&observations),
+            &observations,
             &targets.slopes,
             generator,
             |row, output, gradient| {

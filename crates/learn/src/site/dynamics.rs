@@ -9,7 +9,6 @@ use pessimist_nn::{Architecture, Matrix, Mlp};
 use serde::{Deserialize, Serialize};
 
 use super::transitions::{Columns, Successor, Transitions};
-use super::whitening::Whitening;
 use crate::random::Generator;
 use crate::scaling::Scaling;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
@@ -20,6 +19,8 @@ const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 const RIDGE: f64 = 1e-3;
 /// Whitening amplifies no direction of the inputs more than one with this variance.
 const WHITENING_FLOOR: f64 = 0.02;
+/// The floor is at least this divided by the row count, since a small log does not determine the weak directions.
+const SMALL_LOG_FLOOR: f64 = 200.0;
 /// Errors beyond this many standard deviations count linearly. Cliffs are rare, so a low limit would hide them.
 const HUBER_LIMIT: f32 = 5.0;
 /// The weight of the termination loss, whose positive examples are rare.
@@ -34,7 +35,7 @@ pub struct Trend {
     baseline: Mlp,
     pub linear: Mlp,
     /// Maps an input to the networks' features.
-    pub whitening: Whitening,
+    whitening: Mlp,
 }
 
 /// What the trend leaves for the networks to fit.
@@ -67,7 +68,33 @@ impl Trend {
             );
         }
         let linear = fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice());
-        Self { baseline, linear, whitening: Whitening::fit(&transitions.inputs, WHITENING_FLOOR, settings) }
+        Self {
+            baseline,
+            linear,
+            whitening: fit_whitening(
+                &transitions.inputs,
+                if settings.is_ablated(Ablation::Whitening) {
+                    1e6
+                } else {
+                    WHITENING_FLOOR.max(SMALL_LOG_FLOOR / transitions.count_rows() as f64)
+                },
+            ),
+        }
+    }
+
+    /// Returns a network that takes model inputs, from one that takes features.
+    pub fn fold_whitening(&self, network: &Mlp) -> Mlp {
+        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        let weights = Matrix::from_slice(
+            layer.output_width,
+            layer.input_width,
+            &network.get_parameters()[layer.get_weight_range()],
+        );
+        let mut folded = network.clone();
+        // The whitening matrix is symmetric.
+        folded.get_parameters_mut()[layer.get_weight_range()]
+            .copy_from_slice(predict_rows(&self.whitening, &weights).as_slice());
+        folded
     }
 
     pub fn compute_residuals(&self, transitions: &Transitions, columns: &Columns) -> Residuals {
@@ -88,12 +115,26 @@ impl Trend {
         let scaling = Scaling { mean: vec![0.0; reward_column + 1], deviation };
         scaling.normalize_rows(values.as_mut_slice());
         Residuals {
-            features: self.whitening.transform_rows(&transitions.inputs),
+            features: predict_rows(&self.whitening, &transitions.inputs),
             values,
             deviations: scaling.deviation,
             baselines,
         }
     }
+}
+
+/// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
+/// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
+fn fit_whitening(inputs: &Matrix, floor: f64) -> Mlp {
+    let (width, stride) = (inputs.get_column_count(), inputs.get_row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
+    let samples = DMatrix::from_fn(inputs.get_row_count() / stride, width, |row, column| {
+        f64::from(inputs[(row * stride, column)])
+    });
+    let mut spectrum = (samples.transpose() * &samples / samples.nrows() as f64).symmetric_eigen();
+
+    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).sqrt());
+    let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
+    Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
 }
 
 /// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.

@@ -13,7 +13,6 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod transitions;
-mod whitening;
 
 pub(crate) use influence::complete_roles;
 pub use influence::infer_roles;

@@ -86,7 +86,7 @@ impl Night {
         let (columns, transitions) = (&preparation.columns, &dataset.transitions);
         let mut twins = [(); 2].map(|()| Twin {
             dynamics: create_residual_network(transitions, &settings.dynamics_widths, generator),
-            critic: Critic::new(transitions, columns, settings, generator),
+            critic: Critic::new(columns, settings, generator),
         });
         let fit = Fit::new(PRETRAINING_ROUND_COUNT * count_round_steps(transitions, settings), LEARNING_RATE);
         train_dynamics(&mut twins, &dataset, settings, fit, &mut Generator::from_seed(generator.random()));
@@ -202,7 +202,7 @@ impl Night {
                 residuals: &self.dataset.residuals,
                 saturations: &self.dataset.saturations,
                 linear: &preparation.trend.linear,
-                network: &preparation.trend.whitening.fold_into(&twin.dynamics),
+                network: &preparation.trend.fold_whitening(&twin.dynamics),
                 behavior: &preparation.behavior,
                 policy,
                 action_limits: &round.action_limits,
