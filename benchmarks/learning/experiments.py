@@ -67,6 +67,8 @@ PARTS = [
     "reward-baseline",
     "recency",
     "critic-jitter",
+    "curvature-reset",
+    "validation",
 ]
 PART_ABLATIONS = {
     **{f"no-{part}": format_settings(ablations=[part]) for part in PARTS},

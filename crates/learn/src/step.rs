@@ -14,7 +14,7 @@ const REQUIRED_SUPPORT: f32 = 0.1;
 /// Larger fleets require no more support than this one, since they can measure the bias of extrapolated slopes.
 const MAX_SUPPORT_SITE_COUNT: usize = 12;
 /// The return to the data ends this many standard deviations from it, which leaves the policy room for feedback.
-const FALLBACK_TOLERANCE: f32 = 1.5;
+const FALLBACK_TOLERANCE: f32 = 2.5;
 /// The length of a step toward the data, per standard deviation beyond the tolerance.
 const FALLBACK_RATE: f32 = 0.5;
 /// The share of the last step that the next one repeats.
