@@ -70,3 +70,43 @@ edge of the data was the cliff. No fixed margin suited every task:
 
 We chose the third row: it costs our own fleet about 0.6, and keeps the other district task above its operators. Observations
 that saturate have no margin (it cost a battery task all of its gain), and neither do tasks without disturbances.
+
+## Stale curvature
+
+The figures here are costs above the ceiling on 30 sites, from single runs on tuning seeds 0 and 1.
+
+Without the reference check a night converged slowly, and ended about 0.8 behind. We blamed the margin, since removing it
+cured both. Narrowing the margin to what no group of sites has logged seemed to work in a prototype, but not in the real
+implementation (commit 780fe58). The prototype differed only in round 1, where a site knows only its own range and so
+penalizes more. That round's curvature stayed in the critics for tens of rounds, and divided every step.
+
+| Change | Round 4 of 8 | Round 8 of 8 | Round 40 of 40 |
+|---|---|---|---|
+| None, without the check | 24.6 | 18.8 | 4.73, 4.42 |
+| The narrower margin, from round 2 | 24.6 | 18.8 | 4.85, 5.95 |
+| No margin in round 1 | 19.7 | 11.6 | |
+| A new value network in round 2 | 24.9 | 18.6 | |
+| **Curvature outputs reset in each round** | 19.5 | 11.7 | 4.09, 4.17 |
+
+The first row's 8-round figures are those of the second, whose first ten rounds of 40 matched it. With the check, the reset
+changes the final cost by no more than the noise (3.85 and 3.52 against 3.74 and 3.86). Resetting more did not help: the whole
+output layer gave 4.05 and 3.78, and a new network in each round 4.12 and 4.35. Either would also leave a site that stops
+early with nothing to upload.
+
+## Whitened critics, and the rollouts' noise
+
+The hard form peaks in mid-run and then loses about 1. Its slopes depend on small differences between large temperatures, so we
+expected the whitening that helped the dynamics models to help the critics. It did the opposite (commit 350f49a):
+
+| Change | Standard, seeds 0 and 1 | Hard, seed 0 |
+|---|---|---|
+| None | 3.76, 3.38 | 5.89 |
+| Whitened inputs, floor 0.02 | 4.22, 4.19 | 6.29 |
+| Floor 0.003 and half the jitter | 4.45, 4.29 | 6.71 |
+| Rollout noise 0.8 deviations instead of 0.3 | | 7.11 |
+| Noise 0.1 | 3.96, 4.65 | 4.86 |
+| Noise 0.04 | 4.06, 3.87 | 5.21 |
+| Noise 0.12, with correlation 0.7 | 3.87, 3.82 | 6.01 |
+
+Less noise looked like the cure on hard seed 0, but hard seed 1 stayed at 6.0 to 6.3, and the district task fell from 41% of
+its headroom to 25%. The late decline is not explained. The release rule hides it, since the best version is released.

@@ -67,6 +67,25 @@ held-out error of one sensor rose from 0.69 to 0.93 during a night. We expected 
 held-out and training error, to cure both. It closed the gap, but it also flattened the cliffs: district 0% with one model,
 and 44% against 50% with two. So small logs keep independent twins and no decay. Commit 97db1f2 has the rejected code.
 
+## Validation on small logs
+
+Small noisy logs still overfitted, and their policies declined late in a run. A quarter of the steps cured that, but cost small
+heating logs, which have little noise. So each twin now holds out a tenth of a small log, and discards a fit that raises the
+error there. Single runs on tuning seeds, of 40 rounds for the tasks and 20 for heating:
+
+| | 800 steps | 200 steps (heating: 300) | 800 steps, validated |
+|---|---|---|---|
+| `reactor`: headroom, rounds refused | 22%, 16 | 31%, 1 | 32%, 6 |
+| `mill`: headroom of the released and the last policy | 41%, 32% | 43%, 40% | 44%, 44% |
+| `district` | 42% | 37% | 38% |
+| `building` | -22% | -22% | -21% |
+| `mill-small` | -21% | | -21% |
+| Heating, 24 sites at scale 0.1: cost above the ceiling | 4.80, 4.67 | 5.33, 5.07 | 4.82, 4.21 |
+| The same in the hard form | 7.47 | 7.77 | 6.56 |
+
+So overfitting is not what fails on `building` and `mill-small`. On this seed `building` reaches -4% in 20 rounds and -22% in
+40, and neither the margin's trial, the step size nor the step search explains the difference.
+
 ## Roles and echoes
 
 The hard form once scored 130 to 400 under every setting. The return temperature's influence was 0.0038 against a threshold

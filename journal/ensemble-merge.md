@@ -20,7 +20,13 @@ from the distribution. Where no site has logged such states, the policy moves to
 
 We then strengthened that fallback on heating alone, and independent tasks showed the mistake: it erased the policy's
 feedback and held it at the operators' states. On a battery task, rates of 1 and 0.3 gave 1133 and 1226. The fallback now
-has half the rate and stops 1.5 deviations from the data.
+has half the rate, and it stopped 1.5 deviations from the data. That still held the battery at 35% of its headroom, against 63%
+with no fallback. It now stops at 2.5 deviations. Single runs on tuning seeds:
+
+| Deviations | Heating, above the ceiling | Hard form | Battery | District | Tank |
+|---|---|---|---|---|---|
+| 1.5 | 3.85, 3.52 | 6.09 | 37% | 41% | 72% |
+| 2.5 | 3.76, 3.38 | 5.89 | 55% | 41% | 73% |
 
 ## Weights
 
@@ -92,7 +98,9 @@ The power is now a ninth of the site count, between 2.5 and 8. With a quarter of
 With a lower limit of 1.5, a clean fleet of 12 lost 0.3 on the standard form and gained 1.5 on the hard form.
 Four sites then overshot the optimum of a test task (cost 2.0 against 0.9), so the limit is 2.5.
 
-Still open: honest sites are flagged on tasks with few disturbances (5 of 12 on a reservoir task, up to 7 of 24 on Pendulum).
+We took the flags on tasks with few disturbances (5 of 12 on a reservoir task, up to 9 of 24 on Pendulum) for false alarms. Most
+are not. In one run of each, all 5 flagged Pendulum sites and 3 of the 4 reservoir sites had the poor operators, who never
+explore. Their logs cannot show an action's effect, and their slopes are 5 to 10 spreads from their peers'.
 
 ## Extrapolated slopes
 
