@@ -82,13 +82,13 @@ penalizes more. That round's curvature stayed in the critics for tens of rounds,
 
 | Change | Round 4 of 8 | Round 8 of 8 | Round 40 of 40 |
 |---|---|---|---|
-| None, without the check | 24.6 | 18.8 | 4.73, 4.42 |
+| None, without the check | | | 4.73, 4.42 |
 | The narrower margin, from round 2 | 24.6 | 18.8 | 4.85, 5.95 |
 | No margin in round 1 | 19.7 | 11.6 | |
 | A new value network in round 2 | 24.9 | 18.6 | |
 | **Curvature outputs reset in each round** | 19.5 | 11.7 | 4.09, 4.17 |
 
-The first row's 8-round figures are those of the second, whose first ten rounds of 40 matched it. With the check, the reset
+The 8-round runs all had the narrower margin. With the check, the reset
 changes the final cost by no more than the noise (3.85 and 3.52 against 3.74 and 3.86). Resetting more did not help: the whole
 output layer gave 4.05 and 3.78, and a new network in each round 4.12 and 4.35. Either would also leave a site that stops
 early with nothing to upload.
