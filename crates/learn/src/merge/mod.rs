@@ -139,7 +139,7 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
     }
     if probes.parent.header.is_started && probes.settings.method != Method::SingleSite {
         if input.position.is_warmup() && state.is_starting() {
-            start::rank_late_policies(input, &mut model);
+            start::rank_remaining_policies(input, &evidence, &mut model);
         }
         if let Some(policy) = state.margin_trial.update_margin(input, &mut model.header) {
             state.step.restart_from(&policy);

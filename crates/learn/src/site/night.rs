@@ -142,8 +142,9 @@ impl Night {
         if !position.is_warmup() && !visited_states.components.is_empty() {
             self.improve_policy(&round, &mut policy, &visited_states, generator);
         }
-        // A global policy from a run with other widths does not fit this run's upload layout.
-        if policy.get_architecture() == self.state.policy.get_architecture() {
+        // Warm-up uploads keep the imitation policy, which may still be chosen as the start. A global policy from a
+        // run with other widths does not fit this run's upload layout.
+        if !position.is_warmup() && policy.get_architecture() == self.state.policy.get_architecture() {
             self.state.policy = policy;
         }
         self.state.pending_fit = (position.index_in_run + 1 < position.round_count).then_some(position);

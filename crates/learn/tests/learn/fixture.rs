@@ -84,7 +84,9 @@ pub struct Fleet {
     pub state: MergeState,
     /// Each merged version.
     pub models: Vec<GlobalModel>,
-    /// A reference check that gives every policy the score of the round's index.
+    /// Whether the merge may rank policies by their true cost.
+    pub has_check: bool,
+    /// Gives the parent's score from the round's index.
     pub get_score: Option<fn(usize) -> f64>,
 }
 
@@ -93,7 +95,15 @@ impl Fleet {
         let create_learner = |(index, log)| SiteLearner::new(task, log, &settings, &format!("site-{index}")).unwrap();
         let learners = logs.iter().enumerate().map(create_learner).collect();
         let model = GlobalModel::create_initial(task, None, &settings).unwrap();
-        Self { settings, learners, model, state: MergeState::default(), models: Vec::new(), get_score: None }
+        Self {
+            settings,
+            learners,
+            model,
+            state: MergeState::default(),
+            models: Vec::new(),
+            has_check: false,
+            get_score: None,
+        }
     }
 
     pub fn create_probes(&self, round: usize) -> Probes {
@@ -120,7 +130,7 @@ impl Fleet {
                 contributions: &contributions,
                 step_scale: 1.0,
                 position,
-                check: None,
+                check: self.has_check.then_some(&|policy: &Policy| Some(-f64::from(measure_cost(policy)))),
                 independent_parent_score: self.get_score.map(|get_score| get_score(index_in_run)),
             };
             let candidate = merge(input).unwrap();

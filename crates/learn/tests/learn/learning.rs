@@ -58,6 +58,19 @@ fn flipped_and_scaled_critics_are_flagged_and_harmless() {
 }
 
 #[test]
+fn sites_with_false_high_returns_do_not_hide_the_best_starting_policy() {
+    // Only the first site has a good operator, and the last six log their costs as gains.
+    let create_log =
+        |index| generate_log(index, 3000, if index == 0 { 3.0 } else { 7.0 }, [1.0, -1.0][index as usize / 16]);
+    let mut fleet = Fleet::new(&create_task(), &(0..22).map(create_log).collect::<Vec<_>>(), create_settings());
+    fleet.has_check = true;
+    // Of 33 rounds, three are warm-up rounds. The first has no probes, and the second picks the starting policy.
+    fleet.run_night(33, |_, _| ());
+    let [first_cost, second_cost] = [1, 2].map(|index| measure_cost(&fleet.models[index].get_policy()));
+    assert!(first_cost > 30.0 && second_cost < 15.0, "costs {first_cost} and {second_cost}");
+}
+
+#[test]
 fn finite_garbage_from_a_minority_is_harmless() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
     let candidate = fleet.run_night(16, |site, upload| {
