@@ -47,11 +47,12 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 19 | ae95084 | run 10's seeds, 12 campaigns on 14 cores, of which other programs left about 6 | 227 | 29 of 36 | Open 2. Only liveness limits, mostly before the first fault. Every failed history records stalls of the sites |
 | 20 | ae95084 | the same, with a scheduling priority that secured about 13 cores. Run 10 had less CPU for each campaign | 1,044 | 0 of 36 | |
 | 21 | ae95084 | seeds 700 and 701, the nine new scenarios | 18 | 0 of 2 | |
+| 22 | 9e4af86 | 36 x 120, seeds 900 to 935, release build, 12 campaigns that used 15 of 18 shared cores | 1,032 | 2 of 36 | **System bug 5**. Their logs also showed **system bug 6** |
 | Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
 | Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
 | Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
 
-No run found a violation of P1 to P5 in an answer, or lost data. System bug 2 was a wrong answer to the operator.
+No run found a violation of P1 to P5 in an answer, or lost data. System bugs 2, 5 and 6 were wrong answers to the operator.
 
 ## Bugs in the system
 
@@ -89,6 +90,26 @@ two of five replicas cut off, the leader among them, 70ade73 published a new rou
 
 At 0.8 s the leadership changed five times in a minute. At 1.2 s one leader stayed, but its lease never held. Since 8a3d728 the nodes
 lengthen their timeouts on such links, and `stall_links` requires a commit at 1 s.
+
+### 5. A repeated removal gets a final error (seeds 926 and 928; open at 9e4af86)
+
+`nodes remove` exited with "the cluster has no node named", while the status replies show that the node had just left. That
+message is the server's, so the command's own check had still found the member. In both logs the removed replica restarts within about
+a second of the removal. The client repeats a request whose reply is lost, and `remove_replica` answers `conflict` for a name
+that is not a member, although `docs/api.md` says that every call may be repeated. The code is as old as 0c6c197; the kill must fall
+between the commit and the reply, which no earlier campaign hit. The proposed fix is an idempotent `DELETE`.
+
+The test still counted the removed replica as a member, so its audit timed out there, under the label P1. In seed 928 both other old
+voters had been audited by then, and the final checks find no violation in their ledgers. Seed 926 asked the removed replica first, so
+only the checks of single replies apply to it. Neither seed was run again.
+
+### 6. A removed worker joins again (open at 9e4af86)
+
+The logs of bug 5 showed replicas pinging a worker that `wipe_worker` had removed earlier. `is_admitted` accepts any worker
+whose name no voter has, so a removed worker that still runs discards its state and registers under a new ID. The worker was still a member
+at the end of 5 of the 18 campaigns that restart it before its removal (904, 911, 926, 927 and 928), and in none of the other 18. In the other 13
+the test presumably killed it first. No check failed, because none compares the membership with the operator's changes. The proposed fix admits
+a worker only after `nodes add`, as for a voter, and `wipe_worker` should then require that a running worker stays removed.
 
 ## Errors in the test
 
@@ -134,3 +155,6 @@ Each correction was checked by a model that had not written it. None changed a l
 
 A failing `fsync`, a torn sector, and a restore under load. On loopback a kill keeps the page cache, so only the run on
 separate machines tests that acknowledged writes are synced.
+
+That run and the campaigns with large uploads predate the early writeback of uploads, which was therefore only read. `install_file` still syncs the
+file before its rename and the directory after it, and `sync_file_range` without a wait flag does not consume a write error.
