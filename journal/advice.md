@@ -24,3 +24,19 @@ recommends a jump. It starts from the logged setpoint instead, and without one t
 Live advice rebuilds the chain of earlier rows for each new row and calls import's evaluator on it. That costs a pass over
 the history for every row, which is nothing at one row in five minutes. The tests compare live advice, replay and import
 across a gap and the autumn change of the clock.
+
+## The speed of a replay
+
+The scaling benchmark showed `advise` growing from 6.5 to 101 s for ten times the rows, and I looked for a superlinear
+step. There was none: a release build took 8.4 s for 3 million rows and 88 s for 30 million. The earlier figures were one
+run of the `dev` build on a loaded machine. The real defect was 2.8 µs a row. Each row had its own forward pass, which
+allocates a tape and computes a whole panel, and its own CSV writer.
+
+| 3 million rows, on a loaded Zen 5 | Seconds |
+|---|---|
+| One row at a time, 6 cores available | 8.97, 9.23, 8.94 |
+| Batches of 1,024 rows, 1 core (one run) | 4.15 |
+| The same on 6 cores | 1.40, 1.76, 1.64 |
+
+The output is byte for byte the same. Most of the rest is the import, which is serial, and the formatting of floats. A live
+row still costs about 0.3 ms on that machine, since it passes through the whole reader and rebuilds its chain.

@@ -95,8 +95,8 @@ only `check-log` prints. About 70% is the learner.
 
 ## Against the baseline
 
-Wall times of alternating runs at `6da961a`, on an idle 32-core machine with AVX2. [The manual](../docs/performance.md) has the
-policies' costs.
+Wall times of alternating runs at `6da961a`, on an idle 32-core machine with AVX2. The policies' costs were 109.57,
+110.70, 109.71 and 107.53, in the order of the rows.
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -107,6 +107,7 @@ policies' costs.
 
 The changes above saved about a tenth, while the better learner raised a night's CPU time from 2,841 to 3,721 s and doubled
 its first round. Five rounds were expected to reach the baseline's quality and fell just short, so six were not timed.
+At `2fe0fec`, whose learner converges sooner, four rounds tie it and five exceed it: see [the manual](../docs/performance.md).
 
 ## Tried and not kept
 

@@ -54,3 +54,21 @@ tunnel. A real run's straggler policy would not have waited for it. I did not ex
 120 agents on six such machines trained 3 x 900 networks for a few steps a round, against three replicas, with 1,024
 probes. The leader was killed in round 10, after 45 uploads, and restarted 10 s later. The 40 rounds took 419 s, and round
 10 took 12.9 s against a median of 10. All 3,094 uploads were resolved, none as lost. Replicas peaked at 607 MB.
+
+## Refused rounds at 20 MB
+
+The benchmark's 20 MB rounds were refused as `below_previous`, so their latency was not that of a publication. To tell the
+width from the benchmark's short training, I ran `compare --sites 8 --scale 0.2 --rounds 8 --curve-interval 1` at c80fd53:
+
+| Settings | Cost after round 1 | Round 2 | Round 8 | Refused |
+|---|---|---|---|---|
+| Default | 119.8 | 113.3 | 107.1 | none |
+| Default widths, the benchmark's 20 critic steps | 119.8 | refused | 112.4 | round 2 |
+| Critics and policy of 3 x 900, full training | 139.4 | 133.0 | 115.5 | none |
+
+The refusal needs no wide network. A run of a few rounds multiplies its first step by 5, and the benchmark took that step
+along barely trained critics of only four distinct sites. Full training alone was not enough for `wide-critics`, whose
+round 2 was still refused. With `step_size` at a fifth, round 2 publishes in both wide cases, with the same arithmetic.
+
+Wide networks do learn, but a wide policy starts far behind. The probable cause, which I did not isolate, is that local
+policies above 100,000 parameters are not ranked as starting points, which leaves the median of the operators.

@@ -76,3 +76,41 @@ No election happened. Every 20 MB round's merged policy was refused as `below_pr
 
 After each 256 KiB run, `benchmarks/night.py fleet` ran the default night on all 32 cores: 133.8, 145.9 and 129.9 s, each
 with an avoidable cost of 107.17 and no lost upload. The host was contended during the slowest. It was not timed with 64 KiB.
+
+## Writeback during the transfer
+
+In a burst all bodies advance together and end together, so the first fsync came over a second after the first byte, and
+the disk was idle until then. Commit d9aae57 holds the variants that I tried. They alternated with c80fd53 on 8 idle AVX2
+cores, in three runs of two rounds of `burst.py --networks wide-critics`:
+
+| Variant | All acknowledged, s |
+|---|---|
+| c80fd53 | 3.08 (2.71-3.28) |
+| `sync_file_range` after each 2 MiB | 2.75 (2.71-2.80) |
+| That, the body polled in the connection's task, and a 16 KiB read buffer | 2.87 (2.79-2.92) |
+| That, the body polled in the connection's task, and blocks of 512 KiB | 2.66 (2.55-2.83) |
+
+The writeback and the larger blocks were kept. I had blamed the wake-ups on the hand-over of each chunk to a spawned task,
+but polling in place changed nothing by itself on a loaded Zen 5 (4.18 and 4.16 s, against 4.19 and 4.16). `SCHED_IDLE`
+for the scoring threads gave about 3.5 s there. It was not kept, since the sites of a `local` night would starve scoring.
+
+**The gain did not repeat on the next machine**: 2.96 s (2.73-3.01) for c365385, against 2.97 s (2.73-3.14) for c80fd53.
+Flower took 25.8, 14.7 and 14.9 s beside those runs. @JOURNAL@
+
+After the bodies have ended, scoring gets 40% of the cores, so that phase is bound by latency and the disk. Copying to the
+peer during the transfer would shorten it, at the costs listed under Design.
+
+## What the leader holds at 1,000 sites
+
+`heaptrack` at the leader's peak in round 2 of `burst.py --networks default --site-count 1000`, at c80fd53. The heap was
+539 MB of 627 MB resident.
+
+| Allocation | MB | Outcome |
+|---|---|---|
+| Decoded scores, with local policies and state summaries | 303 | Needed by the merge |
+| The merge's supports | 49 | Needed by the merge |
+| Encoded scores for the next leader, meant to be 40 MB | 72 | The encoder's spare capacity was not counted. It is now dropped, and the leader caches none of its own |
+| Read buffers of the sites' connections | 37 | Kept. 16 KiB saved about 35 MB a node, and cost the burst 4% |
+| Read buffers of connections to other nodes | 19 | Bounded by the scoring slots |
+
+On the idle machine the leader's peak fell from 629 MB (627-678) to 569 MB (563-575), and a follower's by about 15 MB.
