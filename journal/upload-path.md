@@ -95,7 +95,8 @@ but polling in place changed nothing by itself on a loaded Zen 5 (4.18 and 4.16 
 for the scoring threads gave about 3.5 s there. It was not kept, since the sites of a `local` night would starve scoring.
 
 **The gain did not repeat on the next machine**: 2.96 s (2.73-3.01) for c365385, against 2.97 s (2.73-3.14) for c80fd53.
-Flower took 25.8, 14.7 and 14.9 s beside those runs. @JOURNAL@
+Flower took 25.8, 14.7 and 14.9 s beside those runs. Nor did it on a third machine, with 3.37 s (2.79-3.55) for 9e4af86
+against 3.41 s (3.32-3.58). The gain is therefore smaller than the spread between runs, if there is one.
 
 After the bodies have ended, scoring gets 40% of the cores, so that phase is bound by latency and the disk. Copying to the
 peer during the transfer would shorten it, at the costs listed under Design.
