@@ -105,12 +105,10 @@ impl Consensus {
     }
 
     /// Removes the replica or worker `name`, after the blob hook has confirmed the copies on the remaining voters.
+    /// A `name` that is not a member is no error, since a caller repeats a removal whose reply it lost.
     pub async fn remove_replica(&self, name: &str) -> Result<(), Error> {
         self.wait_for_read_barrier().await?;
         let mut members = self.get_status().members;
-        if !members.iter().any(|member| member.peer.name == name) {
-            return Err(Error::InvalidRequest(format!("the cluster has no node named {name:?}")));
-        }
         members.retain(|member| member.is_holder() && member.peer.name != name);
         if !members.iter().any(|member| member.is_voter) {
             return Err(Error::InvalidRequest(format!("{name:?} is the only voter and cannot be removed")));

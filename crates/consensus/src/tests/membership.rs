@@ -95,9 +95,7 @@ async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() 
 #[tokio::test]
 async fn unsafe_removals_are_refused() {
     let single = TestCluster::start(1).await;
-    for name in ["node-0", "unknown"] {
-        assert!(matches!(single.get_node(0).remove_replica(name).await, Err(Error::InvalidRequest(_))));
-    }
+    assert!(matches!(single.get_node(0).remove_replica("node-0").await, Err(Error::InvalidRequest(_))));
 
     let mut cluster = TestCluster::start(3).await;
     let order = cluster.sort_by_leadership().await;
@@ -107,6 +105,7 @@ async fn unsafe_removals_are_refused() {
         async |index: usize| cluster.get_node(order[0]).remove_replica(&cluster.configs[index].node.name).await;
     assert!(remove_node(order[1]).await.unwrap_err().to_string().contains("only 1 of the 2 future voters"));
     remove_node(order[2]).await.unwrap();
+    remove_node(order[2]).await.expect("a removal may be repeated");
     cluster.wait_for_complete_membership().await;
 }
 

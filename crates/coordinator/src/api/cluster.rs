@@ -170,7 +170,7 @@ async fn add_node(
 /// Remove a node
 ///
 /// The call returns when every live blob has f+1 verified copies on the remaining nodes, and the node has left. A
-/// name that is not a member gets `conflict`.
+/// name that is not a member counts as removed.
 #[utoipa::path(delete, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn remove_node(
     State(coordinator): CoordinatorState,
