@@ -63,3 +63,24 @@ The test in `crates/experiment/tests/compare.rs` has 16 sites at scale 0.1, four
 the method to beat the best operator by two standard errors, and it failed until e7041f5: at ca9e1e1 the gain was 0.13 with a
 standard error of 0.26. The learner's state weights were changed for small fleets, and the test passes as first written. Seed 7
 therefore counts as a tuning seed.
+
+## Every scenario, with an earlier learner
+
+These scores are from commit d6ea067. They show that each pollution scenario hurts at least one baseline. `pooled` is one
+learner on all sites' rows, with four to eight times a site's steps.
+
+| Task | Seed | ensemble | fedavg | fedora | ensemble-min | ensemble-mean | pooled |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no-poor | 101 | -109.2 |  | -116.2 |  | -113.9 |  |
+| standard | 101 | -109.2 | -120.4 | -118.3 | -119.8 | -117.2 | -115.3 |
+| standard | 102 | -111.3 | -120.8 | -116.9 | -120.3 | -117.9 | -115.0 |
+| standard | 103 | -106.3 | -115.3 | -113.7 | -118.8 | -115.1 | -111.4 |
+| poor-largest | 101 | -109.4 |  | -119.5 |  | -117.3 |  |
+| poor-exploring | 101 | -109.5 |  | -119.5 |  | -114.7 |  |
+| wrong-meter | 101 | -109.4 |  | -139.7 |  | -131.0 |  |
+| byzantine | 101 | -109.0 |  | -123.6 |  | -123.6 |  |
+| low-participation | 101 | -110.0 |  | -119.1 |  | -115.9 |  |
+| slow-best | 101 | -111.3 |  | -113.3 |  | -120.5 |  |
+| hard | 101 | -110.7 | -116.5 | -119.3 |  | -117.4 |  |
+| pendulum | 101 | -147.5 | -148.4 | -149.3 | -155.3 | -150.1 |  |
+| hopper | 101 | 3130.7 | 2369.3 | 2858.4 | 2552.8 | 3063.3 |  |

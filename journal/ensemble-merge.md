@@ -153,3 +153,9 @@ to 19%. A thirtieth of the penalty kept only part of each (2.95 against 2.69, an
 separates a cliff from a habit, so each run now tries without the margin and lets the reference check decide. The district
 task then reached 50% and 35% in two runs, and the reservoir 60%. A site that learns alone makes the same trial, so the
 baseline gained from it too.
+
+## The start under wrong meters
+
+Wrong meters raise a site's logged return, so those sites took all six candidate slots for the first policy. On evaluation seeds
+201 to 203 the night then ended at 111.99, 106.20 and 109.85. After seeing that, we let other sites replace the flagged ones
+during the warm-up, and repeated the scenario: 110.96, 106.60 and 109.53. The cost at round 5 fell by 15 to 18.

@@ -44,7 +44,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--binary", default="target/release/pessimist", help="default: %(default)s")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103], help="default: 101 102 103")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202, 203], help="default: 201 202 203")
     parser.add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/LEARNER/SEED names")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
