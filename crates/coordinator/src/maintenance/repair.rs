@@ -171,7 +171,8 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
         };
         if let Err(error) = repair_copies.await {
             tracing::debug!(%error, "cannot check this node's copies");
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            // The ledger is unreadable while this node starts. A long delay would leave it without the first versions.
+            tokio::time::sleep(Duration::from_millis(50)).await;
             continue;
         }
         let publication =
