@@ -11,7 +11,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use futures::future::join_all;
-use pessimist_consensus::{Config, Consensus, download_ledger};
+use pessimist_consensus::{Config, Consensus, Role, download_ledger};
 use pessimist_ledger::*;
 use support::{create_configs, format_milliseconds, start_node};
 
@@ -195,7 +195,7 @@ async fn main() {
     let backup_path = backup_directory.join("ledger.redb");
     measure_step("backup", download_ledger(&configs[0], &backup_path)).await.unwrap();
 
-    node.admit_replica(configs[1].node.clone()).await.unwrap();
+    node.admit_node(configs[1].node.clone(), Role::Voter).await.unwrap();
     let joined = measure_step("snapshot to a new replica, and its promotion", start_node(&configs[1])).await;
     assert_eq!(joined.read_ledger(audit_ledger).unwrap(), upload_count);
     join_all([node.stop_node(), joined.stop_node()]).await;

@@ -24,7 +24,7 @@ pub struct Peer {
 pub enum Role {
     #[default]
     Voter,
-    /// A permanent Raft learner, which needs no admission.
+    /// A permanent Raft learner.
     Worker,
 }
 

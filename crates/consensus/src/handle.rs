@@ -8,12 +8,12 @@ use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::network::{Call, serve_connections};
+use crate::network::{Call, MembershipChange, serve_connections};
 use crate::node::Node;
 use crate::session::Session;
 use crate::supervisor::supervise_node;
 use crate::types::Proposal;
-use crate::{BlobHook, Config, Error, LedgerView, Peer, Phase, Status};
+use crate::{BlobHook, Config, Error, LedgerView, Peer, Phase, Role, Status};
 
 /// A running node. Clones share it, and it runs until [`Consensus::stop_node`].
 #[derive(Clone)]
@@ -99,23 +99,24 @@ impl Consensus {
         Ok(query(&view))
     }
 
-    /// Allows a replica with a new name or address to join. It then replaces any replica with the same name.
-    pub async fn admit_replica(&self, peer: Peer) -> Result<(), Error> {
-        self.change_membership(Call::Admit(peer)).await
+    /// Allows a node with a new name or address to join. It then replaces any node with the same name.
+    pub async fn admit_node(&self, peer: Peer, role: Role) -> Result<(), Error> {
+        self.wait_for_read_barrier().await?;
+        self.change_membership(MembershipChange::Admit { peer, role }, self.get_status().applied_index).await
     }
 
     /// Removes the replica or worker `name`, after the blob hook has confirmed the copies on the remaining voters.
     /// A `name` that is not a member is no error, since a caller repeats a removal whose reply it lost.
-    pub async fn remove_replica(&self, name: &str) -> Result<(), Error> {
+    pub async fn remove_node(&self, name: &str) -> Result<(), Error> {
         self.wait_for_read_barrier().await?;
-        let mut members = self.get_status().members;
-        members.retain(|member| member.is_holder() && member.peer.name != name);
+        let Status { mut members, applied_index, .. } = self.get_status();
+        members.retain(|member| member.is_holder && member.peer.name != name);
         if !members.iter().any(|member| member.is_voter) {
             return Err(Error::InvalidRequest(format!("{name:?} is the only voter and cannot be removed")));
         }
         let prepare_voters = || self.hook.prepare_voters(self.clone(), members.clone());
         prepare_voters().await.map_err(Error::Unavailable)?;
-        self.change_membership(Call::Remove { name: name.into() }).await?;
+        self.change_membership(MembershipChange::Remove { name: name.into() }, applied_index).await?;
         // Uploads that were committed in between can name the node as a holder. If this fails, as it does on the
         // removed node itself, the leader's periodic repair copies them.
         if let Err(cause) = prepare_voters().await {
@@ -132,8 +133,12 @@ impl Consensus {
         .await
     }
 
-    async fn change_membership(&self, call: Call) -> Result<(), Error> {
-        self.run_in_session(|node, session| async move { session.call_leader(&node, call).await }).await
+    /// Only the operator's client repeats an outdated change, since only it knows that it has not sent a later one.
+    pub(crate) async fn change_membership(&self, change: MembershipChange, origin_index: u64) -> Result<(), Error> {
+        let call = Call::ChangeMembership { change, origin_index };
+        let is_applied: bool =
+            self.run_in_session(|node, session| async move { session.call_leader(&node, call).await }).await?;
+        is_applied.then_some(()).ok_or_else(|| Error::from_unavailable("the membership changed during the request"))
     }
 
     /// Runs on the Raft thread, which owns the connections.

@@ -60,8 +60,8 @@ async fn request_promotion(consensus: &Consensus, session: &Session) -> Result<(
     if config.role == Role::Worker || members.iter().any(|member| member.id == id && member.is_voter) {
         return Ok(());
     }
-    members.retain(|member| member.is_holder() && member.peer.name != config.node.name);
-    members.push(Member { id, peer: config.node.clone(), role: Role::Voter, is_voter: true });
+    members.retain(|member| member.is_holder && member.peer.name != config.node.name);
+    members.push(Member { id, peer: config.node.clone(), role: Role::Voter, is_voter: true, is_holder: true });
     consensus.hook.prepare_voters(consensus.clone(), members).await.map_err(Error::Unavailable)?;
     session.call_leader::<()>(&consensus.node, Call::Promote { id }).await?;
     session.wait_for_read_barrier(&consensus.node).await

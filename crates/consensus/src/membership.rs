@@ -1,7 +1,7 @@
 //! The leader's side of membership changes. Every function is idempotent, because callers retry.
 //!
-//! A replica may join if the membership has a node with its name and Raft address. That is either its own earlier
-//! ID, or a learner that an operator's admission created and that no process answers for.
+//! A node may join if the membership has one with its name, role and Raft address. That is either its own earlier
+//! ID, or the placeholder of an operator's admission.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use openraft::{ChangeMembers, Instant, Precondition, ReadPolicy};
 use pessimist_ledger::NodeId;
 use tokio::sync::MutexGuard;
 
-use crate::network::BarrierReply;
+use crate::network::{BarrierReply, MembershipChange};
 use crate::rules::Barrier;
 use crate::session::Session;
 use crate::types::{LogId, Membership, NodeRecord, generate_id};
@@ -19,11 +19,10 @@ use crate::{Error, Peer, Role};
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn is_admitted(membership: &Membership, record: &NodeRecord) -> bool {
-    let mut namesakes = membership.nodes().map(|(_, other)| other).filter(|other| other.peer.name == record.peer.name);
-    match record.role {
-        Role::Worker => namesakes.all(|other| other.role == Role::Worker),
-        Role::Voter => namesakes.any(|other| other.peer.consensus_address == record.peer.consensus_address),
-    }
+    membership.nodes().any(|(_, other)| {
+        (&other.peer.name, other.role) == (&record.peer.name, record.role)
+            && other.peer.consensus_address == record.peer.consensus_address
+    })
 }
 
 pub async fn commit_barrier(session: &Session, id: NodeId, record: &NodeRecord) -> Result<BarrierReply, Error> {
@@ -129,17 +128,35 @@ pub async fn promote_learner(session: &Session, id: NodeId) -> Result<(), Error>
     replace_voters(editor, voter_ids, BTreeSet::new()).await
 }
 
-pub async fn admit_replica(session: &Session, peer: Peer) -> Result<(), Error> {
+/// Returns false, and changes nothing, if the membership has changed since the caller applied `origin_index`.
+pub async fn change_membership(session: &Session, change: MembershipChange, origin_index: u64) -> Result<bool, Error> {
     let editor = MembershipEditor::new(session).await?;
-    let record = NodeRecord { peer, role: Role::Voter };
+    if editor.log_id.is_some_and(|log_id| log_id.index > origin_index) {
+        return Ok(false);
+    }
+    match change {
+        MembershipChange::Admit { peer, role } => admit_node(editor, peer, role).await?,
+        MembershipChange::Remove { name } => remove_node(editor, &name).await?,
+    }
+    Ok(true)
+}
+
+async fn admit_node(editor: MembershipEditor<'_>, peer: Peer, role: Role) -> Result<(), Error> {
+    let has_other_role =
+        |other: &NodeRecord| other.peer.name == peer.name && other.role != role && !other.is_placeholder;
+    if editor.membership.nodes().any(|(_, other)| has_other_role(other)) {
+        let current_role = if role == Role::Worker { "replica" } else { "worker" };
+        let message = format!("node {:?} is a {current_role}; remove it before you add it in another role", peer.name);
+        return Err(Error::InvalidRequest(message));
+    }
+    let record = NodeRecord { peer, role, is_placeholder: true };
     if is_admitted(&editor.membership, &record) {
         return Ok(());
     }
     editor.add_learner(generate_id(), record).await
 }
 
-pub async fn remove_node(session: &Session, name: &str) -> Result<(), Error> {
-    let editor = MembershipEditor::new(session).await?;
+async fn remove_node(editor: MembershipEditor<'_>, name: &str) -> Result<(), Error> {
     let voter_ids = &editor.get_voter_ids() - &editor.find_ids(name);
     let learner_ids = editor.find_learner_ids(name);
     tracing::info!(name, "removing a node");

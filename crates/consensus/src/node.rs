@@ -60,7 +60,7 @@ impl Node {
     }
 
     pub fn get_record(&self) -> NodeRecord {
-        NodeRecord { peer: self.config.node.clone(), role: self.config.role }
+        NodeRecord { peer: self.config.node.clone(), role: self.config.role, is_placeholder: false }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, (State, u64)> {

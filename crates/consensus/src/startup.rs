@@ -66,8 +66,8 @@ fn decide_bootstrap(config: &Config, poll: &Poll) -> Option<Membership> {
 }
 
 pub fn create_membership(voters: BTreeSet<NodeId>, replicas: BTreeMap<NodeId, Peer>) -> Membership {
-    let records: BTreeMap<_, _> =
-        replicas.into_iter().map(|(id, peer)| (id, NodeRecord { peer, role: Role::Voter })).collect();
+    let create_record = |id, peer| NodeRecord { peer, role: Role::Voter, is_placeholder: !voters.contains(&id) };
+    let records: BTreeMap<_, _> = replicas.into_iter().map(|(id, peer)| (id, create_record(id, peer))).collect();
     Membership::new(vec![voters], records).expect("every voter has a record")
 }
 

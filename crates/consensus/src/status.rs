@@ -32,13 +32,8 @@ pub struct Member {
     pub role: Role,
     /// False for a worker, and for a replica that is admitted or catching up.
     pub is_voter: bool,
-}
-
-impl Member {
-    /// Whether a blob on this node counts as a copy.
-    pub fn is_holder(&self) -> bool {
-        self.is_voter || self.role == Role::Worker
-    }
+    /// Whether a blob on this node counts as a copy: true for a voter, and for a worker that has joined.
+    pub is_holder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

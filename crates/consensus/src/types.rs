@@ -48,6 +48,8 @@ impl fmt::Display for Proposal {
 pub struct NodeRecord {
     pub peer: Peer,
     pub role: Role,
+    /// An operator's admission created the ID. No process answers for it, and the admitted node replaces it.
+    pub is_placeholder: bool,
 }
 
 /// One Raft history. Nodes of different histories exchange no Raft messages.
@@ -73,11 +75,10 @@ pub fn generate_id() -> u64 {
 pub fn list_members(membership: &Membership) -> Vec<Member> {
     let mut members: Vec<_> = membership
         .nodes()
-        .map(|(&id, record)| Member {
-            id,
-            peer: record.peer.clone(),
-            role: record.role,
-            is_voter: membership.voter_ids().any(|voter| voter == id),
+        .map(|(&id, record)| {
+            let is_voter = membership.voter_ids().any(|voter| voter == id);
+            let is_holder = is_voter || record.role == Role::Worker && !record.is_placeholder;
+            Member { id, peer: record.peer.clone(), role: record.role, is_voter, is_holder }
         })
         .collect();
     members.sort_by(|left, right| left.peer.name.cmp(&right.peer.name));

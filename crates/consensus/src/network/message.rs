@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 
 use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
-use crate::{Error, Member, Peer};
+use crate::{Error, Member, Peer, Role};
 
 /// A request, and the Raft address of its sender unless that is a command such as a backup.
 pub type Envelope = (Option<String>, Request);
@@ -47,9 +47,14 @@ pub enum Call {
     Register { id: NodeId, record: NodeRecord },
     /// `()`. Makes a learner a voter, in place of any other with its name.
     Promote { id: NodeId },
-    /// `()`.
-    Admit(Peer),
-    /// `()`.
+    /// `bool`: false if the membership changed after `origin_index`, so that a delayed call cannot undo a later one.
+    ChangeMembership { change: MembershipChange, origin_index: u64 },
+}
+
+/// An operator's change.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum MembershipChange {
+    Admit { peer: Peer, role: Role },
     Remove { name: String },
 }
 

@@ -6,7 +6,7 @@ mod raft_client;
 mod service;
 mod transport;
 
-pub use message::{BarrierReply, Call, NodeBarrier, NodeReport, ProposalResult};
+pub use message::{BarrierReply, Call, MembershipChange, NodeBarrier, NodeReport, ProposalResult};
 pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};
 pub use transport::Transport;

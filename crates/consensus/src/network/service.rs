@@ -136,8 +136,9 @@ async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<
             encode_success(membership::register_node(&session, id, record).await?)
         }
         Call::Promote { id } => encode_success(membership::promote_learner(&session, id).await?),
-        Call::Admit(peer) => encode_success(membership::admit_replica(&session, peer).await?),
-        Call::Remove { name } => encode_success(membership::remove_node(&session, &name).await?),
+        Call::ChangeMembership { change, origin_index } => {
+            encode_success(membership::change_membership(&session, change, origin_index).await?)
+        }
     })
 }
 

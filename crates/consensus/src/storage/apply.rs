@@ -63,9 +63,9 @@ impl LedgerWriter<'_, '_> {
     fn apply_membership(&mut self, membership: &Membership) -> StorageResult<Response> {
         let replicas = list_members(membership).into_iter().map(|member| {
             let role = match member.role {
+                _ if !member.is_holder => NodeRole::Learner,
                 Role::Worker => NodeRole::Worker,
-                Role::Voter if member.is_voter => NodeRole::Voter,
-                Role::Voter => NodeRole::Learner,
+                Role::Voter => NodeRole::Voter,
             };
             Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
         });

@@ -1,6 +1,7 @@
 //! Adding, replacing and removing nodes.
 
 use super::cluster::TestCluster;
+use crate::network::MembershipChange;
 use crate::{Error, Phase, Role};
 
 #[tokio::test]
@@ -12,7 +13,7 @@ async fn replica_joins_after_admission_and_votes_after_the_hook() {
     cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
 
     cluster.hook.is_blocked.send_replace(true);
-    cluster.get_node(1).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+    cluster.get_node(1).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
     let voters = cluster.wait_until("the hook is called", async || cluster.hook.calls.lock().unwrap().pop()).await;
     assert_eq!(voters, ["node-0", "node-1", "node-2", "node-3"]);
     cluster.assert_sites_everywhere(&["site"]).await;
@@ -28,9 +29,7 @@ async fn leader_is_removed_and_stays_out() {
     let mut cluster = TestCluster::start(3).await;
     let order = cluster.sort_by_leadership().await;
     let name = cluster.configs[order[0]].node.name.clone();
-    cluster
-        .wait_until("the removal commits", async || cluster.get_node(order[0]).remove_replica(&name).await.ok())
-        .await;
+    cluster.wait_until("the removal commits", async || cluster.get_node(order[0]).remove_node(&name).await.ok()).await;
     assert!(cluster.hook.calls.lock().unwrap().iter().all(|voters| voters.len() == 2 && !voters.contains(&name)));
     cluster.wait_for_status(order[0], |status| status.phase == Phase::Removed).await;
 
@@ -59,7 +58,7 @@ async fn replica_at_a_new_address_replaces_its_running_namesake() {
     let replaced = cluster.sort_by_leadership().await[0];
     let index = cluster.add_config(Role::Voter);
     cluster.configs[index].node.name = cluster.configs[replaced].node.name.clone();
-    cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+    cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
     cluster.start_node(index);
     cluster.wait_for_status(replaced, |status| status.phase == Phase::Removed).await;
     cluster.stop_node(replaced).await;
@@ -76,11 +75,11 @@ async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() 
     for replaced in [1, 2] {
         let index = cluster.add_config(Role::Voter);
         cluster.wait_until_all_ready().await;
-        cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+        cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
         cluster.start_node(index);
         cluster.wait_for_complete_membership().await;
         cluster.stop_node(replaced).await;
-        cluster.get_node(0).remove_replica(&cluster.configs[replaced].node.name).await.unwrap();
+        cluster.get_node(0).remove_node(&cluster.configs[replaced].node.name).await.unwrap();
     }
     cluster.commit_site(0, "site").await;
     for damage_disk in [TestCluster::roll_back_disk, TestCluster::wipe_disk] {
@@ -95,14 +94,14 @@ async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() 
 #[tokio::test]
 async fn unsafe_removals_are_refused() {
     let single = TestCluster::start(1).await;
-    assert!(matches!(single.get_node(0).remove_replica("node-0").await, Err(Error::InvalidRequest(_))));
+    assert!(matches!(single.get_node(0).remove_node("node-0").await, Err(Error::InvalidRequest(_))));
 
     let mut cluster = TestCluster::start(3).await;
     let order = cluster.sort_by_leadership().await;
     cluster.stop_node(order[2]).await;
     tokio::time::sleep(2 * crate::membership::LIVENESS_TIMEOUT).await;
     let remove_node =
-        async |index: usize| cluster.get_node(order[0]).remove_replica(&cluster.configs[index].node.name).await;
+        async |index: usize| cluster.get_node(order[0]).remove_node(&cluster.configs[index].node.name).await;
     assert!(remove_node(order[1]).await.unwrap_err().to_string().contains("only 1 of the 2 future voters"));
     remove_node(order[2]).await.unwrap();
     remove_node(order[2]).await.expect("a removal may be repeated");
@@ -110,17 +109,61 @@ async fn unsafe_removals_are_refused() {
 }
 
 #[tokio::test]
-async fn worker_joins_by_itself_and_never_votes() {
+async fn worker_is_a_member_only_between_its_admission_and_its_removal() {
     let mut cluster = TestCluster::start(1).await;
     let index = cluster.add_config(Role::Worker);
     cluster.start_node(index);
+    cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
+    cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Worker).await.unwrap();
+    cluster.wait_for_complete_membership().await;
     cluster.commit_site(index, "site").await;
     cluster.stop_node(index).await;
     cluster.wipe_disk(index);
     cluster.start_node(index);
     cluster.wait_for_complete_membership().await;
     cluster.assert_sites_everywhere(&["site"]).await;
+
+    cluster.get_node(0).remove_node("node-1").await.unwrap();
+    cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
     cluster.stop_node(index).await;
-    cluster.get_node(0).remove_replica("node-1").await.unwrap();
+    cluster.wipe_disk(index);
+    cluster.start_node(index);
+    cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
+    assert_eq!(cluster.get_node(0).get_status().members.len(), 1);
+}
+
+#[tokio::test]
+async fn admission_changes_the_role_of_a_placeholder_but_not_of_a_member() {
+    let mut cluster = TestCluster::start(1).await;
+    let index = cluster.add_config(Role::Worker);
+    let (leader, peer) = (cluster.get_node(0).clone(), cluster.configs[index].node.clone());
+    for role in [Role::Voter, Role::Worker] {
+        leader.admit_node(peer.clone(), role).await.unwrap();
+        leader.wait_for_read_barrier().await.unwrap();
+        let member = &leader.get_status().members[1];
+        assert_eq!((member.role, member.is_holder), (role, false));
+    }
+    cluster.start_node(index);
     cluster.wait_for_complete_membership().await;
+    for (index, role, expected) in [(index, Role::Voter, "is a worker"), (0, Role::Worker, "is a replica")] {
+        let error = leader.admit_node(cluster.configs[index].node.clone(), role).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn delayed_membership_change_does_not_undo_a_later_one() {
+    let mut cluster = TestCluster::start(1).await;
+    let index = cluster.add_config(Role::Worker);
+    let (leader, peer) = (cluster.get_node(0).clone(), cluster.configs[index].node.clone());
+    let origin_index = leader.get_status().applied_index;
+    let assert_refused = async |change, expected_member_count| {
+        assert!(matches!(leader.change_membership(change, origin_index).await, Err(Error::Unavailable(_))));
+        leader.wait_for_read_barrier().await.unwrap();
+        assert_eq!(leader.get_status().members.len(), expected_member_count);
+    };
+    leader.admit_node(peer.clone(), Role::Worker).await.unwrap();
+    assert_refused(MembershipChange::Remove { name: peer.name.clone() }, 2).await;
+    leader.remove_node(&peer.name).await.unwrap();
+    assert_refused(MembershipChange::Admit { peer, role: Role::Worker }, 1).await;
 }

@@ -214,7 +214,7 @@ async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
     save_disk_of_running_node(&mut cluster, 0).await;
     for _ in 0..2 {
         let index = cluster.add_config(Role::Voter);
-        cluster.get_node(0).admit_replica(cluster.configs[index].node.clone()).await.unwrap();
+        cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
     }
     cluster.list_all_nodes_as_peers();
     cluster.start_stopped_nodes();

@@ -141,10 +141,9 @@ async fn add_node(
     Json(request): Json<AddNodeRequest>,
 ) -> Result<StatusCode> {
     let peer = Peer { name, api_address: request.api_address, consensus_address: request.raft_address };
-    if !request.worker {
-        coordinator.consensus.admit_replica(peer.clone()).await?;
-    }
-    let has_joined = |member: &Member| member.peer == peer && (member.is_voter || member.role == Role::Worker);
+    let role = if request.worker { Role::Worker } else { Role::Voter };
+    coordinator.consensus.admit_node(peer.clone(), role).await?;
+    let has_joined = |member: &Member| member.peer == peer && member.is_holder;
     let mut status = coordinator.consensus.watch_status();
     let wait_for_commit = async {
         let find_id = |status: &Status| status.members.iter().find(|member| has_joined(member)).map(|member| member.id);
@@ -160,7 +159,8 @@ async fn add_node(
             let Peer { name, api_address, consensus_address } = &peer;
             let message = format!(
                 "node {name} may join, but has not yet; check that it runs, and that its entry in `nodes` has \
-                 api_address {api_address:?} and raft_address {consensus_address:?}"
+                 api_address {api_address:?}, raft_address {consensus_address:?} and worker = {}",
+                request.worker
             );
             Err(Error::new(ErrorCode::Conflict, message))
         }
@@ -177,6 +177,6 @@ async fn remove_node(
     _: OperatorCaller,
     Path(name): Path<String>,
 ) -> Result<StatusCode> {
-    coordinator.consensus.remove_replica(&name).await?;
+    coordinator.consensus.remove_node(&name).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -12,7 +12,7 @@ use pessimist_ledger::{Hash, RejectionReason, Round, RoundStatus, RoundTiming, R
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::tls::create_http_client_builder;
-use pessimist_protocol::wire::{ApiError, PageQuery, RunParameters, encode_upload_header};
+use pessimist_protocol::wire::{AddNodeRequest, ApiError, PageQuery, RunParameters, encode_upload_header};
 use pessimist_protocol::{Client, ClientOptions};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
@@ -130,6 +130,10 @@ impl Cluster {
         fs::write(cluster.directory.path().join("check.sh"), ". ./behavior.sh").unwrap();
         cluster.set_check_behavior("echo 100");
         (0..nodes.len()).for_each(|index| cluster.start_node(index));
+        for node in nodes.iter().filter(|node| node.worker) {
+            let NodeConfig { name, api_address, raft_address, worker } = node.clone();
+            cluster.operator.add_node(&name, &AddNodeRequest { api_address, raft_address, worker }).await.unwrap();
+        }
         for index in 0..nodes.len() {
             cluster.wait_until_ready(index).await;
         }

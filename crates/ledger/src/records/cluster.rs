@@ -62,7 +62,7 @@ pub struct SiteHistory {
 #[serde(rename_all = "snake_case")]
 pub enum NodeRole {
     Voter,
-    /// A replica that is catching up.
+    /// An admitted node that has not joined, or a replica that is catching up.
     Learner,
     /// Stores and scores uploads, and never votes.
     Worker,
