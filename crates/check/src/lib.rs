@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
 use pessimist_plant::{BUILTIN_NAME, Form, ReferenceSimulator, SIMULATOR_VERSION};
-use pessimist_task::{LogFormat, Task, import_log};
+use pessimist_task::{Task, import_reference_log};
 
 use crate::command::ExternalCommand;
 use crate::log_model::LogModel;
@@ -38,8 +38,8 @@ impl ReferenceCheck {
                 Ok(Self { id: format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"), scorer })
             }
             (Some(LOG_BUILTIN_NAME), None) => {
-                let path = task.reference.log.as_ref().context("reference.builtin = \"log\" needs reference.log")?;
-                let (log, _) = import_log(task, &[task_directory.join(path)], &LogFormat::default())?;
+                let log = import_reference_log(task, task_directory)?
+                    .context("reference.builtin = \"log\" needs reference.log")?;
                 let model = Box::new(LogModel::from_log(task, &log)?);
                 Ok(Self { id: model.compute_id(), scorer: Scorer::Log(model) })
             }

@@ -1,12 +1,13 @@
 //! What an experiment learns from and is scored on: a generated fleet or any task directory.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Result;
 use pessimist_check::ReferenceCheck;
 use pessimist_nn::Policy;
 use pessimist_plant::{Evaluator, Fault, Fleet, Quality, ReferenceSimulator, Scenario};
-use pessimist_task::{Log, LogFormat, Segment, Task, import_log, list_log_files};
+use pessimist_site::{SiteLog, list_site_logs};
+use pessimist_task::{Log, Segment, Task, import_log, import_reference_log};
 use rayon::prelude::*;
 
 use crate::held_out::HeldOut;
@@ -29,7 +30,7 @@ enum Source {
         initial_fleet: Fleet,
     },
     Directory {
-        log_paths: Vec<PathBuf>,
+        site_logs: Vec<SiteLog>,
         check: ReferenceCheck,
     },
 }
@@ -52,13 +53,13 @@ impl Benchmark {
 
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let task = Task::load(directory.join("task.toml"))?;
-        let log_paths = list_log_files(&[directory.join("sites")])?;
-        let reference_path = task.reference.log.as_ref().map(|path| directory.join(path));
+        let (site_ids, site_logs) =
+            list_site_logs(directory)?.into_iter().map(|(id, log)| (id.to_string(), log)).unzip();
         Ok(Self {
-            site_ids: log_paths.iter().filter_map(|path| Some(path.file_stem()?.to_string_lossy().into())).collect(),
-            reference_log: reference_path.map(|path| import_file(&task, path)).transpose()?,
+            site_ids,
+            reference_log: import_reference_log(&task, directory)?,
             held_out: HeldOut::from_directory(directory)?,
-            source: Source::Directory { log_paths, check: ReferenceCheck::from_task(&task, directory)? },
+            source: Source::Directory { site_logs, check: ReferenceCheck::from_task(&task, directory)? },
             task,
         })
     }
@@ -68,7 +69,10 @@ impl Benchmark {
             Source::Fleet { initial_fleet, added_logs, .. } => {
                 Ok(added_logs[site_index].iter().fold(initial_fleet.generate_site_log(site_index), append_log))
             }
-            Source::Directory { log_paths, .. } => import_file(&self.task, log_paths[site_index].clone()),
+            Source::Directory { site_logs, .. } => {
+                let SiteLog { path, format } = &site_logs[site_index];
+                Ok(import_log(&self.task, &[path], format)?.0)
+            }
         }
     }
 
@@ -123,10 +127,6 @@ impl Benchmark {
             Source::Directory { .. } => None,
         }
     }
-}
-
-fn import_file(task: &Task, path: PathBuf) -> Result<Log> {
-    Ok(import_log(task, &[path], &LogFormat::default())?.0)
 }
 
 fn append_log(mut log: Log, other: &Log) -> Log {

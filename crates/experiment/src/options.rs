@@ -88,10 +88,9 @@ impl Experiment {
     }
 
     fn parse_settings(&self) -> Result<Settings> {
-        let mut settings: Settings = serde_json::from_str(&self.settings).context("invalid --settings")?;
+        let mut settings = Settings::from_json(&self.settings)?;
         settings.seed = self.fleet.seed;
         settings.method = self.method.or(self.night.pooled.then_some(Method::SingleSite)).unwrap_or(settings.method);
-        settings.validate()?;
         Ok(settings)
     }
 }

@@ -28,18 +28,13 @@ pub(crate) fn find_best_single_site(
     let reference_score = benchmark.held_out.get_ceiling().unwrap_or(best_operator.score);
     let settings = Settings { method: Method::SingleSite, ..settings.clone() };
     let model = GlobalModel::create_initial(&benchmark.task, benchmark.reference_log.as_ref(), &settings)?;
+    // The model holds the task's hash and the reference log's coordinates.
+    let model_hash = blake3::hash(&model.to_bytes()).to_string();
     fs::create_dir_all(cache_directory).with_context(|| format!("cannot create {}", cache_directory.display()))?;
 
     let score_site = |(site_index, id): (usize, &String)| -> Result<HeldOutScores> {
         let log = benchmark.load_site_log(site_index)?;
-        let inputs = (
-            id,
-            &settings,
-            round_count,
-            reference_score,
-            model.to_bytes(),
-            [&log.observations, &log.actions, &log.rewards],
-        );
+        let inputs = (id, &settings, round_count, reference_score, &model_hash, log.compute_hash().to_string());
         let path = cache_directory.join(format!("{}.json", blake3::hash(&serde_json::to_vec(&inputs)?)));
         if path.exists() {
             return serde_json::from_slice(&fs::read(&path)?)

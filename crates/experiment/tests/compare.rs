@@ -1,9 +1,12 @@
 //! Whole nights on small seeded fleets.
 
+use std::fs;
+
 use anyhow::Result;
 use clap::Parser;
 use pessimist_experiment::Experiment;
 use pessimist_plant::{Fleet, FleetSettings};
+use pessimist_task::write_parquet;
 use serde_json::Value;
 
 /// A budget that exercises the code without learning anything.
@@ -52,6 +55,23 @@ fn task_directory_gives_the_same_night_as_the_fleet_in_memory() {
         from_files["episode_scores"],
         run_night(&format!("--sites 4 --scale 0.01 {TINY_NIGHT}"))["episode_scores"]
     );
+}
+
+#[test]
+fn site_config_describes_its_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let fleet = Fleet::new(FleetSettings { site_count: 2, scale: 0.01, ..FleetSettings::default() }).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+    let arguments = format!("{} --no-check {TINY_NIGHT}", directory.path().display());
+    let expected = run_night(&arguments)["episode_scores"].clone();
+
+    // The site logs costs instead of rewards.
+    let (mut log, path) = (fleet.generate_site_log(0), directory.path().join("sites").join(&fleet.sites[0].id));
+    log.rewards.iter_mut().for_each(|reward| *reward = -*reward);
+    write_parquet(&fleet.create_task(), &log, &path.with_extension("parquet")).unwrap();
+    assert_ne!(run_night(&arguments)["episode_scores"], expected);
+    fs::write(path.with_extension("toml"), "format.columns.reward.scale = -1").unwrap();
+    assert_eq!(run_night(&arguments)["episode_scores"], expected);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-/// How the coordinator combines the uploads. All but the first are baselines.
+/// How the coordinator combines the uploads. All but the first are baselines: they learn worse policies, so select one
+/// only to compare with it. `journal/baseline-tuning.md` has their figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
@@ -124,8 +125,9 @@ pub struct Settings {
     /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
-    /// Parts of the method to turn off, in order to measure them. Each helps on some task, so leave this
-    /// empty otherwise. `journal/ensemble-merge.md` and `journal/dynamics-model.md` have the figures.
+    /// Parts of the method to turn off, in order to measure them. Each helps on some task, so leave this empty
+    /// otherwise. `journal/ensemble-merge.md`, `journal/dynamics-model.md` and `journal/critic-targets.md` have the
+    /// figures.
     pub ablations: Vec<Ablation>,
 }
 
@@ -155,6 +157,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Parses and validates a JSON object. Absent keys keep their defaults.
+    pub fn from_json(json: &str) -> Result<Self, Error> {
+        let settings: Self = serde_json::from_str(json).map_err(|error| Error::InvalidSettings(error.to_string()))?;
+        settings.validate()?;
+        Ok(settings)
+    }
+
     pub(crate) fn is_ablated(&self, part: Ablation) -> bool {
         self.ablations.contains(&part)
     }

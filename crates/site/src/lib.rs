@@ -9,9 +9,11 @@ mod config;
 mod heartbeat;
 mod history;
 pub mod progress;
+mod site_logs;
 pub mod state;
 mod storage;
 mod trainer;
 
 pub use agent::{create_client, run_agent};
 pub use config::SiteConfig;
+pub use site_logs::{SiteLog, list_site_logs};

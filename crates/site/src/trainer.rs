@@ -172,7 +172,5 @@ fn parse_spec(spec: &RunSpec) -> anyhow::Result<(Task, Settings)> {
     if task.compute_hash() != spec.task_hash.to_string() {
         return Err(anyhow!("this agent computes task hash {}, the cluster {}", task.compute_hash(), spec.task_hash));
     }
-    let settings: Settings = serde_json::from_str(&spec.learner_settings)?;
-    settings.validate()?;
-    Ok((task, settings))
+    Ok((task, Settings::from_json(&spec.learner_settings)?))
 }

@@ -35,6 +35,12 @@ pub fn import_log(
     Err(error)
 }
 
+/// Reads the task's public reference log, if it has one. Its columns have the task's names and units.
+pub fn import_reference_log(task: &Task, task_directory: &Path) -> Result<Option<Log>, ImportError> {
+    let Some(path) = &task.reference.log else { return Ok(None) };
+    Ok(Some(import_log(task, &[task_directory.join(path)], &LogFormat::default())?.0))
+}
+
 /// Runs the stages that import and advice share. The files must have what the fields that `is_result` selects need.
 pub(crate) fn read_derived_rows(
     files: &[PathBuf],
@@ -54,7 +60,7 @@ pub(crate) fn read_derived_rows(
 }
 
 /// Replaces each directory in `paths` by the log files under it, sorted by name. Hidden entries are left out.
-pub fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, ImportError> {
+pub(crate) fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, ImportError> {
     let mut files = Vec::new();
     for path in paths.iter().map(AsRef::as_ref) {
         if !path.is_dir() {

@@ -27,7 +27,7 @@ mod write;
 pub use advice::{Advice, Advisor, Coverage, Limits, PolicyFunction, Recommendation};
 pub use error::{ImportError, ImportErrorKind};
 pub use format::LogFormat;
-pub use import::{import_log, list_log_files};
+pub use import::{import_log, import_reference_log};
 pub use log::{Log, LogBuilder, Segment};
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};
 pub use task::{Columns, Reference, Reward, Role, Task, TaskError, Variable, read_text_file};

@@ -54,6 +54,20 @@ impl Log {
         self.segments.iter().map(|segment| segment.get_transition_rows().len()).sum()
     }
 
+    /// Returns the BLAKE3 hash of the values and the segments. The names of the series do not affect it.
+    pub fn compute_hash(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        for Segment { series_index, start_microseconds, end_row, is_terminal, .. } in &self.segments {
+            let fields = [*series_index as i64, *start_microseconds, *end_row as i64, i64::from(*is_terminal)];
+            hasher.update(fields.map(i64::to_le_bytes).as_flattened());
+        }
+        for values in [&self.observations, &self.actions, &self.rewards].into_iter().flat_map(|all| all.chunks(16_384))
+        {
+            hasher.update(values.iter().map(|value| value.to_le_bytes()).collect::<Vec<_>>().as_flattened());
+        }
+        hasher.finalize()
+    }
+
     #[inline]
     pub fn get_observation(&self, row: usize) -> &[f32] {
         &self.observations[row * self.observation_count..][..self.observation_count]

@@ -124,10 +124,10 @@ fn an_empty_log_and_another_task_are_refused() {
 
 #[test]
 fn settings_parse_from_partial_json_and_name_an_invalid_value() {
-    let settings: Settings = serde_json::from_str(r#"{"method": "ensemble-min"}"#).unwrap();
+    let settings = Settings::from_json(r#"{"method": "ensemble-min"}"#).unwrap();
     assert_eq!(settings, Settings { method: Method::EnsembleMin, ..Settings::default() });
     assert_eq!(Method::SingleSite.to_string().parse(), Ok(Method::SingleSite));
-    assert!(serde_json::from_str::<Settings>(r#"{"probes": 1}"#).is_err());
-    let error = Settings { probe_count: 0, ..Settings::default() }.validate().unwrap_err();
+    assert!(Settings::from_json(r#"{"probes": 1}"#).is_err());
+    let error = Settings::from_json(r#"{"probe_count": 0}"#).unwrap_err();
     assert!(error.to_string().contains("probe_count"));
 }

@@ -10,12 +10,12 @@ use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_ledger::SiteId;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
-use pessimist_site::SiteConfig;
+use pessimist_site::{SiteConfig, SiteLog};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::supervisor::{ProcessKind, ProcessSpec};
-use super::task_directory::{TaskDirectory, load_log_format};
+use super::task_directory::TaskDirectory;
 
 /// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
@@ -53,7 +53,7 @@ impl Layout {
         let operator_directory = writer.state_directory.join("operator");
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
-        let sites = task_directory.site_logs.par_iter().map(|(site, log_path)| writer.write_site(site, log_path));
+        let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let sites = sites.collect::<Result<_>>()?;
         Ok(Self { operator_credentials, replicas, sites, log_directory: writer.log_directory, _lock: lock })
     }
@@ -100,12 +100,12 @@ impl LayoutWriter<'_> {
         Ok(ProcessSpec { kind, config_path, log_path: self.log_directory.join(format!("{}.log", node.name)) })
     }
 
-    fn write_site(&self, site: &SiteId, site_log_path: &Path) -> Result<ProcessSpec> {
+    fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<ProcessSpec> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         let credentials_directory = directory.join("credentials");
         self.issue_credentials(&credentials_directory, Role::Site, site.as_str())?;
-        let mut config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log_path.to_owned()]);
-        config.format = load_log_format(site_log_path)?;
+        let mut config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log.path.clone()]);
+        config.format = site_log.format.clone();
         let config_path = directory.join("site.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
         let log_path = get_agent_log_path(&self.log_directory, site);

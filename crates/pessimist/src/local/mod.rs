@@ -9,7 +9,7 @@ mod task_directory;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use pessimist_learn::{Method, Settings};
 use pessimist_plant::{Fleet, FleetSettings};
 
@@ -60,11 +60,9 @@ pub struct LocalArguments {
 
 impl LocalArguments {
     fn parse_settings(&self) -> Result<Settings> {
-        let mut settings: Settings =
-            serde_json::from_str(self.settings.as_deref().unwrap_or("{}")).context("invalid --settings")?;
+        let mut settings = Settings::from_json(self.settings.as_deref().unwrap_or("{}"))?;
         settings.method = self.method.unwrap_or(settings.method);
         settings.seed = self.seed.unwrap_or(settings.seed);
-        settings.validate()?;
         Ok(settings)
     }
 }

@@ -14,11 +14,11 @@ pub use limits::Limits;
 use rayon::prelude::*;
 
 use crate::align::AlignedRows;
-use crate::import::read_derived_rows;
+use crate::import::{list_log_files, read_derived_rows};
 use crate::report::convert_timestamp;
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Slot, Table};
-use crate::{ImportError, ImportErrorKind, LogFormat, Task, list_log_files};
+use crate::{ImportError, ImportErrorKind, LogFormat, Task};
 
 /// A network's kernels cost as much for one row as for a full panel of rows.
 const BATCH_ROW_COUNT: usize = 1024;
