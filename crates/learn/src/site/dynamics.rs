@@ -179,7 +179,65 @@ pub fn count_round_steps(transitions: &Transitions, settings: &Settings) -> usiz
     settings.dynamics_step_count.min((transitions.count_rows() / 16).max(100))
 }
 
-/// With a `validation_fold`, that fold's rows are held out, and a fit that raises their error is discarded.
+/// A residual network's loss on a site's transitions.
+struct Loss<'a> {
+    transitions: &'a Transitions,
+    residuals: &'a Residuals,
+    reward_column: usize,
+    reward_weight: f32,
+    has_terminals: bool,
+}
+
+impl<'a> Loss<'a> {
+    fn new(transitions: &'a Transitions, residuals: &'a Residuals) -> Self {
+        let reward_column = residuals.values.get_column_count() - 1;
+        // The reward gets a third of the loss however many observations there are.
+        let reward_weight = 0.5 * reward_column.max(2) as f32;
+        Self {
+            transitions,
+            residuals,
+            reward_column,
+            reward_weight,
+            has_terminals: transitions.get_terminal_rate() > 0.0,
+        }
+    }
+
+    fn write_errors(&self, row: usize, output: &[f32], errors: &mut [f32]) {
+        for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.values.get_row(row)) {
+            *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
+        }
+        if self.has_terminals {
+            let is_terminal = self.transitions.successors[row] == Successor::Terminal;
+            let probability = compute_terminal_probability(output[self.reward_column + 1]);
+            errors[self.reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
+            if is_terminal {
+                errors[..self.reward_column].fill(0.0);
+            }
+        }
+    }
+
+    fn write_gradient(&self, row: usize, output: &[f32], gradient: &mut [f32]) {
+        self.write_errors(row, output, gradient);
+        gradient[self.reward_column] *= self.reward_weight;
+    }
+
+    /// Returns the mean loss of each of `networks` on `rows`.
+    fn evaluate_networks(&self, networks: [&Mlp; 2], rows: &[usize]) -> [f32; 2] {
+        let features = &self.residuals.features;
+        let features =
+            Matrix::from_fn(rows.len(), features.get_column_count(), |index, column| features[(rows[index], column)]);
+        networks.map(|network| {
+            let mut errors = vec![0.0; self.reward_column + 2];
+            compute_mean(rows.iter().zip(predict_rows(network, &features).iterate_rows()).map(|(&row, output)| {
+                self.write_errors(row, output, &mut errors);
+                errors[self.reward_column] *= self.reward_weight.sqrt();
+                errors.iter().map(|error| error * error).sum()
+            }))
+        })
+    }
+}
+
+/// With a `validation_fold`, that fold's rows are held out, and a fit that raises their loss is discarded.
 pub fn train_residual_network(
     network: &mut Mlp,
     transitions: &Transitions,
@@ -188,46 +246,18 @@ pub fn train_residual_network(
     fit: Fit,
     generator: &mut Generator,
 ) {
-    let reward_column = residuals.values.get_column_count() - 1;
-    // The reward gets a third of the loss however many observations there are.
-    let reward_weight = 0.5 * reward_column.max(2) as f32;
-    let has_terminals = transitions.get_terminal_rate() > 0.0;
-    let write_errors = |row, output: &[f32], errors: &mut [f32]| {
-        for ((error, output), target) in errors.iter_mut().zip(output).zip(residuals.values.get_row(row)) {
-            *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
-        }
-        if has_terminals {
-            let is_terminal = transitions.successors[row] == Successor::Terminal;
-            let probability = compute_terminal_probability(output[reward_column + 1]);
-            errors[reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
-            if is_terminal {
-                errors[..reward_column].fill(0.0);
-            }
-        }
-    };
+    let loss = Loss::new(transitions, residuals);
     // Folds count from the end, so that a log of a few rows holds none out.
     let is_held_out = |row: usize| validation_fold == Some(FOLD_COUNT - 1 - row / BLOCK_ROW_COUNT % FOLD_COUNT);
-    let previous_network = network.clone();
+    let previous_network = validation_fold.map(|_| network.clone());
     fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
-        if is_held_out(row) {
-            return gradient.fill(0.0);
-        }
-        write_errors(row, output, gradient);
-        gradient[reward_column] *= reward_weight;
+        if is_held_out(row) { gradient.fill(0.0) } else { loss.write_gradient(row, output, gradient) }
     });
-
-    let rows: Vec<usize> = (0..transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
-    let width = residuals.features.get_column_count();
-    let features = Matrix::from_fn(rows.len(), width, |index, column| residuals.features[(rows[index], column)]);
-    let measure_loss = |network: &Mlp| {
-        let mut errors = vec![0.0; reward_column + 2];
-        compute_mean(rows.iter().zip(predict_rows(network, &features).iterate_rows()).map(|(&row, output)| {
-            write_errors(row, output, &mut errors);
-            errors[reward_column] *= reward_weight.sqrt();
-            errors.iter().map(|error| error * error).sum()
-        }))
-    };
-    if measure_loss(network) > measure_loss(&previous_network) {
-        *network = previous_network;
+    if let Some(previous_network) = previous_network {
+        let rows: Vec<usize> = (0..transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
+        let [current_loss, previous_loss] = loss.evaluate_networks([network, &previous_network], &rows);
+        if current_loss > previous_loss {
+            *network = previous_network;
+        }
     }
 }
