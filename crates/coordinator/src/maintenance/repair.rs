@@ -171,10 +171,8 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
         };
         if let Err(error) = repair_copies.await {
             tracing::debug!(%error, "cannot check this node's copies");
-            // The ledger is unreadable while this node starts. A long delay would leave it without the first versions.
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            continue;
         }
+        // This also returns as soon as the ledger of a starting node is readable and has a version.
         let publication =
             coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.latest_version != latest_version));
         tokio::time::timeout(REPAIR_INTERVAL, publication).await.ok();
