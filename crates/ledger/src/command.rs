@@ -164,6 +164,10 @@ pub enum Command {
         revision: u64,
         command: Box<Command>,
     },
+    /// During a restore, records that no node has the model `hash`, so that a site can supply it again.
+    ForgetModel {
+        hash: Hash,
+    },
 }
 
 /// A value that operators overwrite.

@@ -41,6 +41,8 @@ async fn release_version(
     Json(request): Json<ReleaseRequest>,
 ) -> Result<Json<Release>> {
     let ReleaseRequest { release, version } = request;
+    // After a restore, the ledger can name an earlier model that no node has.
+    coordinator.load_version_blob(coordinator.get_version(version)?.manifest.model_hash).await?;
     Ok(Json(propose_for!(Release, coordinator, Command::ReleaseVersion { release, version, now_ms: get_now_ms() })))
 }
 

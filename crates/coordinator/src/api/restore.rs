@@ -5,7 +5,6 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteHistory, Version};
-use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList};
 use utoipa_axum::routes;
 
@@ -79,7 +78,10 @@ async fn restore_model(
     body: Body,
 ) -> Result<StatusCode> {
     let manifest = coordinator.get_version(version)?.manifest;
-    if coordinator.read_ledger(|ledger| ledger.get_blob(manifest.model_hash))?.is_some() {
+    // The restored ledger can name a model whose only copies were on the lost disks.
+    if coordinator.read_ledger(|ledger| ledger.get_blob(manifest.model_hash))?.is_some()
+        && coordinator.load_version_blob(manifest.model_hash).await.is_ok()
+    {
         return Ok(StatusCode::NO_CONTENT);
     }
     require_restore(&coordinator)?;
@@ -104,6 +106,5 @@ async fn finish_restore(
     _: OperatorCaller,
     Json(request): Json<FinishRestoreRequest>,
 ) -> Result<StatusCode> {
-    let command = Command::FinishRestore { force: request.force, now_ms: get_now_ms() };
-    coordinator.propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+    coordinator.finish_restore(request.force).await.map(|()| StatusCode::NO_CONTENT)
 }

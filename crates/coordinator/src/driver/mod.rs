@@ -118,6 +118,9 @@ impl Driver {
                     Ok(None)
                 }
                 Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await.map(Some),
+                Action::Propose(Command::FinishRestore { force, .. }) => {
+                    coordinator.finish_restore(force).await.map(|()| None)
+                }
                 Action::Propose(command) => Ok(Some(command)),
                 Action::CreateInitialVersion { run } => self.create_initial_version(run).await.map(Some),
                 Action::ScoreBaselines { run, previous, best } => {

@@ -3,6 +3,7 @@
 mod membership;
 mod renewal;
 mod repair;
+mod restore;
 mod retention;
 
 pub use membership::{MembershipHook, serve_membership_requests};

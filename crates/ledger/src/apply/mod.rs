@@ -111,6 +111,7 @@ impl Ledger<'_> {
             Command::AdoptVersion { manifest, model } => {
                 return self.adopt_version(manifest, model).map(Response::Version);
             }
+            Command::ForgetModel { hash } => self.forget_model(hash)?,
             Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
             Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
             Command::IfUnchanged { subject, revision, command } => {

@@ -5,10 +5,10 @@
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::tables::SITES;
+use crate::tables::{SITES, get_blob_table};
 use crate::{
-    Blob, BlobKind, CommandError, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory, SiteId, SiteStatus,
-    StoreResult, Version, VersionKind,
+    Blob, BlobKind, CommandError, Hash, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory, SiteId,
+    SiteStatus, StoreResult, Version, VersionKind,
 };
 
 /// A lower bound on the duration of a round, which needs four durable commits, a merge and a reference check.
@@ -110,6 +110,30 @@ impl Ledger<'_> {
             }
         }
         Ok(version)
+    }
+
+    /// If `hash` was the best version's model, the current policy's newest version with a model becomes the best. The
+    /// gate kept that version close to the best one before it.
+    pub(super) fn forget_model(&mut self, hash: Hash) -> Outcome<()> {
+        require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
+        get_blob_table(BlobKind::Model).delete(self.store, &hash)?;
+        if let Some(best) = self.state.best_version
+            && !self.has_model(best)?
+        {
+            self.state.best_version = self.find_newest_version_with_model()?;
+        }
+        Ok(())
+    }
+
+    fn find_newest_version_with_model(&self) -> Outcome<Option<u64>> {
+        let mut next_version = self.state.latest_version;
+        while let Some(version) = next_version.filter(|&version| version >= self.state.first_policy_version) {
+            if self.has_model(version)? {
+                return Ok(Some(version));
+            }
+            next_version = get_existing_version(self.store, version)?.manifest.parent_version;
+        }
+        Ok(None)
     }
 
     pub(super) fn finish_restore(&mut self, force: bool, now_ms: u64) -> Outcome<()> {

@@ -81,6 +81,30 @@ fn forced_restore_skips_every_number_that_a_silent_site_can_have_seen() {
 }
 
 #[test]
+fn forgotten_model_is_supplied_again_or_replaced_by_the_newest_one_that_survives() {
+    let (_, mut ledger) = restore_backup();
+    let adoption = create_adoption(&ledger, 3, true);
+    let forget = Command::ForgetModel { hash: ledger.store.get_version(3).unwrap().unwrap().manifest.model_hash };
+    ledger.assert_outdated(forget.clone());
+    let now_ms = ledger.now_ms;
+    for command in [Command::StartEpoch { epoch: 7, now_ms }, create_report(0), create_report(1), forget] {
+        ledger.apply_valid(command);
+    }
+    let finish = Command::FinishRestore { force: false, now_ms };
+    assert!(matches!(ledger.apply_invalid(finish.clone()), CommandError::RestoreIncomplete(_)));
+
+    let mut supplied = ledger.clone();
+    supplied.apply_valid(adoption);
+    supplied.apply_valid(finish);
+    assert_eq!(supplied.get_state().best_version, Some(3));
+    assert_eq!(publish_next_version(&mut supplied), (4, 4));
+
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+    assert_eq!(ledger.store.get_latest_version().unwrap().unwrap().manifest.score, 102.0);
+    assert!(publish_next_version(&mut ledger).0 > 4);
+}
+
+#[test]
 fn forced_restore_continues_from_the_best_model_that_survives() {
     let (mut ledger, lost) = restore_backup();
     for command in
