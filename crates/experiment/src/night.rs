@@ -21,6 +21,8 @@ use crate::benchmark::Benchmark;
 use crate::tampering::{falsify_upload, replace_critics_with_noise};
 
 /// How a night is run, apart from the learner's settings.
+// The switches are controls. Each shows what one input contributes, and is off because it makes the policy worse.
+// Turn one on only to measure that input again. See `journal/experiment-controls.md`.
 #[derive(clap::Args)]
 pub(crate) struct NightOptions {
     /// Number of rounds in a night
@@ -226,13 +228,13 @@ impl<'a> Coordinator<'a> {
                 scores,
             })
             .collect();
-        let check = |policy: &Policy| self.score_policy(benchmark, policy).ok();
+        let score_candidate = |policy: &Policy| self.score_policy(benchmark, policy).ok();
         let candidate = merge(MergeInput {
             probes: &probes,
             contributions: &contributions,
             step_scale: step_scale as f32,
             position,
-            check: (!self.options.no_check).then_some(&check),
+            check: (!self.options.no_check).then_some(&score_candidate),
             independent_parent_score: (!self.options.no_check && benchmark.is_check_independent())
                 .then_some(parent_score),
         })?;

@@ -1,4 +1,4 @@
-//! Deliberate changes to uploads: a Byzantine site's lies, and the ablation that destroys the critics.
+//! Deliberate changes to uploads: a Byzantine site's falsifications, and the ablation that destroys the critics.
 
 use anyhow::Result;
 use pessimist_nn::TensorMap;

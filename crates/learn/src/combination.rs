@@ -10,7 +10,7 @@ const CROSS_ACTION_WEIGHT: f32 = 0.3;
 const OUTLIER_LIMIT: f32 = 3.0;
 /// Shrinks the regression of slopes on offsets where the sites' offsets, in standard deviations, vary less than this.
 const OFFSET_VARIANCE_FLOOR: f32 = 0.3;
-/// The state distance at which the critics have half of their say.
+/// The state distance at which the critics have half of their weight.
 const UNFAMILIAR_DISTANCE: f32 = 6.0;
 
 /// One site's twin critics as part of an ensemble.
@@ -108,7 +108,7 @@ fn average_estimates(weighted: &[(&Estimate, f32)], get_value: impl Fn(&Estimate
     compute_weighted_mean(weighted.iter().map(|&(estimate, weight)| (get_value(estimate), weight)))
 }
 
-/// A model flattens a cliff that lies beyond its data, so its slope points too far away from that data. At the edge of
+/// A model flattens a discontinuity that lies beyond its data, so its slope points too far away from that data. At the edge of
 /// the fleet's logs all sites err in one direction, and a mean does not remove that. This regresses the slopes on the
 /// sites' offsets, and returns the change from their mean offset to none. It only ever points toward the data.
 fn estimate_extrapolation_bias(weighted: &[(&Estimate, f32)], median: f32, spread: f32) -> f32 {

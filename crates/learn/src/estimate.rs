@@ -1,4 +1,4 @@
-//! What one site's networks say about one action at one state.
+//! One site's estimate for one action at one state.
 
 use pessimist_nn::{Architecture, Matrix, Mlp, Precision, Tape};
 use serde::{Deserialize, Serialize};

@@ -65,10 +65,10 @@ impl Scaling {
 
     /// Returns each variable's normalized minimum and maximum.
     pub fn normalize_limits(&self, variables: &[Variable]) -> Vec<[f32; 2]> {
-        let normalize = |(column, variable): (usize, &Variable)| {
+        let normalize_limits = |(column, variable): (usize, &Variable)| {
             [variable.min, variable.max].map(|raw| self.normalize_value(column, raw))
         };
-        variables.iter().enumerate().map(normalize).collect()
+        variables.iter().enumerate().map(normalize_limits).collect()
     }
 
     pub fn normalize_matrix(&self, raw: &Matrix) -> Matrix {

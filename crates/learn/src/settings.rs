@@ -169,14 +169,14 @@ impl Settings {
     }
 
     pub fn validate(&self) -> Result<(), Error> {
-        let refuse = |message| Err(Error::InvalidSettings(message));
+        let refuse_settings = |message| Err(Error::InvalidSettings(message));
         for (name, widths) in [
             ("policy_widths", &self.policy_widths),
             ("critic_widths", &self.critic_widths),
             ("dynamics_widths", &self.dynamics_widths),
         ] {
             if widths.is_empty() || widths.len() > 8 || widths.iter().any(|width| !(1..=2048).contains(width)) {
-                return refuse(format!("{name} must hold 1 to 8 widths between 1 and 2048, not {widths:?}"));
+                return refuse_settings(format!("{name} must hold 1 to 8 widths between 1 and 2048, not {widths:?}"));
             }
         }
         for (name, value, range) in [
@@ -189,7 +189,11 @@ impl Settings {
             ("probe_count", self.probe_count, 16..=65_536),
         ] {
             if !range.contains(&value) {
-                return refuse(format!("{name} must be between {} and {}, not {value}", range.start(), range.end()));
+                return refuse_settings(format!(
+                    "{name} must be between {} and {}, not {value}",
+                    range.start(),
+                    range.end()
+                ));
             }
         }
         for (name, value) in [
@@ -199,11 +203,11 @@ impl Settings {
             ("value_temperature", self.value_temperature),
         ] {
             if !(0.0..=100.0).contains(&value) {
-                return refuse(format!("{name} must be between 0 and 100, not {value}"));
+                return refuse_settings(format!("{name} must be between 0 and 100, not {value}"));
             }
         }
         if !(1.0..=1000.0).contains(&self.horizon_factor) {
-            return refuse(format!("horizon_factor must be between 1 and 1000, not {}", self.horizon_factor));
+            return refuse_settings(format!("horizon_factor must be between 1 and 1000, not {}", self.horizon_factor));
         }
         Ok(())
     }

@@ -44,7 +44,6 @@ pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix
 pub struct Fit<'a> {
     pub step_count: usize,
     pub learning_rate: f32,
-
     pub should_stop: &'a dyn Fn() -> bool,
 }
 

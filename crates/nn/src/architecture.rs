@@ -74,16 +74,16 @@ impl Architecture {
 
     /// Checks the limits on depth and width. `input_width` may be 0, which gives a learned constant.
     pub fn validate_limits(&self) -> Result<(), Error> {
-        let refuse = |message| Err(Error::InvalidNetwork(message));
+        let refuse_network = |message| Err(Error::InvalidNetwork(message));
         let depth = self.hidden_widths.len();
         if depth > MAX_HIDDEN_LAYER_COUNT {
-            return refuse(format!("{depth} hidden layers exceed the limit of {MAX_HIDDEN_LAYER_COUNT}"));
+            return refuse_network(format!("{depth} hidden layers exceed the limit of {MAX_HIDDEN_LAYER_COUNT}"));
         }
         if self.input_width > MAX_WIDTH {
-            return refuse(format!("input_width {} exceeds the limit of {MAX_WIDTH}", self.input_width));
+            return refuse_network(format!("input_width {} exceeds the limit of {MAX_WIDTH}", self.input_width));
         }
         match self.hidden_widths.iter().chain([&self.output_width]).find(|width| !(1..=MAX_WIDTH).contains(width)) {
-            Some(width) => refuse(format!("layer width {width} is outside 1..={MAX_WIDTH}")),
+            Some(width) => refuse_network(format!("layer width {width} is outside 1..={MAX_WIDTH}")),
             None => Ok(()),
         }
     }

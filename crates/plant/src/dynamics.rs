@@ -50,20 +50,20 @@ pub struct Plant {
 
 impl Plant {
     pub(crate) fn sample(rng: &mut ChaCha8Rng) -> Self {
-        let mut sample = |low, high| sample_uniform(rng, (low, high));
+        let mut sample_range = |low, high| sample_uniform(rng, (low, high));
         Self {
-            climate_mean: sample(3.0, 9.0),
-            climate_amplitude: sample(9.0, 13.0),
-            design_outdoor_temperature: sample(-22.0, -14.0),
-            heating_curve_offset: sample(-3.0, 4.0),
-            delay_steps: sample(3.0, 9.0),
-            heat_loss: sample(0.03, 0.06),
-            pipe_resistance: sample(0.6, 1.0),
-            pump_cost: sample(0.04, 0.07),
-            base_boiler_capacity: sample(0.5, 0.7),
-            peak_premium: sample(0.8, 1.6),
-            supply_temperature_cost: sample(0.002, 0.004),
-            storage_steps: sample(6.0, 14.4),
+            climate_mean: sample_range(3.0, 9.0),
+            climate_amplitude: sample_range(9.0, 13.0),
+            design_outdoor_temperature: sample_range(-22.0, -14.0),
+            heating_curve_offset: sample_range(-3.0, 4.0),
+            delay_steps: sample_range(3.0, 9.0),
+            heat_loss: sample_range(0.03, 0.06),
+            pipe_resistance: sample_range(0.6, 1.0),
+            pump_cost: sample_range(0.04, 0.07),
+            base_boiler_capacity: sample_range(0.5, 0.7),
+            peak_premium: sample_range(0.8, 1.6),
+            supply_temperature_cost: sample_range(0.002, 0.004),
+            storage_steps: sample_range(6.0, 14.4),
         }
     }
 
@@ -176,11 +176,15 @@ impl<'a, R: Real> Snapshot<'a, R> {
 
         // Temperature travels with the water, so the delay grows as the flow falls.
         let exchange = (circulation * (3.0 / plant.delay_steps)).clamp_to(0.0, 1.0);
-        let mix = |volume: R, inflow: R| volume + exchange * (inflow - volume - 0.4);
+        let mix_inflow = |volume: R, inflow: R| volume + exchange * (inflow - volume - 0.4);
         let next_state = State {
             supply_temperature,
             supply_average: state.supply_average + (supply_temperature - state.supply_average) * 0.15,
-            pipe_temperatures: [mix(pipe[0], supply_temperature), mix(pipe[1], pipe[0]), mix(pipe[2], pipe[1])],
+            pipe_temperatures: [
+                mix_inflow(pipe[0], supply_temperature),
+                mix_inflow(pipe[1], pipe[0]),
+                mix_inflow(pipe[2], pipe[1]),
+            ],
             pressure,
             storage_level,
         };

@@ -42,6 +42,8 @@ pub struct FleetSettings {
     #[arg(long, value_enum, default_value_t)]
     pub form: Form,
     /// Provide no public reference log
+    // Off because a reference log saves the first round. Turn it on to test an alliance that can publish no rows.
+    // See `journal/experiment-controls.md`.
     #[arg(long)]
     pub no_reference_log: bool,
 }

@@ -255,13 +255,13 @@ impl Simulation {
             if state.latest_version != last_progress.0 || state.active_run.is_none() {
                 last_progress = (state.latest_version, now_ms);
             }
-            let round = || self.read_ledger(|ledger| ledger.get_round(state.last_round));
+            let get_round = || self.read_ledger(|ledger| ledger.get_round(state.last_round));
             verify!(
                 Liveness,
                 now_ms < last_progress.1 + PUBLICATION_TIMEOUT_MS,
                 "no publication since {} ms in {:?}",
                 last_progress.1,
-                round()
+                get_round()
             );
             if state.active_run.is_none() && !std::mem::replace(&mut has_started_last_run, true) {
                 self.world

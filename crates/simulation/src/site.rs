@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{Hash, Queries, Round, RoundTiming, SiteId, Upload, UploadHeader, is_stale};
+use pessimist_ledger::{Hash, Queries, Round, RoundTiming, SiteId, Upload, UploadHeader};
 use pessimist_protocol::wire::{PollRequest, SiteView};
 use pessimist_site::progress::ProgressTracker;
-use pessimist_site::state::{AgentState, Record, Step};
+use pessimist_site::state::{AgentState, Record, Step, is_work_obsolete};
 
 use crate::scheduler::{Signal, Task};
 use crate::world::World;
@@ -259,10 +259,7 @@ impl Agent {
     }
 
     fn is_work_obsolete(&self, round: &Round, version_margin: u64) -> bool {
-        self.get_view().is_some_and(|view| {
-            view.active_run != Some(round.run)
-                || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
-        })
+        is_work_obsolete(self.get_view().as_deref(), round, version_margin)
     }
 
     async fn send_outbox(&self) -> Option<()> {

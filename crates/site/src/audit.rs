@@ -112,7 +112,7 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         match audit.versions.get(&number) {
             Some(version) if version.hash == own.hash => {}
             Some(_) => audit.report.violations.push(format!("version {number} has changed since this site saw it")),
-            None => audit.note_loss(own.manifest.epoch < epoch, format!("version {number}")),
+            None => audit.record_loss(own.manifest.epoch < epoch, format!("version {number}")),
         }
     }
     for (round, own) in &own_uploads {
@@ -120,11 +120,11 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
             Some(upload) if upload == own || (upload.receipt == own.receipt && own.status == UploadStatus::Pending) => {
             }
             Some(upload) if upload.receipt == own.receipt && precedes_restore(own.receipt.received_at_ms) => {
-                audit.note_loss(true, format!("the outcome of the upload of round {round}"));
+                audit.record_loss(true, format!("the outcome of the upload of round {round}"));
             }
             Some(_) => audit.report.violations.push(format!("the receipt or outcome of round {round} has changed")),
             None => {
-                audit.note_loss(precedes_restore(own.receipt.received_at_ms), format!("the upload of round {round}"))
+                audit.record_loss(precedes_restore(own.receipt.received_at_ms), format!("the upload of round {round}"))
             }
         }
     }
@@ -226,7 +226,7 @@ impl<'a> Audit<'a> {
             match error {
                 None => {}
                 Some(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    self.note_loss(version_epoch < self.epoch, format!("the model of version {version}"));
+                    self.record_loss(version_epoch < self.epoch, format!("the model of version {version}"));
                 }
                 Some(error) => self.report.violations.push(format!("the model of version {version}: {error}")),
             }
@@ -251,7 +251,10 @@ impl<'a> Audit<'a> {
                 Ok(Ok(uploads)) => visit(number, uploads),
                 Ok(Err(error)) => self.report.violations.push(error.to_string()),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    self.note_loss(version.manifest.epoch < self.epoch, format!("the upload list of version {number}"));
+                    self.record_loss(
+                        version.manifest.epoch < self.epoch,
+                        format!("the upload list of version {number}"),
+                    );
                 }
                 Err(error) => return Err(error),
             }
@@ -259,7 +262,7 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    fn note_loss(&mut self, precedes_restore: bool, subject: String) {
+    fn record_loss(&mut self, precedes_restore: bool, subject: String) {
         if precedes_restore {
             self.report.warnings.push(format!("{subject} was lost in a restore"));
         } else {

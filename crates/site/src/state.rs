@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 
 use pessimist_ledger::{
-    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, should_train,
+    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, is_stale,
+    should_train,
 };
 use pessimist_protocol::wire::{SiteView, VersionMark};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,14 @@ pub enum Step {
     Train(Round),
     /// Wait for another view.
     Wait,
+}
+
+/// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
+pub fn is_work_obsolete(view: Option<&SiteView>, round: &Round, version_margin: u64) -> bool {
+    view.is_some_and(|view| {
+        view.active_run != Some(round.run)
+            || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
+    })
 }
 
 #[derive(Clone, Debug, Default)]

@@ -184,23 +184,24 @@ struct Operators;
 
 impl MakeOperators<f64> for Operators {
     fn make<'a>() -> Vec<Operator<'a, f64>> {
-        let binary = |symbol, prio, apply| Operator::make_bin(symbol, BinOp { apply, prio, is_commutative: false });
+        let create_binary =
+            |symbol, prio, apply| Operator::make_bin(symbol, BinOp { apply, prio, is_commutative: false });
         let mut operators = vec![
-            binary("<", 1, |left, right| f64::from(left < right)),
-            binary("<=", 1, |left, right| f64::from(left <= right)),
-            binary(">", 1, |left, right| f64::from(left > right)),
-            binary(">=", 1, |left, right| f64::from(left >= right)),
-            binary("==", 1, |left, right| f64::from(left == right)),
-            binary("+", 2, |left, right| left + right),
+            create_binary("<", 1, |left, right| f64::from(left < right)),
+            create_binary("<=", 1, |left, right| f64::from(left <= right)),
+            create_binary(">", 1, |left, right| f64::from(left > right)),
+            create_binary(">=", 1, |left, right| f64::from(left >= right)),
+            create_binary("==", 1, |left, right| f64::from(left == right)),
+            create_binary("+", 2, |left, right| left + right),
             Operator::make_bin_unary(
                 "-",
                 BinOp { apply: |left, right| left - right, prio: 2, is_commutative: false },
                 |value: f64| -value,
             ),
-            binary("*", 3, |left, right| left * right),
-            binary("/", 3, |left, right| left / right),
-            binary("~", 4, |left, right| left * right),
-            binary("^", 5, f64::powf),
+            create_binary("*", 3, |left, right| left * right),
+            create_binary("/", 3, |left, right| left / right),
+            create_binary("~", 4, |left, right| left * right),
+            create_binary("^", 5, f64::powf),
         ];
         let is_named = |operator: &Operator<f64>| operator.repr().starts_with(char::is_alphabetic);
         operators.extend(FloatOpsFactory::make().into_iter().filter(is_named));

@@ -53,8 +53,9 @@ pub(crate) fn read_derived_rows(
         derive_fields(&mut rows.table, chain.rows.clone(), settings);
     }
     if settings.schema.uses_clock() && settings.format.time_zone.is_none() {
-        let message = || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
-        rows.report.add_warning(WarningKind::NoTimeZone, None, message);
+        let format_message =
+            || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
+        rows.report.add_warning(WarningKind::NoTimeZone, None, format_message);
     }
     Ok(rows)
 }

@@ -53,7 +53,7 @@ impl Schema {
         let actions = task.actions.iter().zip((0..).map(Slot::Action));
         let variables: Vec<_> = inputs.chain(observations).chain(actions).collect();
         let columns: Vec<_> = variables.iter().map(|&(variable, slot)| (variable.name.as_str(), slot)).collect();
-        let compile = |name: &str, text: Option<&String>, own_index| {
+        let compile_field = |name: &str, text: Option<&String>, own_index| {
             let expression = text.map(|text| Expression::compile(text, &Scope { columns: &columns, own_index }));
             expression.transpose().map_err(|cause| format!("the expression of {name:?} is refused: {cause}"))
         };
@@ -63,11 +63,12 @@ impl Schema {
             if !(min.is_finite() && max.is_finite() && min < max) {
                 return Err(format!("{name:?} needs finite bounds with min < max, not min = {min} and max = {max}"));
             }
-            let (min, max, expression) = (f64::from(*min), f64::from(*max), compile(name, expression.as_ref(), index)?);
+            let (min, max, expression) =
+                (f64::from(*min), f64::from(*max), compile_field(name, expression.as_ref(), index)?);
             fields.push(Field { name: name.clone(), slot, min, max, unit: unit.clone(), expression });
         }
         let name = task.columns.reward.clone();
-        let expression = compile(&name, task.reward.as_ref().map(|reward| &reward.expression), columns.len())?;
+        let expression = compile_field(&name, task.reward.as_ref().map(|reward| &reward.expression), columns.len())?;
         let (min, max) = (f32::MIN.into(), f32::MAX.into());
         fields.push(Field { name, slot: Slot::Reward, min, max, unit: None, expression });
         if let Some(name) = task.columns.terminal.clone() {

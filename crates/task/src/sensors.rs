@@ -149,8 +149,8 @@ impl Statistics {
         let is_measurement = 10 * self.change_count >= (self.step_count - self.frozen_step_count).max(FROZEN_ROW_COUNT);
         let Run { start_row, row_count, value } = self.longest_run;
         if self.change_count == 0 && self.step_count >= FROZEN_ROW_COUNT {
-            let message = || format!("{name} never changes within a series; if it is a sensor, it is frozen");
-            report.add_warning(WarningKind::FrozenSensor, Some(name), message);
+            let format_message = || format!("{name} never changes within a series; if it is a sensor, it is frozen");
+            report.add_warning(WarningKind::FrozenSensor, Some(name), format_message);
         } else if is_measurement && row_count > 0 {
             report.add_warning(WarningKind::FrozenSensor, Some(name), || {
                 let (value, start) = (value as f32, describe_row(start_row));

@@ -12,11 +12,11 @@ use crate::{GlobalModel, Method};
 pub fn average_policies(input: MergeInput, model: &mut GlobalModel, evidence: &mut [SiteEvidence]) {
     let settings = &input.probes.settings;
     let temperature = if settings.method == Method::Fedora { settings.value_temperature } else { 0.0 };
-    let values = || input.contributions.iter().map(|contribution| contribution.scores.summary.policy_value);
-    let (mean, max) = (compute_mean(values()), values().fold(f32::MIN, f32::max));
-    let deviation = compute_root_mean_square(values().map(|value| value - mean)).max(f32::MIN_POSITIVE);
+    let iterate_values = || input.contributions.iter().map(|contribution| contribution.scores.summary.policy_value);
+    let (mean, max) = (compute_mean(iterate_values()), iterate_values().fold(f32::MIN, f32::max));
+    let deviation = compute_root_mean_square(iterate_values().map(|value| value - mean)).max(f32::MIN_POSITIVE);
     let (mut average, mut total_weight) = (model.network.clone(), 0.0);
-    for ((contribution, value), evidence) in input.contributions.iter().zip(values()).zip(evidence.iter_mut()) {
+    for ((contribution, value), evidence) in input.contributions.iter().zip(iterate_values()).zip(evidence.iter_mut()) {
         evidence.weight = 0.0;
         if let Some(policy) = &contribution.scores.policy
             && policy.get_architecture() == average.get_architecture()

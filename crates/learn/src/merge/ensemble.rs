@@ -132,20 +132,21 @@ fn combine_critics(
         (0..action_count).for_each(|action| estimate_precisions(&mut members, action));
     }
 
-    let combine = |index: usize| {
+    let combine_estimates = |index: usize| {
         let consensus = CombinedEstimate::new(&members, index, fleet_distances[index / action_count], settings);
-        let slopes = || members.iter().flat_map(|member| member.estimates[index].slopes);
+        let iterate_slopes = || members.iter().flat_map(|member| member.estimates[index].slopes);
         let lower_bound = match settings.method {
             // The least advantage of a step up comes from the least slope, and of a step down from the greatest.
             Method::EnsembleMin => {
-                slopes().fold(f32::MAX, f32::min).max(0.0) + slopes().fold(f32::MIN, f32::max).min(0.0)
+                iterate_slopes().fold(f32::MAX, f32::min).max(0.0) + iterate_slopes().fold(f32::MIN, f32::max).min(0.0)
             }
-            Method::EnsembleMean => compute_mean(slopes()),
+            Method::EnsembleMean => compute_mean(iterate_slopes()),
             _ => consensus.lower_bound,
         };
         CombinedEstimate { lower_bound, ..consensus }
     };
-    let consensus: Vec<CombinedEstimate> = (0..probes.actions.as_slice().len()).into_par_iter().map(combine).collect();
+    let consensus: Vec<CombinedEstimate> =
+        (0..probes.actions.as_slice().len()).into_par_iter().map(combine_estimates).collect();
     if settings.method == Method::Ensemble && !settings.is_ablated(Ablation::Trust) {
         update_trust(&members, &consensus, records, evidence);
     }

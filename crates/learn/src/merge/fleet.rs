@@ -62,11 +62,11 @@ fn pool_coverages(summaries: &[&Summary]) -> Coverage {
 
 /// Adds the typical variance within a site to the variance between sites, using quantiles against outliers.
 fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scaling) -> Scaling {
-    let scalings = || summaries.iter().map(|summary| get_scaling(summary));
+    let iterate_scalings = || summaries.iter().map(|summary| get_scaling(summary));
     let pool_column = |column: usize| {
-        let mean = compute_median(scalings().map(|scaling| scaling.mean[column]));
-        let within = compute_quantile(scalings().map(|scaling| scaling.deviation[column]), 0.7);
-        let between = compute_quantile(scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.7);
+        let mean = compute_median(iterate_scalings().map(|scaling| scaling.mean[column]));
+        let within = compute_quantile(iterate_scalings().map(|scaling| scaling.deviation[column]), 0.7);
+        let between = compute_quantile(iterate_scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.7);
         (mean, within.hypot(between))
     };
     let (mean, deviation) = (0..get_scaling(summaries[0]).mean.len()).map(pool_column).unzip();

@@ -32,12 +32,12 @@ pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut 
 /// Lets the local policies that the first merge did not rank compete with its result. Their sites were late, or were
 /// displaced by sites whose logged returns have since been flagged, as with a wrong meter.
 pub fn rank_remaining_policies(input: MergeInput, evidence: &[SiteEvidence], model: &mut GlobalModel) {
-    let sites = || input.contributions.iter();
-    let ranked = select_best_sites(sites());
-    let unflagged = sites().zip(evidence).filter(|(_, evidence)| !evidence.flagged).map(|(site, _)| site);
+    let iterate_sites = || input.contributions.iter();
+    let ranked = select_best_sites(iterate_sites());
+    let unflagged = iterate_sites().zip(evidence).filter(|(_, evidence)| !evidence.flagged).map(|(site, _)| site);
     let mut remaining = select_best_sites(unflagged);
     remaining.retain(|site| site.staleness == 0 && ranked.iter().all(|other| other.site != site.site));
-    remaining.extend(select_best_sites(sites().filter(|site| site.staleness > 0)));
+    remaining.extend(select_best_sites(iterate_sites().filter(|site| site.staleness > 0)));
     model.network = choose_policy(input, &[&model.network], &remaining, model);
 }
 

@@ -239,11 +239,12 @@ impl Night {
         let estimates = networks.compute_estimates(observations, actions, &Scaling::create_identity(action_count));
         let members = [Member::new(&estimates, &vec![1.0; count], 1.0, settings)];
         let distances = self.state.logged_states.measure_distances(observations);
-        let combine = |index| CombinedEstimate::new(&members, index, distances[index / action_count], settings);
+        let combine_estimates =
+            |index| CombinedEstimate::new(&members, index, distances[index / action_count], settings);
         let step = Step {
             observations,
             actions,
-            consensus: &(0..estimates.len()).map(combine).collect::<Vec<_>>(),
+            consensus: &(0..estimates.len()).map(combine_estimates).collect::<Vec<_>>(),
             action_limits: &round.action_limits,
             site_count: 1,
             present_shares: &vec![1.0; action_count],

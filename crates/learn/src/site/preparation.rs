@@ -50,12 +50,12 @@ impl Dataset {
         let (mut ranges, stride) = (limits.to_vec(), self.transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
 
         for &observation in columns.controlled.iter().filter(|_| !columns.disturbances.is_empty()) {
-            let values = || self.transitions.inputs.iterate_rows().step_by(stride).map(|row| row[observation]);
+            let iterate_values = || self.transitions.inputs.iterate_rows().step_by(stride).map(|row| row[observation]);
             let [low, high] = limits[observation];
             let margin = MAX_MARGIN * (high - low);
             ranges[observation] = [
-                compute_quantile(values(), RARE_SHARE).min(low + margin).max(low),
-                compute_quantile(values(), 1.0 - RARE_SHARE).max(high - margin).min(high),
+                compute_quantile(iterate_values(), RARE_SHARE).min(low + margin).max(low),
+                compute_quantile(iterate_values(), 1.0 - RARE_SHARE).max(high - margin).min(high),
             ];
         }
         for saturation in &self.saturations {

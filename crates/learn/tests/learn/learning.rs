@@ -164,13 +164,13 @@ fn the_policy_learns_to_avoid_termination() {
         actions = [{ name = "force", min = -1, max = 1 }]
     "#;
     let task = Task::parse(text).unwrap();
-    let advance = |position: f32, force: f32| 1.1 * position + 0.3 * force;
+    let advance_position = |position: f32, force: f32| 1.1 * position + 0.3 * force;
     let generate_log = |seed| {
         let (mut builder, mut rng, mut position) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(seed), 0.0);
         builder.start_segment("episodes", 0);
         for _ in 0..3000 {
             let force = rng.random_range(-1.0..1.0);
-            let next = advance(position, force);
+            let next = advance_position(position, force);
             builder.push_row(&[position], &[force], 1.0, next.abs() > 1.0);
             position = if next.abs() > 1.0 { rng.random_range(-0.5..0.5) } else { next };
         }
@@ -180,7 +180,8 @@ fn the_policy_learns_to_avoid_termination() {
     let policy = Fleet::new(&task, &logs, create_settings()).run_night(16, |_, _| ()).model.get_policy();
     for mut position in [-0.7, 0.7] {
         for _ in 0..200 {
-            position = advance(position, policy.compute_actions(&Matrix::from_slice(1, 1, &[position]))[(0, 0)]);
+            position =
+                advance_position(position, policy.compute_actions(&Matrix::from_slice(1, 1, &[position]))[(0, 0)]);
             assert!(position.abs() < 1.0, "position {position}");
         }
     }

@@ -94,7 +94,7 @@ impl Ledger<'_> {
 
     /// Returns why a well-formed upload can never be merged, if there is a reason.
     fn find_rejection(&self, site: &Site, header: &UploadHeader) -> Outcome<Option<Rejection>> {
-        let reject = |reason, detail: String| Ok(Some(Rejection { reason, detail: Some(detail) }));
+        let reject_upload = |reason, detail: String| Ok(Some(Rejection { reason, detail: Some(detail) }));
         if let Some(reason) = find_status_rejection(site.status) {
             return Ok(Some(reason.into()));
         }
@@ -102,7 +102,7 @@ impl Ledger<'_> {
         let task_hash = RUNS.get_existing(self.store, &run)?.task_hash;
         if header.task_hash != task_hash {
             let detail = format!("the upload has task hash {}, but run {run} has {task_hash}", header.task_hash);
-            return reject(RejectionReason::WrongTask, detail);
+            return reject_upload(RejectionReason::WrongTask, detail);
         }
         let Some(round) = self.store.get_round(header.round)?.filter(|round| round.run == run) else {
             return Ok(Some(RejectionReason::RunFinished.into()));
@@ -118,10 +118,13 @@ impl Ledger<'_> {
         if base_version > round.base_version || base.is_none_or(|base| base.hash != header.base_hash) {
             let detail =
                 format!("version {base_version} with hash {} did not exist in round {}", header.base_hash, round.round);
-            return reject(RejectionReason::Malformed, detail);
+            return reject_upload(RejectionReason::Malformed, detail);
         }
         if base_version < self.state.first_policy_version {
-            return reject(RejectionReason::WrongTask, format!("version {base_version} belongs to an earlier policy"));
+            return reject_upload(
+                RejectionReason::WrongTask,
+                format!("version {base_version} belongs to an earlier policy"),
+            );
         }
         Ok(None)
     }

@@ -47,8 +47,12 @@ fn create_manifest(kind: VersionKind, run: &Run, model: &Blob, check_id: String,
 
 /// JSON cannot hold non-finite numbers, and faulty evidence is no reason to lose a good candidate.
 fn sanitize_evidence(evidence: Evidence) -> Evidence {
-    let sanitize = |value: f32| if value.is_finite() { value } else { 0.0 };
-    Evidence { weight: sanitize(evidence.weight), disagreement: sanitize(evidence.disagreement), ..evidence }
+    let sanitize_value = |value: f32| if value.is_finite() { value } else { 0.0 };
+    Evidence {
+        weight: sanitize_value(evidence.weight),
+        disagreement: sanitize_value(evidence.disagreement),
+        ..evidence
+    }
 }
 
 impl Ledger<'_> {

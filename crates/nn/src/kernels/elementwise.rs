@@ -26,12 +26,12 @@ pub fn apply_adam<V: Vector>(step: AdamStep) {
     V::run_with_features(
         #[inline(always)]
         move || {
-            let flush = |moment: f32| if moment.abs() < SMALLEST_MOMENT { 0.0 } else { moment };
+            let flush_to_zero = |moment: f32| if moment.abs() < SMALLEST_MOMENT { 0.0 } else { moment };
             let moments = step.first_moments.iter_mut().zip(step.second_moments);
             for ((parameter, &gradient), (first, second)) in step.parameters.iter_mut().zip(step.gradient).zip(moments)
             {
-                let mean = flush(first_decay * *first + (1.0 - first_decay) * gradient);
-                let variance = flush(second_decay * *second + (1.0 - second_decay) * gradient * gradient);
+                let mean = flush_to_zero(first_decay * *first + (1.0 - first_decay) * gradient);
+                let variance = flush_to_zero(second_decay * *second + (1.0 - second_decay) * gradient * gradient);
                 *parameter = *parameter * retention - step_size * mean / (variance.sqrt() + epsilon);
                 (*first, *second) = (mean, variance);
             }

@@ -55,9 +55,9 @@ static SELECTED_KERNELS: OnceLock<Kernels> = OnceLock::new();
 /// Replaces the default, which is the fastest set that the CPU supports, for the whole process. A benchmark calls
 /// this before any other function of the crate, to measure what an older CPU would run.
 pub fn select_instruction_set(instruction_set: InstructionSet) -> Result<(), Error> {
-    let refuse = |reason| Error::UnavailableInstructionSet { instruction_set, reason };
-    let kernels = instruction_set.find_kernels().ok_or(refuse("the CPU does not support it"))?;
-    SELECTED_KERNELS.set(kernels).map_err(|_| refuse("kernels were already selected"))
+    let create_error = |reason| Error::UnavailableInstructionSet { instruction_set, reason };
+    let kernels = instruction_set.find_kernels().ok_or(create_error("the CPU does not support it"))?;
+    SELECTED_KERNELS.set(kernels).map_err(|_| create_error("kernels were already selected"))
 }
 
 pub fn get_kernels() -> &'static Kernels {

@@ -64,7 +64,7 @@ impl Tape {
         }
     }
 
-    /// The output of the last `forward` or `predict` call.
+    /// The output of the last forward pass.
     pub fn get_output(&self) -> &Matrix {
         &self.output
     }

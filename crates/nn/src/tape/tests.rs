@@ -27,13 +27,13 @@ fn evaluate_reference(architecture: &Architecture, parameters: &[f64], input: &[
         let output: Vec<f64> = (0..layer.output_width)
             .map(|row| biases[row] + compute_dot_product(&weights[row * input.len()..], &input))
             .collect();
-        let activate = |value: f64| match layer.activation {
+        let apply_activation = |value: f64| match layer.activation {
             Activation::Identity => value,
             Activation::Relu => value.max(0.0),
             Activation::Tanh => value.tanh(),
             Activation::Silu => value / (1.0 + (-value).exp()),
         };
-        output.into_iter().map(activate).collect()
+        output.into_iter().map(apply_activation).collect()
     })
 }
 

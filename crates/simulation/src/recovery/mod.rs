@@ -96,22 +96,23 @@ impl RecoveryModel {
 
     fn add_raft_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
         let own = &state.nodes[node];
-        let campaigns = || state.get_campaigns().iter().enumerate();
+        let iterate_campaigns = || state.get_campaigns().iter().enumerate();
         if state.campaign_count < self.campaign_limit {
             // A ballot names its candidate, so only the same node can use one twice.
-            let is_available =
-                |ballot: &Ballot| campaigns().all(|(index, other)| other.ballot != *ballot || own.is_owner[index]);
+            let is_available = |ballot: &Ballot| {
+                iterate_campaigns().all(|(index, other)| other.ballot != *ballot || own.is_owner[index])
+            };
             if self.may_vote(state, node, own.log) {
                 let ballots = (own.vote + 1..=self.campaign_limit).filter(is_available);
                 steps.extend(ballots.map(|ballot| Step::Campaign { node, ballot }));
             }
-            let was_leader = campaigns()
+            let was_leader = iterate_campaigns()
                 .any(|(index, old)| own.is_owner[index] && old.has_won && !old.is_running && old.ballot == own.vote);
             if was_leader && self.has_flaw(Flaw::LeaderRestore) {
                 steps.push(Step::RestoreLeader { node });
             }
         }
-        for (index, campaign) in campaigns().filter(|(_, campaign)| campaign.ballot >= own.vote) {
+        for (index, campaign) in iterate_campaigns().filter(|(_, campaign)| campaign.ballot >= own.vote) {
             if campaign.is_running && own.is_owner[index] {
                 if campaign.has_won && own.log.length < self.log_limit {
                     steps.push(Step::Append { node, campaign: index });
@@ -131,8 +132,9 @@ impl RecoveryModel {
             return;
         }
         // An old disk can hold entries that the node has since replaced. Votes 0 and 1 differ only for the first leader.
-        let prefixes = |log: Log| (0..=log.length).map(move |length| log.get_prefix(length));
-        let mut logs: Vec<Log> = state.get_campaigns().iter().flat_map(|campaign| prefixes(campaign.log)).collect();
+        let iterate_prefixes = |log: Log| (0..=log.length).map(move |length| log.get_prefix(length));
+        let mut logs: Vec<Log> =
+            state.get_campaigns().iter().flat_map(|campaign| iterate_prefixes(campaign.log)).collect();
         logs.sort_unstable();
         logs.dedup();
         for log in logs.into_iter().filter(|log| state.get_last_log_id(*log) <= state.get_last_log_id(own.log)) {
@@ -142,11 +144,11 @@ impl RecoveryModel {
     }
 
     fn add_recovery_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
-        let leaders = || state.get_campaigns().iter().enumerate().filter(|(_, campaign)| campaign.has_won);
+        let iterate_leaders = || state.get_campaigns().iter().enumerate().filter(|(_, campaign)| campaign.has_won);
         match state.get_recovery(node) {
             Some(Recovery::Restarted { log_lengths }) => {
                 steps.push(Step::FinishFirstPoll { node });
-                for (campaign, leader) in leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
+                for (campaign, leader) in iterate_leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
                     let first_length = if self.has_flaw(Flaw::OldBarrier) { 1 } else { log_lengths[campaign] + 1 };
                     let lengths = first_length..=leader.committed_length;
                     let own_lengths =
@@ -167,7 +169,7 @@ impl RecoveryModel {
                 }
             }
             Some(Recovery::Fenced { .. }) if self.has_flaw(Flaw::EarlyFenceEnd) => {
-                let has_read_index = leaders().any(|(index, leader)| {
+                let has_read_index = iterate_leaders().any(|(index, leader)| {
                     let committed = leader.log.get_prefix(leader.committed_length);
                     let follower_count = state.nodes.iter().filter(|node| node.vote == leader.ballot).count();
                     leader.is_running

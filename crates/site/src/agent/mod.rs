@@ -3,6 +3,7 @@
 mod hand_back;
 mod release;
 mod training;
+mod upload;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Round, SiteId, UploadStatus, Version};
 use pessimist_protocol::pki::{Credentials, Role};
-use pessimist_protocol::wire::{ErrorCode, PageQuery, SiteHealth, SiteView};
+use pessimist_protocol::wire::{PageQuery, SiteHealth, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
@@ -207,33 +208,6 @@ impl Agent<'_> {
         self.storage.write_slot(Slot::LatestModel, version.manifest.version, &model)?;
         self.latest_model = Some((version.hash, model.clone()));
         Ok(model)
-    }
-
-    async fn send_upload(&mut self, round: u64, contents: Bytes, is_retry: bool) -> anyhow::Result<()> {
-        match self.client.send_upload(&self.site, round, contents, is_retry).await {
-            Ok(upload) => self.append_records(&[Record::Upload(upload)]).await?,
-            Err(ClientError::Refused(error)) => {
-                tracing::warn!(round, %error, "the cluster refused the upload");
-                self.state.discard_outbox();
-            }
-            Err(error) => return Err(error.into()),
-        }
-        self.report.borrow_mut().progress.finish_phase(Instant::now());
-        Ok(())
-    }
-
-    async fn follow_upload(&mut self, round: u64) -> anyhow::Result<()> {
-        match self.client.get_upload(&self.site, round).await {
-            Ok(upload) if self.state.is_upload_new(&upload) => self.append_records(&[Record::Upload(upload)]).await?,
-            Ok(_) => {}
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                tracing::warn!(round, "the cluster no longer has this acknowledged upload");
-                self.append_records(&[Record::UploadLost { round }]).await?;
-            }
-            Err(error) => return Err(error.into()),
-        }
-        self.state.finish_following(round);
-        Ok(())
     }
 }
 

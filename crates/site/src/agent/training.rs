@@ -2,11 +2,10 @@
 
 use std::time::Instant;
 
-use pessimist_ledger::{Round, is_stale};
-use pessimist_protocol::wire::SiteView;
-use tokio::sync::watch;
+use pessimist_ledger::Round;
 
 use super::{Agent, get_first_round};
+use crate::state::is_work_obsolete;
 use crate::storage::Slot;
 use crate::trainer::{Problem, Trainer, run_in_background};
 
@@ -25,13 +24,14 @@ impl Agent<'_> {
         };
         self.report.borrow_mut().progress.finish_phase(Instant::now());
 
-        let (views, storage, job_round) = (self.views.clone(), self.storage.clone(), round.clone());
+        let (views, checked_round) = (self.views.clone(), round.clone());
+        let is_obsolete = move |margin| is_work_obsolete(views.borrow().as_ref(), &checked_round, margin);
+        let (storage, job_round, is_job_obsolete) = (self.storage.clone(), round.clone(), is_obsolete.clone());
         // A site that was too slow last time stops in the last round that can still merge its work.
         let version_margin = u64::from(self.has_gone_stale);
         let result = run_in_background(move || {
-            let upload =
-                trainer.train_round(&job_round, &model, || is_work_obsolete(&views, &job_round, version_margin))?;
-            if is_work_obsolete(&views, &job_round, 0) {
+            let upload = trainer.train_round(&job_round, &model, || is_job_obsolete(version_margin))?;
+            if is_job_obsolete(0) {
                 return Ok((trainer, None));
             }
             storage
@@ -43,10 +43,10 @@ impl Agent<'_> {
             Ok(output) => output,
             Err(problem) => return Ok(Err(problem)),
         };
-        let (views, job_round) = (self.views.clone(), round.clone());
-        self.trainer = Some(trainer.finish_round(move || is_work_obsolete(&views, &job_round, version_margin)));
+        let is_job_obsolete = is_obsolete.clone();
+        self.trainer = Some(trainer.finish_round(move || is_job_obsolete(version_margin)));
         self.training_problem = None;
-        self.has_gone_stale = is_work_obsolete(&self.views, round, version_margin);
+        self.has_gone_stale = is_obsolete(version_margin);
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         let Some(upload) = upload else {
             tracing::info!(
@@ -71,12 +71,4 @@ impl Agent<'_> {
         self.report.borrow_mut().health.transition_count = transition_count;
         Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))
     }
-}
-
-/// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
-fn is_work_obsolete(views: &watch::Receiver<Option<SiteView>>, round: &Round, version_margin: u64) -> bool {
-    views.borrow().as_ref().is_some_and(|view| {
-        view.active_run != Some(round.run)
-            || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
-    })
 }

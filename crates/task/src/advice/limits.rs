@@ -39,7 +39,7 @@ impl Limits {
         if let Some(name) = self.0.keys().find(|name| !names.contains(name)) {
             return Err(format!("limits has {name:?}, but the task's actions are {names:?}"));
         }
-        let resolve = |(index, name): (usize, &String)| {
+        let resolve_action = |(index, name): (usize, &String)| {
             let LimitEntry { min, max, ramp_per_hour } = self.0.get(name).copied().unwrap_or_default();
             let (min, max) = (min.unwrap_or(f64::NEG_INFINITY), max.unwrap_or(f64::INFINITY));
             if min.is_nan() || max.is_nan() || min > max || min == f64::INFINITY || max == f64::NEG_INFINITY {
@@ -52,7 +52,7 @@ impl Limits {
             let max_change_per_step = ramp_per_hour.map(|ramp| ramp * step_seconds / 3600.0);
             Ok(ActionLimits { conversion, min, max, max_change_per_step })
         };
-        names.iter().copied().enumerate().map(resolve).collect()
+        names.iter().copied().enumerate().map(resolve_action).collect()
     }
 }
 

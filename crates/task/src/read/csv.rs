@@ -78,11 +78,11 @@ impl CsvSource {
         let start_line = self.reader.position().line();
         self.reader.get_mut().set_limit(MAX_RECORD_BYTES);
         let result = self.reader.read_record(record);
-        let refuse = |cause: &str| self.label.create_error(self.header_line + start_line, cause);
+        let create_error = |cause: &str| self.label.create_error(self.header_line + start_line, cause);
         if self.reader.get_ref().limit() == 0 {
-            return Err(refuse("the row is longer than 1 MiB; check for an unclosed quote"));
+            return Err(create_error("the row is longer than 1 MiB; check for an unclosed quote"));
         }
-        if !result.map_err(|cause| refuse(&cause.to_string()))? {
+        if !result.map_err(|cause| create_error(&cause.to_string()))? {
             return Ok(None);
         }
         let end_line = self.reader.position().line() - 1;
@@ -96,7 +96,7 @@ impl CsvSource {
         if record.iter().any(|cell| cell.ends_with('\n') && record.len() < self.column_count)
             || record.iter().flat_map(|cell| cell.lines().skip(1)).any(is_row)
         {
-            return Err(refuse("a quote is not closed"));
+            return Err(create_error("a quote is not closed"));
         }
         Ok(Some(self.header_line + end_line - record.as_slice().matches('\n').count() as u64))
     }
@@ -133,16 +133,16 @@ pub(crate) fn find_header(
     label: &FileLabel,
     settings: &Settings,
 ) -> Result<(Layout, u8, u64), ImportError> {
-    let refuse = |cause: &dyn std::fmt::Display| {
+    let create_error = |cause: &dyn std::fmt::Display| {
         ImportError::new(ImportErrorKind::UnreadableFile, format!("cannot read {}: {cause}", label.name))
     };
     let mut best_candidate = None;
     let mut text = text.take(MAX_RECORD_BYTES);
     for line in 1..=MAX_HEADER_LINE {
         let mut bytes = Vec::new();
-        text.read_until(b'\n', &mut bytes).map_err(|cause| refuse(&cause))?;
+        text.read_until(b'\n', &mut bytes).map_err(|cause| create_error(&cause))?;
         if text.limit() == 0 {
-            best_candidate.get_or_insert(((0, 0), refuse(&"its first line is longer than 1 MiB")));
+            best_candidate.get_or_insert(((0, 0), create_error(&"its first line is longer than 1 MiB")));
             break;
         }
         for delimiter in DELIMITERS {
@@ -161,7 +161,7 @@ pub(crate) fn find_header(
             }
         }
     }
-    Err(best_candidate.map_or_else(|| refuse(&"it is empty"), |(_, error)| error))
+    Err(best_candidate.map_or_else(|| create_error(&"it is empty"), |(_, error)| error))
 }
 
 /// Turns CRLF and CR into LF, because the CSV parser counts only LF as a line.

@@ -29,8 +29,8 @@ impl Dialect {
 
     /// Returns one dialect for each path.
     pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> Result<Vec<Self>, ImportError> {
-        let detect = |path: &PathBuf| Self::detect(Source::open(path, settings)?, settings);
-        let mut dialects = paths.iter().map(detect).collect::<Result<Vec<_>, _>>()?;
+        let detect_dialect = |path: &PathBuf| Self::detect(Source::open(path, settings)?, settings);
+        let mut dialects = paths.iter().map(detect_dialect).collect::<Result<Vec<_>, _>>()?;
         // One day's export can be ambiguous by itself, so it follows the other files if they agree.
         let mut orders: Vec<_> = dialects.iter().filter_map(|dialect| dialect.date_order).collect();
         orders.dedup();

@@ -125,8 +125,10 @@ impl<'a> FileReader<'a> {
 
     fn list_records(&mut self, batch: &Batch, rows: &mut RawRows) -> Result<Vec<Record>, ImportError> {
         let tag_column = if let ValueColumns::Long { tag, .. } = self.layout.values { Some(tag) } else { None };
-        let cast = |column: Option<usize>| column.map(|column| batch.cast_to_text(column, &self.label)).transpose();
-        let (tags, series, qualities) = (cast(tag_column)?, cast(self.layout.series)?, cast(self.layout.quality)?);
+        let cast_column =
+            |column: Option<usize>| column.map(|column| batch.cast_to_text(column, &self.label)).transpose();
+        let (tags, series, qualities) =
+            (cast_column(tag_column)?, cast_column(self.layout.series)?, cast_column(self.layout.quality)?);
         let (mut records, mut previous_series) = (Vec::with_capacity(batch.lines.len()), None);
         for (index, instant) in self.parse_timestamps(batch)?.into_iter().enumerate() {
             let line = batch.lines[index];
@@ -179,8 +181,8 @@ impl<'a> FileReader<'a> {
         let indexes = 0..batch.lines.len();
         if let Some(date_column) = self.layout.date {
             let (dates, times) = (batch.cast_to_text(date_column, label)?, batch.cast_to_text(column, label)?);
-            let join = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
-            return Ok(indexes.map(|index| parser.parse_text(join(index).trim())).collect());
+            let join_cells = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
+            return Ok(indexes.map(|index| parser.parse_text(join_cells(index).trim())).collect());
         }
         let data_type = batch.columns[&column].data_type();
         if data_type.is_temporal() {
@@ -193,14 +195,14 @@ impl<'a> FileReader<'a> {
             };
             let values = batch.cast_column(column, &microsecond_type, label)?;
             let values = arrow_cast::cast(&values, &DataType::Int64).expect("temporal values are stored as integers");
-            let convert =
+            let convert_value =
                 |value: Option<i64>| parser.convert_microseconds(value.ok_or(TimestampError::Empty)?, is_local);
-            return Ok(values.as_primitive::<Int64Type>().iter().map(convert).collect());
+            return Ok(values.as_primitive::<Int64Type>().iter().map(convert_value).collect());
         }
         if data_type.is_numeric() && self.settings.format.timestamp_format.is_none() {
             let values = batch.cast_column(column, &DataType::Float64, label)?;
-            let convert = |value: Option<f64>| parser.convert_number(value.ok_or(TimestampError::Empty)?);
-            return Ok(values.as_primitive::<Float64Type>().iter().map(convert).collect());
+            let convert_value = |value: Option<f64>| parser.convert_number(value.ok_or(TimestampError::Empty)?);
+            return Ok(values.as_primitive::<Float64Type>().iter().map(convert_value).collect());
         }
         let cells = batch.cast_to_text(column, label)?;
         Ok(indexes.map(|index| parser.parse_text(get_cell(&cells, index))).collect())
@@ -246,8 +248,8 @@ impl<'a> FileReader<'a> {
 
     fn skip_row(&self, line: u64, cause: &str, rows: &mut RawRows) {
         rows.report.skipped_rows.not_data += 1;
-        let message = || format!("{}: the row is skipped, because {cause}", self.label.describe_line(line));
-        rows.report.add_warning(WarningKind::SkippedRow, None, message);
+        let format_message = || format!("{}: the row is skipped, because {cause}", self.label.describe_line(line));
+        rows.report.add_warning(WarningKind::SkippedRow, None, format_message);
     }
 
     fn skip_local_time(&self, line: u64, cause: &str, rows: &mut RawRows) {

@@ -41,31 +41,35 @@ impl Layout {
         let format = &settings.format;
         let tags: Vec<_> = settings.fields.iter().map(|field| field.tag.as_str()).collect();
         let columns: Vec<_> = names.iter().map(|name| ColumnName::new(name)).collect();
-        let find = |tag: &str| find_column(&columns, tag, &tags).map_err(LayoutError::Ambiguous);
+        let find_tag = |tag: &str| find_column(&columns, tag, &tags).map_err(LayoutError::Ambiguous);
         let mut wide_columns = Vec::new();
         for (index, _) in settings.schema.get_logged_fields() {
-            wide_columns.extend(find(tags[index])?.map(|column| (index, column)));
+            wide_columns.extend(find_tag(tags[index])?.map(|column| (index, column)));
         }
-        let match_count = wide_columns.len() + usize::from(find(&settings.timestamp_tag)?.is_some());
-        let refuse = |tag: &str| LayoutError::NotHeader { match_count, missing_tag: tag.into() };
-        let require = |tag: &str| find(tag)?.ok_or_else(|| refuse(tag));
+        let match_count = wide_columns.len() + usize::from(find_tag(&settings.timestamp_tag)?.is_some());
+        let create_error = |tag: &str| LayoutError::NotHeader { match_count, missing_tag: tag.into() };
+        let require_tag = |tag: &str| find_tag(tag)?.ok_or_else(|| create_error(tag));
 
-        let timestamp = require(&settings.timestamp_tag)?;
+        let timestamp = require_tag(&settings.timestamp_tag)?;
         let [tag_name, value_name] = [(&format.tag_column, "tag"), (&format.value_column, "value")]
             .map(|(name, default_name)| name.as_deref().unwrap_or(default_name));
-        let values = match (find(tag_name)?, find(value_name)?) {
+        let values = match (find_tag(tag_name)?, find_tag(value_name)?) {
             _ if !wide_columns.is_empty() => ValueColumns::Wide(wide_columns),
             (Some(tag), Some(value)) => ValueColumns::Long { tag, value },
-            (Some(_), None) => return Err(refuse(value_name)),
-            (None, value) if value.is_some() || format.tag_column.is_some() => return Err(refuse(tag_name)),
-            _ => return Err(refuse(settings.schema.get_logged_fields().next().map_or("", |(index, _)| tags[index]))),
+            (Some(_), None) => return Err(create_error(value_name)),
+            (None, value) if value.is_some() || format.tag_column.is_some() => return Err(create_error(tag_name)),
+            _ => {
+                return Err(create_error(
+                    settings.schema.get_logged_fields().next().map_or("", |(index, _)| tags[index]),
+                ));
+            }
         };
         Ok(Self {
             names: names.to_vec(),
             timestamp,
-            date: format.date_column.as_deref().map(require).transpose()?,
-            series: settings.series_tag.as_deref().map(find).transpose()?.flatten(),
-            quality: format.quality_column.as_deref().map(require).transpose()?,
+            date: format.date_column.as_deref().map(require_tag).transpose()?,
+            series: settings.series_tag.as_deref().map(find_tag).transpose()?.flatten(),
+            quality: format.quality_column.as_deref().map(require_tag).transpose()?,
             values,
         })
     }

@@ -134,8 +134,8 @@ fn check_columns(rows: &mut RawRows, settings: &Settings, is_required: &[bool], 
     for (index, field) in settings.schema.get_logged_fields().filter(|&(index, _)| !rows.is_present[index]) {
         let absence = format!("{files}: the column {:?} is missing", settings.fields[index].tag);
         if field.slot == Slot::Terminal {
-            let message = || format!("{absence}, so no row is terminal");
-            rows.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), message);
+            let format_message = || format!("{absence}, so no row is terminal");
+            rows.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), format_message);
         } else if is_required[index] {
             let remedy = format!("if it has another name, give that as format.columns.{}", field.name);
             let error = ImportError::new(ImportErrorKind::MissingColumn, format!("{absence}; {remedy}. {hint}"));

@@ -35,7 +35,7 @@ impl<'a> Readings<'a> {
             _ => return None,
         };
         let exponent = parts.name("exponent").map_or("", |exponent| exponent.as_str());
-        let read = |mark: char| {
+        let read_number = |mark: char| {
             let (integer, fraction) = parts["digits"].split_once(mark).unwrap_or((&parts["digits"], ""));
             let groups: Vec<_> = integer.split(|character: char| !character.is_ascii_digit()).collect();
             let is_grouped = (1..=3).contains(&groups[0].len())
@@ -44,7 +44,8 @@ impl<'a> Readings<'a> {
             let text = format!("{sign}{}.{fraction}{exponent}", groups.concat());
             text.parse().ok().filter(|_| groups.len() == 1 || is_grouped)
         };
-        let readings = Self { with_point: read('.'), with_comma: read(','), suffix: parts.name("suffix")?.as_str() };
+        let readings =
+            Self { with_point: read_number('.'), with_comma: read_number(','), suffix: parts.name("suffix")?.as_str() };
         readings.with_point.or(readings.with_comma).map(|_| readings)
     }
 
@@ -92,6 +93,6 @@ pub(crate) fn parse_plain_number(cell: &str, mark: Option<DecimalMark>) -> Optio
 pub(crate) fn parse_boolean(cell: &str) -> Option<f64> {
     const SPELLINGS: [[&str; 2]; 6] =
         [["false", "true"], ["f", "t"], ["no", "yes"], ["n", "y"], ["off", "on"], ["falsch", "wahr"]];
-    let find = |pair: &[&str; 2]| pair.iter().position(|spelling| spelling.eq_ignore_ascii_case(cell));
-    SPELLINGS.iter().find_map(find).map(|index| index as f64)
+    let find_spelling = |pair: &[&str; 2]| pair.iter().position(|spelling| spelling.eq_ignore_ascii_case(cell));
+    SPELLINGS.iter().find_map(find_spelling).map(|index| index as f64)
 }

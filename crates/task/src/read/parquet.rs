@@ -70,9 +70,9 @@ fn simplify_column(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
 
 /// The parquet crate panics on some corrupt files, which must not stop a site's agent.
 fn call_decoder<T, E: Error>(path: &Path, decode: impl FnOnce() -> Result<T, E>) -> Result<T, ImportError> {
-    let refuse = |cause: &dyn std::fmt::Display| {
+    let create_error = |cause: &dyn std::fmt::Display| {
         ImportError::from_unreadable_file(path, format!("the Parquet file is truncated or corrupt ({cause})"))
     };
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(decode));
-    result.map_err(|_| refuse(&"the decoder failed"))?.map_err(|cause| refuse(&cause))
+    result.map_err(|_| create_error(&"the decoder failed"))?.map_err(|cause| create_error(&cause))
 }

@@ -69,13 +69,14 @@ impl<'a> TimestampParser<'a> {
                 *self = Self::new(self.settings, Some(order), self.unit);
             }
         }
-        let parse = |format: &String| {
+        let parse_with_format = |format: &String| {
             // %Y also accepts a two-digit year, as a year of the first century.
             let parts = BrokenDownTime::parse(format, cell).ok().filter(|parts| parts.year() >= Some(1000))?;
             let offset = parts.offset().or(format.ends_with(['Z', 'C']).then_some(Offset::UTC));
             Some((parts.to_datetime().ok()?, offset))
         };
-        let found = self.formats.iter().enumerate().find_map(|(index, format)| Some((index, parse(format)?)));
+        let found =
+            self.formats.iter().enumerate().find_map(|(index, format)| Some((index, parse_with_format(format)?)));
         let (index, (date_time, offset)) = found.ok_or(TimestampError::Unrecognized)?;
         self.formats[..=index].rotate_right(1);
         self.convert_date_time(date_time, offset)
@@ -120,11 +121,11 @@ impl<'a> TimestampParser<'a> {
             return Ok(Instant::Unique(microseconds));
         }
         let date_time = TimeZone::UTC.to_datetime(Timestamp::UNIX_EPOCH + SignedDuration::from_micros(microseconds));
-        let apply = |offset: Offset| microseconds - i64::from(offset.seconds()) * 1_000_000;
+        let apply_offset = |offset: Offset| microseconds - i64::from(offset.seconds()) * 1_000_000;
         Ok(match self.settings.time_zone.to_ambiguous_timestamp(date_time).offset() {
-            AmbiguousOffset::Unambiguous { offset } => Instant::Unique(apply(offset)),
+            AmbiguousOffset::Unambiguous { offset } => Instant::Unique(apply_offset(offset)),
             AmbiguousOffset::Fold { before, after } => {
-                Instant::Repeated { earlier: apply(before), later: apply(after) }
+                Instant::Repeated { earlier: apply_offset(before), later: apply_offset(after) }
             }
             AmbiguousOffset::Gap { .. } => Instant::Nonexistent,
         })

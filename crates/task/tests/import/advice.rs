@@ -1,3 +1,5 @@
+//! Advice on replayed logs and live streams.
+
 use std::io::{BufReader, Read};
 
 use pessimist_task::{Advice, Advisor, Coverage, LogBuilder, PolicyFunction, Task};

@@ -1,26 +1,28 @@
+//! Missing, invalid and out-of-range values.
+
 use pessimist_task::{DroppedTransitions, ImportReport, WarningKind};
 
 use crate::support::*;
 
 #[test]
 fn a_bad_observation_drops_both_of_its_transitions() {
-    let count = |missing_value, invalid_value, out_of_range| DroppedTransitions {
+    let create_counts = |missing_value, invalid_value, out_of_range| DroppedTransitions {
         missing_value,
         invalid_value,
         out_of_range,
         ..Default::default()
     };
     let cases = [
-        ("", count(2, 0, 0)),
-        ("NaN", count(2, 0, 0)),
-        ("I/O Timeout", count(0, 2, 0)),
-        ("[-11059] No Good Data For Calculation", count(0, 2, 0)),
-        ("12 alarms", count(0, 2, 0)),
-        ("-", count(0, 2, 0)),
-        ("inf", count(0, 2, 0)),
-        ("-9999", count(0, 2, 0)),
-        ("253", count(0, 2, 0)),
-        ("6553.5", count(0, 0, 2)),
+        ("", create_counts(2, 0, 0)),
+        ("NaN", create_counts(2, 0, 0)),
+        ("I/O Timeout", create_counts(0, 2, 0)),
+        ("[-11059] No Good Data For Calculation", create_counts(0, 2, 0)),
+        ("12 alarms", create_counts(0, 2, 0)),
+        ("-", create_counts(0, 2, 0)),
+        ("inf", create_counts(0, 2, 0)),
+        ("-9999", create_counts(0, 2, 0)),
+        ("253", create_counts(0, 2, 0)),
+        ("6553.5", create_counts(0, 0, 2)),
     ];
     for (cell, expected) in cases {
         let format = "missing_values = [-9999]\ncolumns.load.missing_values = ['253']";

@@ -1,3 +1,5 @@
+//! Observations and rewards that the task derives.
+
 use pessimist_task::Task;
 use proptest::prelude::*;
 
@@ -96,19 +98,23 @@ fn generate_formula() -> impl Strategy<Value = Formula> {
     let leaf = prop::sample::select(leaves.to_vec()).prop_map(|(text, value)| (text.to_string(), 5, value));
     leaf.prop_recursive(5, 24, 2, |operand| {
         (operand.clone(), operand, 0..9_u8).prop_map(|(left, right, operator): (Formula, Formula, u8)| {
-            let wrap = |(text, precedence, _): &Formula, minimum| {
+            let wrap_operand = |(text, precedence, _): &Formula, minimum| {
                 if *precedence < minimum { format!("({text})") } else { text.clone() }
             };
-            let join = |symbol, precedence, value| {
-                (format!("{} {symbol} {}", wrap(&left, precedence), wrap(&right, precedence + 1)), precedence, value)
+            let join_operands = |symbol, precedence, value| {
+                (
+                    format!("{} {symbol} {}", wrap_operand(&left, precedence), wrap_operand(&right, precedence + 1)),
+                    precedence,
+                    value,
+                )
             };
             match operator {
-                0 => join("+", 1, left.2 + right.2),
-                1 => join("-", 1, left.2 - right.2),
-                2 => join("*", 2, left.2 * right.2),
-                3 => join("/", 2, left.2 / right.2),
-                4 => (format!("-{}", wrap(&left, 3)), 3, -left.2),
-                5 => (format!("{}^2", wrap(&left, 5)), 4, left.2 * left.2),
+                0 => join_operands("+", 1, left.2 + right.2),
+                1 => join_operands("-", 1, left.2 - right.2),
+                2 => join_operands("*", 2, left.2 * right.2),
+                3 => join_operands("/", 2, left.2 / right.2),
+                4 => (format!("-{}", wrap_operand(&left, 3)), 3, -left.2),
+                5 => (format!("{}^2", wrap_operand(&left, 5)), 4, left.2 * left.2),
                 6 => (format!("abs({})", left.0), 5, left.2.abs()),
                 7 => (format!("min({}, {})", left.0, right.0), 5, left.2.min(right.2)),
                 _ => (format!("max({}, {})", left.0, right.0), 5, left.2.max(right.2)),

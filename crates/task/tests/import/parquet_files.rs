@@ -1,3 +1,5 @@
+//! Reading and writing Parquet.
+
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};

@@ -1,3 +1,5 @@
+//! A small task, its clean log, and assertions on imports.
+
 use std::path::PathBuf;
 
 use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, LogFormat, Task, WarningKind, import_log};

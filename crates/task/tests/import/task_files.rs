@@ -1,10 +1,29 @@
-use pessimist_task::Task;
+//! Validation and hashes of tasks and logs.
+
+use pessimist_task::{Log, Task};
 
 use crate::expressions::add_observation;
 use crate::support::*;
 
 fn compute_hash(text: &str) -> String {
     Task::parse(text).unwrap().compute_hash()
+}
+
+#[test]
+fn a_logs_hash_covers_its_values_and_segments() {
+    let expected = build_clean_log().compute_hash();
+    assert_eq!(import_file(CLEAN_CSV, "").unwrap().0.compute_hash(), expected);
+    let changes: [fn(&mut Log); 4] = [
+        |log| log.observations[7] += 1.0,
+        |log| log.actions[0] += 1.0,
+        |log| log.rewards[3] += 1.0,
+        |log| log.segments[0].is_terminal = true,
+    ];
+    for change_log in changes {
+        let mut log = build_clean_log();
+        change_log(&mut log);
+        assert_ne!(log.compute_hash(), expected);
+    }
 }
 
 #[test]

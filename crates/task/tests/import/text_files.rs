@@ -1,3 +1,5 @@
+//! CSV as historians and spreadsheets write it.
+
 use pessimist_task::WarningKind;
 use proptest::prelude::*;
 
@@ -25,7 +27,7 @@ fn delimiters_line_ends_and_quotes() {
 }
 
 #[test]
-fn number_spellings() {
+fn number_spellings_are_read() {
     assert_clean(use_decimal_commas(), "");
     for spelling in ["1.200,5", "1 200,5", "1\u{a0}200,5", "1'200,5", "1,2005E+03", "+1200,5", "1200,5 kW"] {
         assert_clean(use_decimal_commas().replace("1200,5", spelling), "");
@@ -51,7 +53,7 @@ fn ambiguous_numbers_are_refused_or_settled_by_the_file() {
 }
 
 #[test]
-fn encodings() {
+fn encodings_are_read() {
     let text = CLEAN_CSV.replace("outdoor_temperature", "Außen °C");
     let columns = "columns.outdoor_temperature = 'Außen °C'";
     assert_clean(format!("\u{feff}{text}"), columns);
@@ -63,7 +65,7 @@ fn encodings() {
 }
 
 #[test]
-fn header_spellings() {
+fn header_spellings_are_matched() {
     assert_clean(CLEAN_CSV.to_uppercase(), "");
     assert_clean(CLEAN_CSV.replace(HEADER, "# Timestamp , Outdoor Temperature [°C],Load (kW),setpoint,reward"), "");
     assert_refused(CLEAN_CSV.replace("reward", "load"), "", &["line 1", "columns 3 and 5"]);
@@ -93,7 +95,7 @@ fn malformed_rows_are_refused_with_their_line() {
 }
 
 #[test]
-fn tags_and_units() {
+fn tags_are_mapped_and_units_converted() {
     let text = "Zeit;TE101;QE7;SP1;Kosten\n\
                 2024-03-14T10:00Z;29,3;1,2005;353,15;25\n2024-03-14T10:05Z;27,5;1,30025;354,65;50\n\
                 2024-03-14T10:10Z;33,35;0,9;352,15;100\n2024-03-14T10:15Z;37,4;0,8505;351,65;200\n";
@@ -126,7 +128,7 @@ fn list_long_lines() -> Vec<String> {
 }
 
 #[test]
-fn long_layout() {
+fn long_layout_is_read() {
     let mut lines = list_long_lines();
     assert_clean(format!("tag;timestamp;value\n{}", lines.join("\n")), "");
     lines.sort();
@@ -142,7 +144,7 @@ fn long_layout() {
 }
 
 #[test]
-fn quality_flags() {
+fn bad_quality_invalidates_a_value() {
     let text = format!("tag;timestamp;value;quality\n{};Good", list_long_lines().join(";192\n"));
     let format = "quality_column = 'quality'\ngood_quality = ['good', 192]";
     assert_clean(&text, format);
@@ -151,15 +153,15 @@ fn quality_flags() {
 }
 
 #[test]
-fn several_files() {
+fn several_files_form_one_log() {
     let overlapping = [transform_lines(|lines| drop(lines.remove(0))), transform_lines(|lines| lines.truncate(2))];
     assert_eq!(import_files(TASK, &overlapping, "").unwrap().0, build_clean_log());
 
     let select_columns = |columns: &[usize]| {
-        let select = |line: &str| {
+        let select_cells = |line: &str| {
             columns.iter().map(|&column| line.split(',').nth(column).unwrap()).collect::<Vec<_>>().join(",")
         };
-        CLEAN_CSV.lines().map(select).collect::<Vec<_>>().join("\n")
+        CLEAN_CSV.lines().map(select_cells).collect::<Vec<_>>().join("\n")
     };
     let by_column = [select_columns(&[0, 1, 4]), select_columns(&[3, 2, 0])];
     assert_eq!(import_files(TASK, &by_column, "").unwrap().0, build_clean_log());
@@ -169,7 +171,7 @@ fn several_files() {
 }
 
 #[test]
-fn series_spellings() {
+fn series_spellings_are_unified() {
     let names = ["series", "Süd 1", "Su\u{308}d\u{a0}1", "Süd 1\0", ""];
     let lines: Vec<_> = names.iter().zip(CLEAN_CSV.lines()).map(|(name, line)| format!("{name},{line}")).collect();
     let (log, report) = import_file(lines.join("\n"), "").unwrap();

@@ -1,3 +1,5 @@
+//! Timestamps, time zones and sampling intervals.
+
 use jiff::Timestamp;
 use pessimist_task::WarningKind;
 
@@ -18,7 +20,7 @@ fn replace_timestamps(create_timestamp: impl Fn(i64) -> String) -> String {
 }
 
 #[test]
-fn timestamp_spellings() {
+fn timestamp_spellings_are_read() {
     let local_patterns = [
         "%F %T",
         "%FT%R",
@@ -65,7 +67,7 @@ fn ambiguous_dates_are_refused_or_settled_by_the_log() {
 }
 
 #[test]
-fn row_order_and_duplicates() {
+fn rows_are_sorted_and_duplicates_resolved() {
     assert_clean(transform_lines(|lines| lines.reverse()), "");
     assert_clean(transform_lines(|lines| lines.swap(0, 2)), "");
     assert_eq!(assert_clean(transform_lines(|lines| lines.extend(lines.clone())), "").skipped_rows.duplicate, 4);
