@@ -140,12 +140,17 @@ pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
 /// Fetches each new version as it is published, and replaces corrupt or missing files that were read or served.
 pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
     // Every version before `next_version` had a file when `corrupt_count` was read.
-    let (mut next_version, mut corrupt_count) = (0, 0);
+    let (mut next_version, mut corrupt_count, mut checked_epoch) = (0, 0, None);
     loop {
         let mut latest_version = None;
         let repair_copies = async {
             let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
             latest_version = state.latest_version;
+            // Until a restore ends, a site can supply the model of any version.
+            let epoch = state.restore.is_none().then_some(state.epoch);
+            if std::mem::replace(&mut checked_epoch, epoch) != Some(state.epoch) {
+                next_version = 0;
+            }
             let mut keys = coordinator.list_held_uploads()?;
             let served_models = std::mem::take(&mut *coordinator.served_models.lock());
             if !coordinator.is_worker() {

@@ -112,28 +112,30 @@ impl Ledger<'_> {
         Ok(version)
     }
 
-    /// If `hash` was the best version's model, the current policy's newest version with a model becomes the best. The
-    /// gate kept that version close to the best one before it.
     pub(super) fn forget_model(&mut self, hash: Hash) -> Outcome<()> {
         require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
         get_blob_table(BlobKind::Model).delete(self.store, &hash)?;
         if let Some(best) = self.state.best_version
             && !self.has_model(best)?
         {
-            self.state.best_version = self.find_newest_version_with_model()?;
+            let check_id = get_existing_version(self.store, best)?.manifest.check_id;
+            self.state.best_version = self.find_best_version_with_model(&check_id)?;
         }
         Ok(())
     }
 
-    fn find_newest_version_with_model(&self) -> Outcome<Option<u64>> {
-        let mut next_version = self.state.latest_version;
-        while let Some(version) = next_version.filter(|&version| version >= self.state.first_policy_version) {
-            if self.has_model(version)? {
-                return Ok(Some(version));
+    /// Prefers the versions that `check_id` scored, since scores from different checks are not comparable.
+    fn find_best_version_with_model(&self, check_id: &str) -> Outcome<Option<u64>> {
+        let get_rank = |manifest: &Manifest| (manifest.check_id == check_id, manifest.score);
+        let mut best: Option<Manifest> = None;
+        for Version { manifest, .. } in self.store.list_versions(self.state.first_policy_version, usize::MAX)? {
+            if best.as_ref().is_none_or(|best| get_rank(&manifest) > get_rank(best))
+                && self.has_model(manifest.version)?
+            {
+                best = Some(manifest);
             }
-            next_version = get_existing_version(self.store, version)?.manifest.parent_version;
         }
-        Ok(None)
+        Ok(best.map(|manifest| manifest.version))
     }
 
     pub(super) fn finish_restore(&mut self, force: bool, now_ms: u64) -> Outcome<()> {

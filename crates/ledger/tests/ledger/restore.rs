@@ -81,8 +81,13 @@ fn forced_restore_skips_every_number_that_a_silent_site_can_have_seen() {
 }
 
 #[test]
-fn forgotten_model_is_supplied_again_or_replaced_by_the_newest_one_that_survives() {
-    let (_, mut ledger) = restore_backup();
+fn forgotten_model_is_supplied_again_or_replaced_by_the_best_one_that_survives() {
+    let mut ledger = Harness::with_sites(2);
+    ledger.start_run("task", 3);
+    ledger.open_round();
+    for score in [102.0, 101.0, 103.0] {
+        ledger.complete_round(0..2, score);
+    }
     let adoption = create_adoption(&ledger, 3, true);
     let forget = Command::ForgetModel { hash: ledger.store.get_version(3).unwrap().unwrap().manifest.model_hash };
     ledger.assert_outdated(forget.clone());
