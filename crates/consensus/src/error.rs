@@ -1,3 +1,5 @@
+//! The crate's error type.
+
 use serde::{Deserialize, Serialize};
 
 /// A failed call. After `Unavailable`, a proposed command may or may not have been applied.

@@ -70,7 +70,7 @@ impl Poll {
     /// Returns the names of the silent replicas that a fence needs.
     ///
     /// These are the voters. But a disk with one voter may predate the promotion of other replicas, and no other voter
-    /// can say so. At least half of the admitted replicas, and half of the configured ones, must then answer.
+    /// can report it. At least half of the admitted replicas, and half of the configured ones, must then answer.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
         let (replicas, has_one_voter) = (self.get_replicas(cluster), self.get_voters(cluster).len() <= 1);
         let mut silent: Vec<_> = replicas.iter().filter(|replica| self.find_report(replica).is_none()).collect();

@@ -108,8 +108,8 @@ mod tests {
 
     #[test]
     fn short_log_rejoins() {
-        let decide = |matched_log_id| decide_after_barrier(5, Barrier { vote: 2, log_id: 8, matched_log_id });
-        assert_eq!(decide(5), BarrierDecision::Resume(Fence { vote: 2, last_log_id: 8 }));
-        assert_eq!(decide(6), BarrierDecision::Rejoin);
+        let decide_for_match = |matched_log_id| decide_after_barrier(5, Barrier { vote: 2, log_id: 8, matched_log_id });
+        assert_eq!(decide_for_match(5), BarrierDecision::Resume(Fence { vote: 2, last_log_id: 8 }));
+        assert_eq!(decide_for_match(6), BarrierDecision::Rejoin);
     }
 }

@@ -8,7 +8,7 @@ use pessimist_learn::{Settings, UploadLayout, get_upload_layout};
 use pessimist_ledger::{Hash, Queries, RunSpec};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::RunParameters;
-use pessimist_task::{Log, LogFormat, Task, import_log, read_text_file};
+use pessimist_task::{Log, Task, import_reference_log, read_text_file};
 use tokio::sync::OnceCell;
 
 use crate::error::{Error, Result};
@@ -35,10 +35,7 @@ fn parse_task(text: &str) -> Result<Task> {
 }
 
 fn parse_settings(json: &str) -> Result<Settings> {
-    let settings: Settings = serde_json::from_str(json)
-        .map_err(|error| Error::from_invalid_input(format!("invalid learner settings: {error}")))?;
-    settings.validate().map_err(Error::from_invalid_input)?;
-    Ok(settings)
+    Settings::from_json(json).map_err(Error::from_invalid_input)
 }
 
 /// Validates an operator's parameters, and checks that this node can load the reference files that they name.
@@ -87,21 +84,14 @@ impl RunContext {
 
     pub async fn get_reference_log(self: &Arc<Self>) -> Result<Arc<ReferenceLog>> {
         let context = self.clone();
-        let load_log = || run_blocking(move || context.import_reference_log().map(Arc::new));
+        let load_log = || run_blocking(move || context.load_reference_log().map(Arc::new));
         self.reference_log.get_or_try_init(load_log).await.cloned()
     }
 
-    fn import_reference_log(&self) -> Result<ReferenceLog> {
-        let mut hasher = blake3::Hasher::new();
-        let Some(relative_path) = &self.task.reference.log else {
-            return Ok(ReferenceLog { log: None, digest: hasher.finalize().into() });
-        };
-        let (log, _) = import_log(&self.task, &[self.task_directory.join(relative_path)], &LogFormat::default())
+    fn load_reference_log(&self) -> Result<ReferenceLog> {
+        let log = import_reference_log(&self.task, &self.task_directory)
             .map_err(|error| Error::from_invalid_input(format!("cannot import the reference log: {error}")))?;
-        for values in log.observations.chunks(16_384).chain(log.actions.chunks(16_384)) {
-            hasher.update(&values.iter().flat_map(|value| value.to_le_bytes()).collect::<Vec<u8>>());
-        }
-        Ok(ReferenceLog { log: Some(log), digest: hasher.finalize().into() })
+        Ok(ReferenceLog { digest: log.as_ref().map_or(Hash::compute(&[]), |log| log.compute_hash().into()), log })
     }
 
     pub async fn get_reference_check(self: &Arc<Self>) -> Result<Arc<ReferenceCheck>> {

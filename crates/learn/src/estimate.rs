@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Settings;
 use crate::scaling::Scaling;
-use crate::training::{create_architecture, predict_rows};
+use crate::training::create_architecture;
 
 /// A site's networks see observations within this many of its standard deviations.
 pub const MAX_INPUT: f32 = 10.0;
@@ -73,7 +73,7 @@ impl<Parameters: AsRef<[f32]>> SiteNetworks<'_, Parameters> {
     ) -> Vec<Estimate> {
         let mut tape = Tape::new(Precision::Bf16);
         let critics = self.critics.each_ref().map(|critic| critic.predict_output(observations, &mut tape).clone());
-        let behaviors = predict_rows(self.behavior, observations);
+        let behaviors = self.behavior.predict_rows(observations);
         let action_count = actions.get_column_count();
         let mut estimates = Vec::with_capacity(actions.as_slice().len());
         for (row, behavior) in behaviors.iterate_rows().enumerate() {

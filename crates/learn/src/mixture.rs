@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::random::{Generator, sample_normal};
 use crate::scaling::Scaling;
 use crate::statistics::compute_squared_distance;
-use crate::training::predict_rows;
 
 const MAX_COMPONENT_COUNT: usize = 16;
 /// Bounds a mixture's size for tasks with many observations.
@@ -151,7 +150,7 @@ impl Mixture {
         let width = states.get_column_count();
         let mut distances = vec![f32::MAX; states.get_row_count()];
         for whitening in self.components.iter().filter_map(create_whitening) {
-            for (distance, row) in distances.iter_mut().zip(predict_rows(&whitening, states).iterate_rows()) {
+            for (distance, row) in distances.iter_mut().zip(whitening.predict_rows(states).iterate_rows()) {
                 *distance = distance.min(row.iter().map(|value| value * value).sum::<f32>() / width as f32);
             }
         }

@@ -146,7 +146,7 @@ impl Coordinates {
 mod tests {
     use super::*;
     use crate::random::create_generator;
-    use crate::training::{create_architecture, predict_rows};
+    use crate::training::create_architecture;
 
     #[test]
     fn a_converted_policy_gives_the_same_raw_actions() {
@@ -156,7 +156,7 @@ mod tests {
         };
         let compute_action = |policy: &Mlp, coordinates: &Coordinates| {
             let input = coordinates.observation.normalize_matrix(&Matrix::from_slice(1, 2, &[1.5, -4.0]));
-            coordinates.action.denormalize_value(0, predict_rows(policy, &input)[(0, 0)])
+            coordinates.action.denormalize_value(0, policy.predict_rows(&input)[(0, 0)])
         };
         let (source, target) = (create_coordinates(1.0, 2.0), create_coordinates(-7.0, 0.3));
         let policy = Mlp::new(create_architecture(2, &[5, 3], 1), &mut create_generator(0, "test", 0)).unwrap();

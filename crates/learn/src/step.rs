@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::combination::CombinedEstimate;
 use crate::random::Generator;
 use crate::statistics::{compute_cosine, compute_median, compute_weighted_mean};
-use crate::training::{Fit, predict_rows, scale_learning_rate};
+use crate::training::{Fit, scale_learning_rate};
 use crate::{Ablation, RoundPosition, Settings};
 
 /// The policy returns to the data where fewer sites than this, times the root of the site count, support its action.
@@ -70,7 +70,7 @@ pub struct Step<'a> {
 
 /// Evaluates `policy` and applies the limits.
 pub fn compute_actions(policy: &Mlp, observations: &Matrix, action_limits: &[[f32; 2]]) -> Matrix {
-    let mut actions = predict_rows(policy, observations);
+    let mut actions = policy.predict_rows(observations);
     apply_limits(&mut actions, action_limits);
     actions
 }

@@ -1,6 +1,6 @@
 //! Minibatch gradient descent, shared by every network in this crate.
 
-use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, Tape, create_trainer};
+use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, create_trainer};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -31,12 +31,6 @@ pub fn create_network(architecture: Architecture, generator: &mut Generator) -> 
 /// A site's agent trains outside any rayon pool, and so on one thread. The coordinator merges inside one.
 fn count_threads() -> usize {
     rayon::current_thread_index().map_or(1, |_| rayon::current_num_threads())
-}
-
-pub fn predict_rows(network: &Mlp<impl AsRef<[f32]>>, inputs: &Matrix) -> Matrix {
-    let mut tape = Tape::default();
-    network.predict_output(inputs, &mut tape);
-    tape.into_output()
 }
 
 /// The budget of one fit. The learning rate falls linearly to zero, which removes the minibatch noise.

@@ -68,6 +68,13 @@ impl<Parameters: AsRef<[f32]>> Mlp<Parameters> {
         tape.run_forward(&self.architecture, self.get_parameters(), input, false)
     }
 
+    /// [`Self::predict_output`] with a temporary tape.
+    pub fn predict_rows(&self, input: &Matrix) -> Matrix {
+        let mut tape = Tape::default();
+        self.predict_output(input, &mut tape);
+        tape.into_output()
+    }
+
     /// Backpropagates `output_gradient` through the last [`Self::run_forward`] call on `tape`, and overwrites the
     /// requested gradients. `parameter_gradient` is the sum over the rows; `input_gradient` is resized to the
     /// input's shape. The call may be repeated with another `output_gradient`.

@@ -2,7 +2,7 @@
 
 use pessimist_nn::Matrix;
 
-use super::training::{predict_rows, train_network};
+use super::training::train_network;
 use super::transitions::{Distribution, Transitions};
 
 const STEP_COUNT: usize = 3_000;
@@ -27,7 +27,7 @@ impl Baseline {
             let error = output[0] - reward.normalize_value(rewards[row]);
             gradient.copy_from_slice(&[error, output[1] - error.abs()]);
         });
-        let (means, deviations): (Vec<f32>, _) = (predict_rows(&network, &disturbances).iterate_rows())
+        let (means, deviations): (Vec<f32>, _) = (network.predict_rows(&disturbances).iterate_rows())
             .map(|output| (reward.denormalize_value(output[0]), reward.deviation * output[1].max(0.0)))
             .unzip();
         let residuals: Vec<f32> = rewards.iter().zip(&means).map(|(reward, mean)| reward - mean).collect();

@@ -7,7 +7,7 @@ use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 use super::baseline::Baseline;
-use super::training::{fit_linear_map, fit_whitening, predict_rows, train_network};
+use super::training::{fit_linear_map, fit_whitening, train_network};
 use super::transitions::{Distribution, Transitions, normalize_columns};
 
 const MEMBER_COUNT: u64 = 4;
@@ -72,13 +72,13 @@ impl Ensemble {
         let (has_terminals, reward_residual) = (terminals.contains(&true), baseline.residual_distribution);
         let (inputs, mut targets) = create_noisy_examples(transitions, MAX_NOISE);
         let linear_map = fit_linear_map(&inputs, &targets);
-        let trends = predict_rows(&linear_map, &inputs);
+        let trends = linear_map.predict_rows(&inputs);
         targets.as_mut_slice().iter_mut().zip(trends.as_slice()).for_each(|(target, trend)| *target -= trend);
         let remainders = normalize_columns(&mut targets);
         // The reward gets less noise, which would blur steep costs.
         let reward_inputs = create_noisy_examples(transitions, MAX_NOISE / 2.0).0;
         let whitening = fit_whitening(&reward_inputs);
-        let reward_inputs = predict_rows(&whitening, &reward_inputs);
+        let reward_inputs = whitening.predict_rows(&reward_inputs);
 
         let step_count = row_count.min(MAX_STEP_COUNT);
         let train_dynamics = |seed| {

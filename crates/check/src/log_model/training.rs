@@ -47,10 +47,6 @@ pub(super) fn train_network(
     network
 }
 
-pub(super) fn predict_rows(network: &Mlp, inputs: &Matrix) -> Matrix {
-    network.predict_output(inputs, &mut Tape::default()).clone()
-}
-
 /// Solves a ridge regression without an intercept.
 pub(super) fn fit_linear_map(inputs: &Matrix, targets: &Matrix) -> Mlp {
     let width = inputs.get_column_count();

@@ -21,16 +21,16 @@ async fn restore_replaces_the_state_of_every_replica() {
     download_ledger(&cluster.configs[1], &path).await.unwrap();
     cluster.commit_site(0, "unsaved").await;
     let config = cluster.configs[0].clone();
-    let restore = async || restore_ledger(&config, open_ledger_file(&path).unwrap()).await;
+    let restore_backup = async || restore_ledger(&config, open_ledger_file(&path).unwrap()).await;
 
-    assert!(restore().await.unwrap_err().to_string().contains("a running replica uses"));
+    assert!(restore_backup().await.unwrap_err().to_string().contains("a running replica uses"));
     cluster.stop_node(0).await;
     cluster.commit_site(1, "unsaved").await;
-    assert!(restore().await.unwrap_err().to_string().contains("leads a working cluster"));
+    assert!(restore_backup().await.unwrap_err().to_string().contains("leads a working cluster"));
 
     cluster.stop_all_nodes().await;
     cluster.wipe_disk(1);
-    let epoch = restore().await.unwrap();
+    let epoch = restore_backup().await.unwrap();
     cluster.start_stopped_nodes();
     assert_epoch_everywhere(&cluster, epoch).await;
     cluster.assert_sites_everywhere(&["saved"]).await;

@@ -161,8 +161,8 @@ async fn calls_need_the_exact_identity_and_a_node_certificate() {
 #[tokio::test]
 async fn data_directory_and_port_are_exclusive() {
     let mut cluster = TestCluster::start(1).await;
-    let start = |config| Consensus::start(config, cluster.hook.clone()).err().unwrap().to_string();
-    assert!(start(cluster.configs[0].clone()).contains("a running replica uses"));
+    let get_start_error = |config| Consensus::start(config, cluster.hook.clone()).err().unwrap().to_string();
+    assert!(get_start_error(cluster.configs[0].clone()).contains("a running replica uses"));
     cluster.configs[0].data_directory.push("other");
-    assert!(start(cluster.configs[0].clone()).contains("cannot listen on"));
+    assert!(get_start_error(cluster.configs[0].clone()).contains("cannot listen on"));
 }

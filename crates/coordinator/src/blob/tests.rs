@@ -1,3 +1,5 @@
+//! The blob store on a temporary directory.
+
 use std::convert::Infallible;
 use std::time::Duration;
 

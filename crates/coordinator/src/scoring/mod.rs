@@ -115,12 +115,12 @@ impl Coordinator {
             None => None,
         };
         let round = key.round;
-        let build = move || {
+        let build_probes = move || {
             let model = GlobalModel::from_bytes(&model)?;
             let merge_state = merge_state.as_deref().map(MergeState::from_bytes).transpose()?.unwrap_or_default();
             Probes::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)
         };
-        let probes = run_blocking(move || build().map_err(Error::from_invalid_input)).await?;
+        let probes = run_blocking(move || build_probes().map_err(Error::from_invalid_input)).await?;
         Ok(Arc::new(RoundScores { probes, outcomes: Mutex::default() }))
     }
 

@@ -12,7 +12,7 @@ use super::transitions::{Columns, Successor, Transitions};
 use crate::random::Generator;
 use crate::scaling::Scaling;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
-use crate::training::{Fit, create_architecture, create_network, predict_rows};
+use crate::training::{Fit, create_architecture, create_network};
 use crate::{Ablation, Settings};
 
 const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
@@ -67,7 +67,7 @@ impl Trend {
                 },
             );
         }
-        let linear = fit_linear_model(transitions, predict_rows(&baseline, &disturbances).as_slice());
+        let linear = fit_linear_model(transitions, baseline.predict_rows(&disturbances).as_slice());
         Self {
             baseline,
             linear,
@@ -93,14 +93,14 @@ impl Trend {
         let mut folded = network.clone();
         // The whitening matrix is symmetric.
         folded.get_parameters_mut()[layer.get_weight_range()]
-            .copy_from_slice(predict_rows(&self.whitening, &weights).as_slice());
+            .copy_from_slice(self.whitening.predict_rows(&weights).as_slice());
         folded
     }
 
     pub fn compute_residuals(&self, transitions: &Transitions, columns: &Columns) -> Residuals {
         let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
-        let baselines = predict_rows(&self.baseline, &disturbances).as_slice().to_vec();
-        let mut values = predict_rows(&self.linear, &transitions.inputs);
+        let baselines = self.baseline.predict_rows(&disturbances).as_slice().to_vec();
+        let mut values = self.linear.predict_rows(&transitions.inputs);
         let reward_column = columns.controlled.len();
         for (row, (residuals, outcome)) in
             values.iterate_rows_mut().zip(transitions.outcomes.iterate_rows()).enumerate()
@@ -115,7 +115,7 @@ impl Trend {
         let scaling = Scaling { mean: vec![0.0; reward_column + 1], deviation };
         scaling.normalize_rows(values.as_mut_slice());
         Residuals {
-            features: predict_rows(&self.whitening, &transitions.inputs),
+            features: self.whitening.predict_rows(&transitions.inputs),
             values,
             deviations: scaling.deviation,
             baselines,
@@ -228,7 +228,7 @@ impl<'a> Loss<'a> {
             Matrix::from_fn(rows.len(), features.get_column_count(), |index, column| features[(rows[index], column)]);
         networks.map(|network| {
             let mut errors = vec![0.0; self.reward_column + 2];
-            compute_mean(rows.iter().zip(predict_rows(network, &features).iterate_rows()).map(|(&row, output)| {
+            compute_mean(rows.iter().zip(network.predict_rows(&features).iterate_rows()).map(|(&row, output)| {
                 self.write_errors(row, output, &mut errors);
                 errors[self.reward_column] *= self.reward_weight.sqrt();
                 errors.iter().map(|error| error * error).sum()

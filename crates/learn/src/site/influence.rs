@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 use crate::random::{Generator, create_generator};
 use crate::scaling::Scaling;
-use crate::training::{Fit, create_architecture, create_network, predict_rows};
+use crate::training::{Fit, create_architecture, create_network};
 
 /// Steps between an action and the changes that are tested.
 const DELAYS: [usize; 3] = [1, 4, 16];
@@ -106,7 +106,7 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
     let held_out =
         Matrix::from_fn(held_out_count, inputs.get_column_count(), |row, at| inputs[(training_count + row, at)]);
     for (output, target) in
-        predict_rows(&network, &held_out).iterate_rows().zip(targets.iterate_rows().skip(training_count))
+        network.predict_rows(&held_out).iterate_rows().zip(targets.iterate_rows().skip(training_count))
     {
         let errors: Vec<f32> = output.iter().zip(target).map(|(output, target)| output - target).collect();
         for (change, coefficients) in output[target_count..].chunks_exact(action_count).enumerate() {

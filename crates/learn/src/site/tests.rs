@@ -14,7 +14,7 @@ use crate::estimate::create_behavior_architecture;
 use crate::random::{create_generator, sample_normal};
 use crate::scaling::{Coordinates, Scaling};
 use crate::statistics::compute_root_mean_square;
-use crate::training::{Fit, create_architecture, create_network, predict_rows};
+use crate::training::{Fit, create_architecture, create_network};
 
 const DISCOUNT: f32 = 0.9;
 /// The logged policy's weights on the inflow and the level, and its bias.
@@ -118,7 +118,7 @@ fn validation_keeps_a_fit_of_real_residuals_and_discards_one_of_noise() {
     let mut measure_output = |residuals, validation_fold| {
         let mut network = create_residual_network(&transitions, &[64, 64], generator);
         train_residual_network(&mut network, &transitions, residuals, validation_fold, Fit::new(1000, 8e-3), generator);
-        compute_root_mean_square(predict_rows(&network, &residuals.features).iterate_rows().map(|row| row[0]))
+        compute_root_mean_square(network.predict_rows(&residuals.features).iterate_rows().map(|row| row[0]))
     };
     assert!(measure_output(&real, Some(0)) > 0.5);
     assert!(measure_output(&noise, None) > 0.3);

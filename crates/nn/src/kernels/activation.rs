@@ -23,23 +23,24 @@ const EXP2_COEFFICIENTS: [f32; 7] = {
 /// Returns the logistic function of `slope * value`.
 #[inline(always)]
 fn compute_sigmoid<V: Vector>(value: V, slope: f32) -> V {
-    let exponent = value * V::splat(-slope * LOG2_E);
-    let exponent = exponent.clamp_below(V::splat(-MAX_EXPONENT)).clamp_above(V::splat(MAX_EXPONENT));
-    let rounded = exponent + V::splat(ROUNDING_OFFSET);
-    let fraction = exponent - (rounded - V::splat(ROUNDING_OFFSET));
-    let mut series = V::splat(EXP2_COEFFICIENTS[6]);
+    let exponent = value * V::broadcast_value(-slope * LOG2_E);
+    let exponent =
+        exponent.clamp_below(V::broadcast_value(-MAX_EXPONENT)).clamp_above(V::broadcast_value(MAX_EXPONENT));
+    let rounded = exponent + V::broadcast_value(ROUNDING_OFFSET);
+    let fraction = exponent - (rounded - V::broadcast_value(ROUNDING_OFFSET));
+    let mut series = V::broadcast_value(EXP2_COEFFICIENTS[6]);
     for &coefficient in EXP2_COEFFICIENTS[..6].iter().rev() {
-        series = V::splat(coefficient).add_product(series, fraction);
+        series = V::broadcast_value(coefficient).add_product(series, fraction);
     }
-    V::splat(1.0) / V::splat(1.0).add_product(series, rounded.shift_into_exponent())
+    V::broadcast_value(1.0) / V::broadcast_value(1.0).add_product(series, rounded.shift_into_exponent())
 }
 
 /// Returns the activation and its derivative.
 #[inline(always)]
 fn compute_activation<V: Vector, const IS_TANH: bool>(value: V) -> (V, V) {
-    let one = V::splat(1.0);
+    let one = V::broadcast_value(1.0);
     if IS_TANH {
-        let output = V::splat(-1.0).add_product(compute_sigmoid(value, 2.0), V::splat(2.0));
+        let output = V::broadcast_value(-1.0).add_product(compute_sigmoid(value, 2.0), V::broadcast_value(2.0));
         (output, one - output * output)
     } else {
         let sigmoid = compute_sigmoid(value, 1.0);

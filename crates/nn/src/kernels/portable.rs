@@ -40,7 +40,7 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
-    fn splat(value: f32) -> Self {
+    fn broadcast_value(value: f32) -> Self {
         Self([value; 4])
     }
 

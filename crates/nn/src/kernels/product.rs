@@ -74,14 +74,14 @@ fn multiply_tiles<V: Vector, const N: usize, const ROWS: usize>(
                 let mut sums = [[V::zeroed(); N]; ROWS];
                 if let Epilogue::Bias { biases, .. } = epilogue {
                     for (sums, &bias) in sums.iter_mut().zip(&biases[start..][..ROWS]) {
-                        *sums = [V::splat(bias); N];
+                        *sums = [V::broadcast_value(bias); N];
                     }
                 }
                 let mut pointer = weights.as_ptr().wrapping_add(start * row_stride);
                 for &term in input {
                     for (row, sums) in sums.iter_mut().enumerate() {
                         // SAFETY: `compute_product` checked the index of the last row's last term.
-                        let weight = V::splat(unsafe { *pointer.wrapping_add(row * row_stride) });
+                        let weight = V::broadcast_value(unsafe { *pointer.wrapping_add(row * row_stride) });
                         for vector in 0..N {
                             sums[vector] = sums[vector].add_product(term[vector], weight);
                         }
@@ -107,7 +107,7 @@ fn store_tile<V: Vector, const N: usize, const ROWS: usize>(
         Epilogue::None => {}
         Epilogue::Bias { floor, .. } => {
             for sum in sums.as_flattened_mut() {
-                *sum = sum.clamp_below(V::splat(floor));
+                *sum = sum.clamp_below(V::broadcast_value(floor));
             }
         }
         Epilogue::Derivative { derivatives } => {

@@ -15,7 +15,7 @@ pub trait Vector: Pod + Add<Output = Self> + Sub<Output = Self> + Mul<Output = S
     /// Calls `kernel` from a function that is compiled with this type's CPU features.
     fn run_with_features<Output>(kernel: impl FnOnce() -> Output) -> Output;
 
-    fn splat(value: f32) -> Self;
+    fn broadcast_value(value: f32) -> Self;
 
     /// Returns `self + left * right`. For packed BF16 operands, the product is the dot product of each lane's pairs.
     fn add_product(self, left: Self, right: Self) -> Self;

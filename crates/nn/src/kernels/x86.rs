@@ -143,7 +143,7 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn splat(value: f32) -> Self {
+    fn broadcast_value(value: f32) -> Self {
         Self(simd!(_mm256_set1_ps(value)))
     }
 
@@ -202,7 +202,7 @@ impl<const BF16: bool> Vector for Avx512<BF16> {
     }
 
     #[inline(always)]
-    fn splat(value: f32) -> Self {
+    fn broadcast_value(value: f32) -> Self {
         Self(simd!(_mm512_set1_ps(value)))
     }
 

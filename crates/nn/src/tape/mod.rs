@@ -70,7 +70,7 @@ impl Tape {
     }
 
     /// Returns [`Self::get_output`] without a copy.
-    pub fn into_output(self) -> Matrix {
+    pub(crate) fn into_output(self) -> Matrix {
         self.output
     }
 
