@@ -121,7 +121,7 @@ fn main() -> Result<()> {
     let [_, task_directory, policy_directory] = &std::env::args().map(PathBuf::from).collect::<Vec<_>>()[..] else {
         bail!("usage: log_check_agreement TASK_DIRECTORY POLICY_DIRECTORY");
     };
-    let task = Task::load(task_directory.join("task.toml"))?;
+    let task = Task::load_file(task_directory.join("task.toml"))?;
     let truth = ReferenceCheck::from_task(&task, task_directory)?;
     let reference = Reference { builtin: Some("log".into()), command: None, ..task.reference.clone() };
     let start = Instant::now();

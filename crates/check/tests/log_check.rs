@@ -38,7 +38,7 @@ fn create_check(
     noise: f32,
     max_level: Option<f32>,
 ) -> anyhow::Result<ReferenceCheck> {
-    let task = Task::parse(TASK)?;
+    let task = Task::parse_toml(TASK)?;
     let (mut builder, mut rng, mut level) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(1), 0.0);
     builder.start_segment("tank", 0);
     for step in 0..row_count {
@@ -122,7 +122,7 @@ fn unusable_logs_are_refused() {
 /// Logs a pump whose pressure must exceed the demand. No operator's margin is below 0.1, so the log shows only that a
 /// lower pressure is cheaper. The demand's unavoidable cost is far larger than the margin's.
 fn create_pump_check(directory: &Path) -> ReferenceCheck {
-    let task = Task::parse(&TASK.replace(r#", role = "disturbance""#, "").replace(r#", role = "controlled""#, ""));
+    let task = Task::parse_toml(&TASK.replace(r#", role = "disturbance""#, "").replace(r#", role = "controlled""#, ""));
     let task = task.unwrap();
     let (mut builder, mut rng, mut pressure) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(1), 0.0);
     for step in 0..6000 {
@@ -154,7 +154,7 @@ fn the_gate_refuses_a_wasteful_margin_and_one_below_every_logged_margin() {
 fn a_task_without_controlled_observations_is_scored() {
     let directory = tempfile::tempdir().unwrap();
     create_pump_check(directory.path());
-    let task = Task::parse(&TASK.replace("controlled", "disturbance")).unwrap();
+    let task = Task::parse_toml(&TASK.replace("controlled", "disturbance")).unwrap();
     let check = ReferenceCheck::from_task(&task, directory.path()).unwrap();
     let [low_margin, high_margin] = [0.3, 0.5].map(|margin| check.score_policy(&create_policy(1.0, margin)).unwrap());
     assert!(low_margin > high_margin, "{low_margin}, {high_margin}");

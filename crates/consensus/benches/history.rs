@@ -36,7 +36,7 @@ impl History {
 
     fn create_blob(&self, content: &str) -> Blob {
         let holders = vec![self.node.get_status().node_id.unwrap()];
-        Blob { hash: Hash::compute(content.as_bytes()), size_bytes: content.len() as u64, holders }
+        Blob { hash: Hash::digest_bytes(content.as_bytes()), size_bytes: content.len() as u64, holders }
     }
 
     fn write_model(&self, round: u64) -> Blob {
@@ -168,7 +168,7 @@ async fn main() {
     let model_directory = backup_directory.join("blobs/versions");
     fs::create_dir_all(&model_directory).unwrap();
     let history =
-        History { model_directory, node: start_node(&configs[0]).await, sites, task_hash: Hash::compute(b"task") };
+        History { model_directory, node: start_node(&configs[0]).await, sites, task_hash: Hash::digest_bytes(b"task") };
     history.commit_command(Command::RegisterSites { sites: history.sites.clone() }).await;
     for run in 1..=run_count {
         let start = Instant::now();

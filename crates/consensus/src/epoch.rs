@@ -16,7 +16,7 @@ use crate::{Config, Error, LedgerView};
 
 /// Opens the file that [`download_ledger`] wrote, and verifies every page. It needs write access to the file.
 pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
-    Ok(LedgerView::new(Database::open(path)?.into(), FaultLatch::default())?)
+    Ok(LedgerView::new(Database::open_file(path)?.into(), FaultLatch::default())?)
 }
 
 async fn fetch_reports(config: &Config, transport: &Transport) -> Vec<NodeReport> {
@@ -112,7 +112,7 @@ fn create_epoch(
     directory.create_storage(Identity { cluster, node_id }, Some(ledger), |state_machine| {
         state_machine.apply_entries(entries)?;
         let origin_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
-        let proposal = Proposal { origin_index, nonce: 0, command: pessimist_ledger::encode(&command).into() };
+        let proposal = Proposal { origin_index, nonce: 0, command: pessimist_ledger::encode_value(&command).into() };
         apply_initial_entries(state_machine, [EntryPayload::Membership(membership), EntryPayload::Normal(proposal)])
     })
 }

@@ -27,7 +27,7 @@ pub struct Consensus {
 
 impl Consensus {
     /// Locks the data directory and binds the port. Recovery continues in the background.
-    pub fn start(config: Config, hook: Arc<dyn BlobHook>) -> Result<Self, Error> {
+    pub fn start_node(config: Config, hook: Arc<dyn BlobHook>) -> Result<Self, Error> {
         let address = config.listen_address;
         let node = Arc::new(Node::new(config)?);
         // One thread needs the fewest wake-ups per heartbeat, which matters when the machine is overloaded.
@@ -80,12 +80,12 @@ impl Consensus {
 
     /// Commits `command` through the leader, at most once, and returns when this node has applied it.
     pub async fn propose_command(&self, command: Command) -> Result<Response, Error> {
-        let command = pessimist_ledger::encode(&command).into();
+        let command = pessimist_ledger::encode_value(&command).into();
         let response = self.run_in_session(|node, session| async move {
             let origin_index = node.status.borrow().applied_index;
             session.commit_proposal(&node, Proposal { origin_index, nonce: rand::random(), command }).await
         });
-        pessimist_ledger::decode(&response.await?).map_err(Error::from_unavailable)
+        pessimist_ledger::decode_value(&response.await?).map_err(Error::from_unavailable)
     }
 
     /// After this returns, [`Consensus::read_ledger`] sees every command that was committed before the call.

@@ -39,7 +39,7 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let lock = File::open(directory)?;
     lock.try_lock().with_context(|| format!("another backup is writing to {}", directory.display()))?;
-    let blobs = BlobStore::open(directory, 0)?;
+    let blobs = BlobStore::open_directory(directory, 0)?;
     // Opening the store empties its staging directory, which also removes the ledger of an interrupted backup.
     let staged_path = directory.join("blobs/staging").join(LEDGER_FILE);
     download_ledger(&consensus_config, &staged_path).await?;
@@ -67,10 +67,10 @@ pub async fn restore_backup(config: &CoordinatorConfig, directory: &Path) -> any
     let open_ledger = || open_ledger_file(copy.path()).with_context(|| format!("cannot read {}", path.display()));
     let epoch = restore_ledger(&consensus_config, open_ledger()?).await?;
 
-    let blobs = BlobStore::open(&config.data_directory, 0)?;
+    let blobs = BlobStore::open_directory(&config.data_directory, 0)?;
     let restore_blob = async |key: BlobKey| match fs::read(directory.join("blobs/versions").join(key.hash.to_string()))
     {
-        Ok(bytes) if Hash::compute(&bytes) == key.hash => {
+        Ok(bytes) if Hash::digest_bytes(&bytes) == key.hash => {
             Ok(blobs.write_blob(key, bytes.into()).await.map(|()| true)?)
         }
         _ => Ok(false),
@@ -84,7 +84,7 @@ pub async fn override_quorum(config: &CoordinatorConfig) -> anyhow::Result<u64> 
 }
 
 fn load_consensus_config(config: &CoordinatorConfig) -> anyhow::Result<pessimist_consensus::Config> {
-    create_consensus_config(config, &Credentials::load(&config.credentials_directory)?, false)
+    create_consensus_config(config, &Credentials::load_directory(&config.credentials_directory)?, false)
 }
 
 fn load_voter_config(config: &CoordinatorConfig) -> anyhow::Result<pessimist_consensus::Config> {
@@ -137,7 +137,7 @@ fn check_successor(ledger: &impl ReadStore, directory: &Path) -> anyhow::Result<
 async fn download_blob(peers: &Peers, nodes: &mut [Node], blobs: &BlobStore, key: BlobKey) -> anyhow::Result<bool> {
     for _ in 0..nodes.len() {
         if let Ok(bytes) = peers.get_node_peer(&nodes[0]).download_blob(key).await
-            && Hash::compute(&bytes) == key.hash
+            && Hash::digest_bytes(&bytes) == key.hash
         {
             blobs.write_blob(key, bytes).await?;
             return Ok(true);

@@ -68,13 +68,13 @@ impl Default for StorageConfig {
 
 impl CoordinatorConfig {
     /// Reads and validates the TOML file at `path`.
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
+    pub fn load_file(path: &Path) -> anyhow::Result<Self> {
         let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let base_directory = std::path::absolute(path)?.parent().map(Path::to_path_buf).unwrap_or_default();
-        Self::parse(&text, &base_directory).with_context(|| format!("invalid configuration in {}", path.display()))
+        Self::parse_toml(&text, &base_directory).with_context(|| format!("invalid configuration in {}", path.display()))
     }
 
-    fn parse(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
+    fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = toml::from_str(text)?;
         for directory in [&mut config.data_directory, &mut config.credentials_directory, &mut config.task_directory] {
             *directory = base_directory.join(&*directory);
@@ -111,7 +111,7 @@ mod tests {
     fn parse_with_nodes(names: &[&str]) -> anyhow::Result<CoordinatorConfig> {
         let format_node = |name| format!("[[nodes]]\nname = '{name}'\napi_address = 'h:1'\nraft_address = 'h:2'\n");
         let nodes: String = names.iter().map(format_node).collect();
-        CoordinatorConfig::parse(&format!("{HEADER}\n{nodes}"), Path::new("/base"))
+        CoordinatorConfig::parse_toml(&format!("{HEADER}\n{nodes}"), Path::new("/base"))
     }
 
     #[test]
@@ -120,7 +120,7 @@ mod tests {
         assert_eq!(config.data_directory, Path::new("/base/data"));
         assert_eq!(config.credentials_directory, Path::new("/etc/credentials"));
         let text = toml::to_string(&config).unwrap();
-        assert_eq!(CoordinatorConfig::parse(&text, Path::new("/other")).unwrap(), config);
+        assert_eq!(CoordinatorConfig::parse_toml(&text, Path::new("/other")).unwrap(), config);
     }
 
     #[test]

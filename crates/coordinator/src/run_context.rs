@@ -31,7 +31,7 @@ pub struct ReferenceLog {
 }
 
 fn parse_task(text: &str) -> Result<Task> {
-    Task::parse(text).map_err(|error| Error::from_invalid_input(format!("invalid task file: {error}")))
+    Task::parse_toml(text).map_err(|error| Error::from_invalid_input(format!("invalid task file: {error}")))
 }
 
 fn parse_settings(json: &str) -> Result<Settings> {
@@ -58,7 +58,7 @@ pub async fn create_run_spec(parameters: RunParameters, task_directory: &Path) -
         round_count: parameters.round_count,
         timing: parameters.timing,
     };
-    spec.validate()?;
+    spec.validate_fields()?;
     let context = Arc::new(RunContext::new(spec.clone(), task_directory)?);
     tokio::try_join!(context.get_reference_log(), context.get_reference_check())?;
     Ok(spec)
@@ -91,7 +91,7 @@ impl RunContext {
     fn load_reference_log(&self) -> Result<ReferenceLog> {
         let log = import_reference_log(&self.task, &self.task_directory)
             .map_err(|error| Error::from_invalid_input(format!("cannot import the reference log: {error}")))?;
-        Ok(ReferenceLog { digest: log.as_ref().map_or(Hash::compute(&[]), |log| log.compute_hash().into()), log })
+        Ok(ReferenceLog { digest: log.as_ref().map_or(Hash::digest_bytes(&[]), |log| log.compute_hash().into()), log })
     }
 
     pub async fn get_reference_check(self: &Arc<Self>) -> Result<Arc<ReferenceCheck>> {

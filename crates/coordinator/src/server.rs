@@ -21,7 +21,7 @@ pub async fn run_coordinator(
     bootstrap: bool,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let credentials = Credentials::load(&config.credentials_directory)?;
+    let credentials = Credentials::load_directory(&config.credentials_directory)?;
     let (identity, expected_identity) = (credentials.get_identity(), Identity::new(pki::Role::Node, &config.name));
     let directory = config.credentials_directory.display();
     ensure!(
@@ -29,14 +29,14 @@ pub async fn run_coordinator(
         "the certificate in {directory} is for {identity}, not for {expected_identity}"
     );
     let has_issuing_key = config.credentials_directory.join("ca-key.pem").exists();
-    let authority = has_issuing_key.then(|| Authority::load(&config.credentials_directory)).transpose()?;
+    let authority = has_issuing_key.then(|| Authority::load_directory(&config.credentials_directory)).transpose()?;
     let address = config.api_listen_address;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
-    let blobs = BlobStore::open(&config.data_directory, config.storage.reserved_bytes)
+    let blobs = BlobStore::open_directory(&config.data_directory, config.storage.reserved_bytes)
         .with_context(|| format!("cannot open data_directory {}", config.data_directory.display()))?;
 
     let (hook, membership_requests) = MembershipHook::new();
-    let consensus = Consensus::start(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
+    let consensus = Consensus::start_node(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
     let listener = TlsListener::new(listener, &credentials);
     let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
     tracing::info!(name = coordinator.config.name, %address, "coordinator started");

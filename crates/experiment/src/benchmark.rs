@@ -52,7 +52,7 @@ impl Benchmark {
     }
 
     pub fn from_directory(directory: &Path) -> Result<Self> {
-        let task = Task::load(directory.join("task.toml"))?;
+        let task = Task::load_file(directory.join("task.toml"))?;
         let (site_ids, site_logs) =
             list_site_logs(directory)?.into_iter().map(|(id, log)| (id.to_string(), log)).unzip();
         Ok(Self {

@@ -53,7 +53,7 @@ impl HeldOut {
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let path = directory.join(DESCRIPTION_NAME);
         if Fleet::is_generated(directory) {
-            Ok(Self::Fleet(Box::new(Evaluator::new(&Fleet::load(directory)?))))
+            Ok(Self::Fleet(Box::new(Evaluator::new(&Fleet::load_directory(directory)?))))
         } else if path.is_file() {
             let command: HeldOutCommand = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
@@ -79,7 +79,9 @@ impl HeldOut {
                     episode_scores: evaluation.episode_scores,
                 })
             }
-            Self::Command(command, directory) => Some(HeldOutScores::from_episodes(command.run(policy, directory)?)),
+            Self::Command(command, directory) => {
+                Some(HeldOutScores::from_episodes(command.score_episodes(policy, directory)?))
+            }
             Self::Absent => None,
         })
     }
@@ -98,7 +100,7 @@ impl HeldOut {
 }
 
 impl HeldOutCommand {
-    fn run(&self, policy: &Policy, directory: &Path) -> Result<Vec<f64>> {
+    fn score_episodes(&self, policy: &Policy, directory: &Path) -> Result<Vec<f64>> {
         let policy_file = tempfile::Builder::new().suffix(".onnx").tempfile()?;
         fs::write(&policy_file, policy.to_onnx())?;
         let description = format!("the held-out command {:?}", self.command);

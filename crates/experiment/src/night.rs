@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 use pessimist_learn::{
     Contribution, GlobalModel, MergeInput, MergeState, Probes, RoundPosition, Settings, SiteEvidence, SiteLearner,
-    merge, score_upload,
+    merge_contributions, score_upload,
 };
 use pessimist_ledger::{Baselines, check_gate, compute_quorum_size, is_stale, update_step_scale};
 use pessimist_nn::Policy;
@@ -229,7 +229,7 @@ impl<'a> Coordinator<'a> {
             })
             .collect();
         let score_candidate = |policy: &Policy| self.score_policy(benchmark, policy).ok();
-        let candidate = merge(MergeInput {
+        let candidate = merge_contributions(MergeInput {
             probes: &probes,
             contributions: &contributions,
             step_scale: step_scale as f32,

@@ -51,7 +51,7 @@ pub struct Experiment {
 
 impl Experiment {
     /// Runs the nights, and writes one line for each to `output`.
-    pub fn run(&self, output: &mut impl Write) -> Result<()> {
+    pub fn run_nights(&self, output: &mut impl Write) -> Result<()> {
         let is_sequence_possible = self.directory.is_none() && self.single_site.is_none();
         ensure!(self.night_count <= 1 || is_sequence_possible, "--nights above 1 excludes DIRECTORY and --single-site");
         let settings = self.parse_settings()?;

@@ -58,7 +58,7 @@ impl NightResult {
             best_single_site: best_single_site.map(|scores| scores.score),
             ceiling,
             gain_over_best_plant: (scores.as_ref().zip(best_plant))
-                .map(|(scores, best)| PairedDifference::compute(&scores.episode_scores, &best.episode_scores)),
+                .map(|(scores, best)| PairedDifference::from_scores(&scores.episode_scores, &best.episode_scores)),
             headroom_share: ceiling
                 .zip(best_plant)
                 .map(|(ceiling, best)| (score - best.score) / (ceiling - best.score)),

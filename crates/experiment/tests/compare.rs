@@ -22,7 +22,7 @@ struct Arguments {
 fn run_experiment(arguments: &str) -> Result<Vec<Value>> {
     let mut output = Vec::new();
     let words = ["compare", "--json"].into_iter().chain(arguments.split_whitespace());
-    Arguments::try_parse_from(words)?.experiment.run(&mut output)?;
+    Arguments::try_parse_from(words)?.experiment.run_nights(&mut output)?;
     Ok(serde_json::Deserializer::from_slice(&output).into_iter().collect::<Result<_, _>>()?)
 }
 

@@ -1,7 +1,7 @@
 //! The site learner and the ensemble merge. Bytes go in and out; nothing here opens a socket or a file.
 //!
 //! One round is [`SiteLearner::train_round`] at each site, then [`Probes::new`], [`score_upload`] for each upload and
-//! [`merge`] at the coordinator. `docs/method.md` explains the method.
+//! [`merge_contributions`] at the coordinator. `docs/method.md` explains the method.
 
 mod combination;
 mod encoding;
@@ -24,7 +24,7 @@ mod training;
 mod upload;
 
 pub use error::Error;
-pub use merge::{Candidate, Contribution, MergeInput, MergeState, ScoreFunction, SiteEvidence, merge};
+pub use merge::{Candidate, Contribution, MergeInput, MergeState, ScoreFunction, SiteEvidence, merge_contributions};
 pub use model::GlobalModel;
 pub use probes::Probes;
 pub use schedule::RoundPosition;

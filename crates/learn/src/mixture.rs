@@ -31,7 +31,7 @@ pub struct Component {
 }
 
 impl Component {
-    fn fit(rows: &[&[f32]], weight: f32) -> Option<Self> {
+    fn fit_rows(rows: &[&[f32]], weight: f32) -> Option<Self> {
         let mut samples = DMatrix::from_fn(rows.len(), rows[0].len(), |row, column| f64::from(rows[row][column]));
         let mean = samples.row_mean();
         samples.row_iter_mut().for_each(|mut row| row -= &mean);
@@ -70,7 +70,7 @@ impl Mixture {
     }
 
     /// Clusters the first `width` columns of `states` with k-means++, and fits one Gaussian to each cluster.
-    pub fn fit(states: &Matrix, width: usize, generator: &mut Generator) -> Self {
+    pub fn fit_states(states: &Matrix, width: usize, generator: &mut Generator) -> Self {
         let indices =
             rand::seq::index::sample(generator, states.get_row_count(), SAMPLE_SIZE.min(states.get_row_count()));
         let rows: Vec<&[f32]> = indices.iter().map(|index| &states.get_row(index)[..width]).collect();
@@ -94,7 +94,8 @@ impl Mixture {
             };
             centers = clusters.iter().map(get_center).collect();
         }
-        let fit_cluster = |cluster: &Vec<&[f32]>| Component::fit(cluster, cluster.len() as f32 / rows.len() as f32);
+        let fit_cluster =
+            |cluster: &Vec<&[f32]>| Component::fit_rows(cluster, cluster.len() as f32 / rows.len() as f32);
         Self { components: clusters.iter().filter_map(fit_cluster).collect() }
     }
 
@@ -133,7 +134,7 @@ impl Mixture {
     /// Draws `count` states, taking the components in turn. The mixture must not be empty.
     pub fn sample_states(&self, count: usize, generator: &mut Generator) -> Matrix {
         let width = self.components[0].mean.len();
-        let (mut states, mut noise) = (Matrix::zeros(count, width), vec![0.0; width]);
+        let (mut states, mut noise) = (Matrix::create_zeros(count, width), vec![0.0; width]);
         for (state, component) in states.iterate_rows_mut().zip(self.components.iter().cycle()) {
             noise.fill_with(|| sample_normal(generator));
             for (index, value) in state.iter_mut().enumerate() {
@@ -193,7 +194,7 @@ mod tests {
         let generator = &mut create_generator(0, "test", 0);
         let mut values: Vec<f32> = (0..2000).flat_map(|_| [sample_normal(generator); 2]).collect();
         values.extend([50.0, -50.0]);
-        let mixture = Mixture::fit(&Matrix::from_vec(2001, 2, values), 2, generator);
+        let mixture = Mixture::fit_states(&Matrix::from_vec(2001, 2, values), 2, generator);
         assert_eq!(Mixture::from_values(&mixture.to_values(2), 2), mixture);
         assert!(mixture.components.iter().all(|component| component.mean[0].abs() < 10.0));
         let distances = mixture.measure_distances(&Matrix::from_slice(2, 2, &[1.0, 1.0, 1.0, -1.0]));

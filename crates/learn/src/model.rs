@@ -47,7 +47,7 @@ impl Header {
 impl GlobalModel {
     /// Returns version 0, whose policy is constant.
     pub fn create_initial(task: &Task, reference_log: Option<&Log>, settings: &Settings) -> Result<Self, Error> {
-        settings.validate()?;
+        settings.validate_fields()?;
         let mut coordinates = Coordinates::from_limits(task);
         if let Some(log) = reference_log {
             check_log(log, task.observations.len(), task.actions.len())?;
@@ -110,7 +110,7 @@ impl GlobalModel {
     pub(crate) fn get_observation_limits(&self, scaling: &Scaling, own_coverage: Option<&Coverage>) -> Vec<[f32; 2]> {
         let (count, coverage) = (
             self.count_observations(),
-            Coverage::merge(self.header.coverage.iter().chain(own_coverage)).map(|union| union.to_values()),
+            Coverage::compute_union(self.header.coverage.iter().chain(own_coverage)).map(|union| union.to_values()),
         );
         let get_limits = |(index, &Variable { min, max, .. }): (usize, &Variable)| {
             let [low, high] = coverage.as_ref().map_or([min, max], |bounds| [bounds[index], bounds[count + index]]);
@@ -139,11 +139,11 @@ impl GlobalModel {
             .map_err(|error| Error::Malformed(format!("invalid model description: {error}")))?;
         let parameters = tensors.get_network("policy", &architecture)?.get_parameters().to_vec();
         let model = Self { network: Mlp::from_parameters(architecture, parameters)?, header };
-        model.validate()?;
+        model.validate_fields()?;
         Ok(model)
     }
 
-    pub(crate) fn validate(&self) -> Result<(), Error> {
+    pub(crate) fn validate_fields(&self) -> Result<(), Error> {
         let (architecture, coordinates) = (self.network.get_architecture(), &self.header.coordinates);
         let is_consistent = [
             (&coordinates.observation, self.count_observations(), architecture.input_width),

@@ -38,7 +38,7 @@ impl Probes {
         settings: &Settings,
         round: u64,
     ) -> Result<Self, Error> {
-        settings.validate()?;
+        settings.validate_fields()?;
         let (width, coordinates) = (parent.count_observations(), &parent.header.coordinates);
         if state.states.components.iter().any(|component| component.mean.len() != width) {
             return Err(Error::Malformed(format!("the merge state is not for a task with {width} observations")));
@@ -61,7 +61,7 @@ impl Probes {
             let values = rows.flat_map(|row| log.get_observation(row)).copied().collect();
             coordinates.observation.normalize_matrix(&Matrix::from_vec(settings.probe_count, width, values))
         } else {
-            Matrix::zeros(0, width)
+            Matrix::create_zeros(0, width)
         };
         let actions = compute_actions(&parent.network, &observations, &parent.get_action_limits(&coordinates.action));
         Ok(Self {

@@ -27,7 +27,7 @@ impl Scaling {
     }
 
     /// Measures the row-major `values`. A constant column gets its deviation from `default`.
-    pub fn fit(values: &[f32], default: &Self) -> Self {
+    pub fn fit_values(values: &[f32], default: &Self) -> Self {
         let width = default.mean.len();
         let row_count = (values.len() / width.max(1)).max(1) as f64;
         let sums = sum_deviations(values, &vec![0.0; width], |deviation| deviation);
@@ -128,8 +128,8 @@ impl Coordinates {
     /// Measures `log`. Its constant columns keep the deviations of `self`.
     pub fn fit_log(&self, log: &Log) -> Self {
         Self {
-            observation: Scaling::fit(&log.observations, &self.observation),
-            action: Scaling::fit(&log.actions, &self.action),
+            observation: Scaling::fit_values(&log.observations, &self.observation),
+            action: Scaling::fit_values(&log.actions, &self.action),
         }
     }
 

@@ -160,7 +160,7 @@ impl Settings {
     /// Parses and validates a JSON object. Absent keys keep their defaults.
     pub fn from_json(json: &str) -> Result<Self, Error> {
         let settings: Self = serde_json::from_str(json).map_err(|error| Error::InvalidSettings(error.to_string()))?;
-        settings.validate()?;
+        settings.validate_fields()?;
         Ok(settings)
     }
 
@@ -168,7 +168,7 @@ impl Settings {
         self.ablations.contains(&part)
     }
 
-    pub fn validate(&self) -> Result<(), Error> {
+    pub fn validate_fields(&self) -> Result<(), Error> {
         let refuse_settings = |message| Err(Error::InvalidSettings(message));
         for (name, widths) in [
             ("policy_widths", &self.policy_widths),

@@ -57,8 +57,8 @@ impl Fit<'_> {
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
         let mut trainer = create_trainer(network.get_architecture(), Precision::Bf16, count_threads());
-        let mut batch = Matrix::zeros(BATCH_SIZE, inputs.get_column_count());
-        let mut output_gradient = Matrix::zeros(BATCH_SIZE, network.get_architecture().output_width);
+        let mut batch = Matrix::create_zeros(BATCH_SIZE, inputs.get_column_count());
+        let mut output_gradient = Matrix::create_zeros(BATCH_SIZE, network.get_architecture().output_width);
         let mut rows = [0; BATCH_SIZE];
         for step in 0..self.step_count {
             if (self.should_stop)() {

@@ -26,7 +26,7 @@ fn main() {
         let start = Instant::now();
         export_ledger(&ledger.store, std::io::sink()).unwrap();
         println!("  export: {:.1} s", start.elapsed().as_secs_f64());
-        let entries = ledger.store.scan(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+        let entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
         println!(
             "  size: {} MB",
             entries.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() / 1_000_000

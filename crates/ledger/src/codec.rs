@@ -11,11 +11,11 @@ use crate::{StoreError, StoreResult};
 /// The format version that this build writes.
 pub const FORMAT_VERSION: u8 = 1;
 
-pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+pub fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("ledger types have sequences of known length")
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
     match bytes {
         [FORMAT_VERSION, body @ ..] => postcard::from_bytes(body)
             .map_err(|error| StoreError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>()))),

@@ -9,7 +9,7 @@ use crate::{
     Upload, UploadHeader, Version,
 };
 
-/// One entry of the replicated log. Add variants only at the end (see `encode`).
+/// One entry of the replicated log. Add variants only at the end (see `encode_value`).
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Replaces all nodes, workers included. The consensus layer applies this for every membership entry.
@@ -51,7 +51,8 @@ pub enum Command {
         status: SiteStatus,
     },
 
-    /// Check the schedule with `Schedule::validate` first: `apply` must not depend on a time zone database.
+    /// Check the schedule with `Schedule::validate_fields` first: `apply_command` must not depend on a time zone
+    /// database.
     SetSchedule {
         schedule: Option<Schedule>,
     },

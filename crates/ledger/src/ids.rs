@@ -28,7 +28,7 @@ pub enum IdError {
 pub struct Hash(pub [u8; 32]);
 
 impl Hash {
-    pub fn compute(bytes: &[u8]) -> Self {
+    pub fn digest_bytes(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
     }
 }

@@ -1,8 +1,8 @@
 //! The pure state machine that enforces the five promises of docs/guarantees.md.
 //!
-//! [`apply`] turns a [`Command`] into writes to a [`Store`], [`Queries`] reads the result, and [`Planner`] chooses the
-//! round driver's next command. Nothing here uses a clock, a socket or a disk: times arrive inside commands, and
-//! tensors appear only as hashes.
+//! [`apply_command`] turns a [`Command`] into writes to a [`Store`], [`Queries`] reads the result, and [`Planner`]
+//! chooses the round driver's next command. Nothing here uses a clock, a socket or a disk: times arrive inside
+//! commands, and tensors appear only as hashes.
 //!
 //! ```text
 //! run:    StartRun -> (PublishInitialVersion) -> RecordBaselines -> rounds -> FinishRun -> release
@@ -24,8 +24,8 @@ mod schedule;
 mod store;
 mod tables;
 
-pub use apply::{apply, describe_restore_gap};
-pub use codec::{FORMAT_VERSION, decode, encode};
+pub use apply::{apply_command, describe_restore_gap};
+pub use codec::{FORMAT_VERSION, decode_value, encode_value};
 pub use command::*;
 pub use export::export_ledger;
 pub use ids::*;

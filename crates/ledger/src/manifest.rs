@@ -14,7 +14,7 @@ impl Manifest {
     pub const MAX_NUMBER: u64 = 1 << 53;
 
     /// Parses untrusted bytes.
-    pub fn parse(bytes: &[u8]) -> Result<Self, ManifestError> {
+    pub fn parse_json(bytes: &[u8]) -> Result<Self, ManifestError> {
         if bytes.len() > Self::MAX_BYTES {
             return Err(ManifestError(format!(
                 "the manifest has {} bytes, but the limit is {}",
@@ -47,8 +47,8 @@ impl Manifest {
 
 impl Version {
     /// Parses and hashes the untrusted bytes of a manifest.
-    pub fn parse(bytes: &[u8]) -> Result<Self, ManifestError> {
-        Ok(Self { manifest: Manifest::parse(bytes)?, hash: Hash::compute(bytes) })
+    pub fn parse_manifest(bytes: &[u8]) -> Result<Self, ManifestError> {
+        Ok(Self { manifest: Manifest::parse_json(bytes)?, hash: Hash::digest_bytes(bytes) })
     }
 
     /// Checks that this version directly follows `parent`, or begins the chain if there is none (P1).
@@ -77,7 +77,7 @@ impl Version {
         let manifest = &self.manifest;
         let describe =
             |problem: &str| ManifestError(format!("the upload list of version {} {problem}", manifest.version));
-        if Hash::compute(bytes) != manifest.upload_list_hash {
+        if Hash::digest_bytes(bytes) != manifest.upload_list_hash {
             return Err(describe("does not match upload_list_hash"));
         }
         let uploads: Vec<MergedUpload> =

@@ -7,30 +7,30 @@ use crate::{
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
-    Version::parse(bytes).map_err(|error| StoreError::Corrupt(error.to_string()))
+    Version::parse_manifest(bytes).map_err(|error| StoreError::Corrupt(error.to_string()))
 }
 
 /// The ledger's queries, available on every `ReadStore`.
 pub trait Queries: ReadStore {
     fn get_state(&self) -> StoreResult<LedgerState> {
-        Ok(tables::STATE.get(self, &())?.unwrap_or_default())
+        Ok(tables::STATE.get_record(self, &())?.unwrap_or_default())
     }
 
     fn list_nodes(&self) -> StoreResult<Vec<Node>> {
-        Ok(tables::NODES.get(self, &())?.unwrap_or_default())
+        Ok(tables::NODES.get_record(self, &())?.unwrap_or_default())
     }
 
     fn get_schedule(&self) -> StoreResult<Option<Schedule>> {
-        tables::SCHEDULE.get(self, &())
+        tables::SCHEDULE.get_record(self, &())
     }
 
     /// Returns how many `IfUnchanged` commands have succeeded on `subject`.
     fn get_revision(&self, subject: &Subject) -> StoreResult<u64> {
-        Ok(tables::REVISIONS.get(self, subject)?.unwrap_or(0))
+        Ok(tables::REVISIONS.get_record(self, subject)?.unwrap_or(0))
     }
 
     fn get_site(&self, site: &SiteId) -> StoreResult<Option<Site>> {
-        tables::SITES.get(self, site)
+        tables::SITES.get_record(self, site)
     }
 
     fn list_sites(&self, after: Option<&SiteId>, limit: usize) -> StoreResult<Vec<Site>> {
@@ -38,11 +38,11 @@ pub trait Queries: ReadStore {
     }
 
     fn get_run(&self, run: u64) -> StoreResult<Option<Run>> {
-        tables::RUNS.get(self, &run)
+        tables::RUNS.get_record(self, &run)
     }
 
     fn get_run_spec(&self, run: u64) -> StoreResult<Option<RunSpec>> {
-        tables::RUN_SPECS.get(self, &run)
+        tables::RUN_SPECS.get_record(self, &run)
     }
 
     /// Lists runs, newest first.
@@ -51,7 +51,7 @@ pub trait Queries: ReadStore {
     }
 
     fn get_round(&self, round: u64) -> StoreResult<Option<Round>> {
-        tables::ROUNDS.get(self, &round)
+        tables::ROUNDS.get_record(self, &round)
     }
 
     /// Lists rounds in ascending order.
@@ -71,7 +71,7 @@ pub trait Queries: ReadStore {
     }
 
     fn get_upload(&self, site: &SiteId, round: u64) -> StoreResult<Option<Upload>> {
-        tables::UPLOADS.get(self, &(round, site.clone()))
+        tables::UPLOADS.get_record(self, &(round, site.clone()))
     }
 
     /// Lists all uploads by round, then by site.
@@ -114,7 +114,7 @@ pub trait Queries: ReadStore {
 
     /// Returns the bytes whose hash identifies the version.
     fn get_manifest_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
-        tables::MANIFESTS.get(self, &version)
+        tables::MANIFESTS.get_record(self, &version)
     }
 
     fn get_version(&self, version: u64) -> StoreResult<Option<Version>> {
@@ -132,7 +132,7 @@ pub trait Queries: ReadStore {
 
     /// Returns the bytes that `Manifest::upload_list_hash` covers. A version adopted from a site has none.
     fn get_upload_list_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
-        let Some(compressed) = tables::UPLOAD_LISTS.get(self, &version)? else { return Ok(None) };
+        let Some(compressed) = tables::UPLOAD_LISTS.get_record(self, &version)? else { return Ok(None) };
         miniz_oxide::inflate::decompress_to_vec(&compressed)
             .map(Some)
             .map_err(|error| StoreError::Corrupt(format!("the upload list of version {version}: {error}")))
@@ -147,7 +147,7 @@ pub trait Queries: ReadStore {
 
     /// Returns a live blob: a pending upload, the current merge state or a model.
     fn get_blob(&self, hash: Hash) -> StoreResult<Option<Blob>> {
-        BLOB_KINDS.into_iter().find_map(|kind| get_blob_table(kind).get(self, &hash).transpose()).transpose()
+        BLOB_KINDS.into_iter().find_map(|kind| get_blob_table(kind).get_record(self, &hash).transpose()).transpose()
     }
 
     fn list_blobs(&self, kind: BlobKind, after: Option<Hash>, limit: usize) -> StoreResult<Vec<Blob>> {
@@ -155,7 +155,7 @@ pub trait Queries: ReadStore {
     }
 
     fn get_cached_score(&self, check_id: &str, model_hash: Hash) -> StoreResult<Option<f64>> {
-        tables::SCORES.get(self, &(Hash::compute(check_id.as_bytes()), model_hash))
+        tables::SCORES.get_record(self, &(Hash::digest_bytes(check_id.as_bytes()), model_hash))
     }
 
     /// Returns the release that plants should use now.

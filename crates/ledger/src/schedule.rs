@@ -31,8 +31,8 @@ fn parse_time(name: &str, text: &str) -> Result<Time, CommandError> {
 }
 
 impl Schedule {
-    pub fn validate(&self) -> Result<(), CommandError> {
-        self.spec.validate()?;
+    pub fn validate_fields(&self) -> Result<(), CommandError> {
+        self.spec.validate_fields()?;
         self.find_next_start(self.effective_from_ms).map(drop)
     }
 

@@ -26,17 +26,17 @@ pub enum Order {
 
 /// A consistent view of the ledger's keys, in bytewise order.
 pub trait ReadStore {
-    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>>;
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>>;
 
     /// Returns the first `limit` entries, in `order`, with `start <= key < end`. Callers ensure `start <= end`.
-    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>>;
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>>;
 }
 
-/// A write transaction. Reads must see earlier writes, and the writes of one `apply` must commit atomically.
+/// A write transaction. Reads must see earlier writes, and the writes of one `apply_command` must commit atomically.
 pub trait Store: ReadStore {
-    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()>;
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()>;
 
-    fn delete(&mut self, key: &[u8]) -> StoreResult<()>;
+    fn delete_key(&mut self, key: &[u8]) -> StoreResult<()>;
 }
 
 /// An in-memory store for tests, simulations and in-process experiments.
@@ -44,11 +44,11 @@ pub trait Store: ReadStore {
 pub struct MemoryStore(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl ReadStore for MemoryStore {
-    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         Ok(self.0.get(key).cloned())
     }
 
-    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
         let entries = self.0.range(start.to_vec()..end.to_vec()).map(|(key, value)| (key.clone(), value.clone()));
         Ok(match order {
             Order::Ascending => entries.take(limit).collect(),
@@ -58,12 +58,12 @@ impl ReadStore for MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
         self.0.insert(key.to_vec(), value.to_vec());
         Ok(())
     }
 
-    fn delete(&mut self, key: &[u8]) -> StoreResult<()> {
+    fn delete_key(&mut self, key: &[u8]) -> StoreResult<()> {
         self.0.remove(key);
         Ok(())
     }

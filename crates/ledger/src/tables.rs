@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec, RunTrigger,
-    Schedule, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode, encode,
+    Schedule, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value, encode_value,
 };
 
 pub const STATE: Table<(), LedgerState> = Table::new(1);
@@ -81,7 +81,7 @@ impl Key for RunTrigger {
 
 impl Key for Subject {
     fn append_to(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(encode(self));
+        bytes.extend(encode_value(self));
     }
 }
 
@@ -111,24 +111,24 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         bytes
     }
 
-    pub fn get(&self, store: &(impl ReadStore + ?Sized), key: &K) -> StoreResult<Option<V>> {
-        store.get(&self.encode_key(key))?.map(|bytes| decode(&bytes)).transpose()
+    pub fn get_record(&self, store: &(impl ReadStore + ?Sized), key: &K) -> StoreResult<Option<V>> {
+        store.get_value(&self.encode_key(key))?.map(|bytes| decode_value(&bytes)).transpose()
     }
 
     /// Gets a record that another record refers to.
     pub fn get_existing(&self, store: &(impl ReadStore + ?Sized), key: &K) -> StoreResult<V> {
-        self.get(store, key)?.ok_or_else(|| {
+        self.get_record(store, key)?.ok_or_else(|| {
             let name = std::any::type_name::<V>();
             StoreError::Corrupt(format!("the {name} with key {:02x?} is missing", self.encode_key(key)))
         })
     }
 
-    pub fn put(&self, store: &mut (impl Store + ?Sized), key: &K, value: &V) -> StoreResult<()> {
-        store.put(&self.encode_key(key), &encode(value))
+    pub fn put_record(&self, store: &mut (impl Store + ?Sized), key: &K, value: &V) -> StoreResult<()> {
+        store.put_value(&self.encode_key(key), &encode_value(value))
     }
 
-    pub fn delete(&self, store: &mut (impl Store + ?Sized), key: &K) -> StoreResult<()> {
-        store.delete(&self.encode_key(key))
+    pub fn delete_record(&self, store: &mut (impl Store + ?Sized), key: &K) -> StoreResult<()> {
+        store.delete_key(&self.encode_key(key))
     }
 
     /// Lists the values between two encoded keys. An absent bound is the table's own.
@@ -142,7 +142,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     ) -> StoreResult<Vec<V>> {
         let start = start.unwrap_or_else(|| vec![self.prefix]);
         let end = end.unwrap_or_else(|| vec![self.prefix + 1]);
-        store.scan(&start, &end, order, limit)?.iter().map(|(_, bytes)| decode(bytes)).collect()
+        store.scan_range(&start, &end, order, limit)?.iter().map(|(_, bytes)| decode_value(bytes)).collect()
     }
 
     /// Returns the smallest encoded key that is greater than `key`.

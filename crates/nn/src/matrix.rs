@@ -13,7 +13,7 @@ pub struct Matrix {
 }
 
 impl Matrix {
-    pub fn zeros(row_count: usize, column_count: usize) -> Self {
+    pub fn create_zeros(row_count: usize, column_count: usize) -> Self {
         Self::from_vec(row_count, column_count, vec![0.0; row_count * column_count])
     }
 

@@ -95,7 +95,7 @@ fn corrupted_onnx_files_are_refused_or_usable() {
             let mut corrupted = bytes.clone();
             corrupted[index] ^= 1 << bit;
             if let Ok(policy) = Policy::from_onnx(&corrupted) {
-                assert_eq!(policy.compute_actions(&Matrix::zeros(1, 3)).get_column_count(), 2);
+                assert_eq!(policy.compute_actions(&Matrix::create_zeros(1, 3)).get_column_count(), 2);
             }
         }
     }

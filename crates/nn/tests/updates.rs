@@ -48,7 +48,7 @@ fn blend_moves_by_the_given_fraction() {
 
 #[test]
 fn gather_rows_copies_row_prefixes() {
-    let mut batch = Matrix::zeros(9, 9);
+    let mut batch = Matrix::create_zeros(9, 9);
     batch.gather_rows(&Matrix::from_fn(4, 3, |row, column| (10 * row + column) as f32), &[3, 0, 3], 2);
     assert_eq!(batch, Matrix::from_slice(3, 2, &[30.0, 31.0, 0.0, 1.0, 30.0, 31.0]));
 }

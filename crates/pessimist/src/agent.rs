@@ -36,10 +36,10 @@ pub enum Command {
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Enrol { config, token_file, output } => {
-            let config = SiteConfig::load(&config)?;
+            let config = SiteConfig::load_file(&config)?;
             run_to_completion(enrol_site(config, read_token(token_file)?, output))
         }
-        Command::Site { config } => run_to_completion(run_agent(SiteConfig::load(&config)?)),
+        Command::Site { config } => run_to_completion(run_agent(SiteConfig::load_file(&config)?)),
     }
 }
 
@@ -56,13 +56,13 @@ fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
             std::io::read_to_string(std::io::stdin())?
         }
     };
-    Ok(EnrolmentToken::decode(&text)?)
+    Ok(EnrolmentToken::decode_text(&text)?)
 }
 
 async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Output) -> anyhow::Result<()> {
     let directory = &config.credentials_directory;
     let site = token.get_certificate_info()?.identity.name;
-    if let Ok(existing) = Credentials::load(directory) {
+    if let Ok(existing) = Credentials::load_directory(directory) {
         let identity = existing.get_identity();
         ensure!(
             identity.name == site,
@@ -81,7 +81,8 @@ async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Outpu
     let options = ClientOptions { proxy: config.proxy, ..ClientOptions::default() };
     let certificate = Client::new(Credentials::from_token(&token)?, options)?.enrol_site(signing_request).await?;
     store_key(directory, &key_pem)?;
-    let credentials = Credentials::create(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
+    let credentials =
+        Credentials::create_in_directory(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
     std::fs::remove_dir_all(pending_directory)?;
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {

@@ -36,7 +36,7 @@ pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Generate { directory, settings } => generate_fleet(&directory, settings),
         Command::Evaluate { directory, policy, output } => evaluate_policy(&directory, &policy, output),
-        Command::Compare(experiment) => experiment.run(&mut std::io::stdout()),
+        Command::Compare(experiment) => experiment.run_nights(&mut std::io::stdout()),
     }
 }
 
@@ -48,7 +48,7 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
 }
 
 fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Result<()> {
-    let fleet = Fleet::load(directory)?;
+    let fleet = Fleet::load_directory(directory)?;
     let describe_failure = || format!("cannot read the policy {}", policy_path.display());
     let bytes = fs::read(policy_path).with_context(describe_failure)?;
     let policy = Policy::from_onnx(&bytes).with_context(describe_failure)?;

@@ -59,7 +59,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     run_to_completion(async {
         match command {
             Command::Backup { directory, replica } => {
-                let summary = create_backup(&CoordinatorConfig::load(&replica.config)?, &directory).await?;
+                let summary = create_backup(&CoordinatorConfig::load_file(&replica.config)?, &directory).await?;
                 let (versions, directory) = (describe_versions(summary.latest_version), directory.display());
                 let format_text = || format!("Saved {versions} and {} models in {directory}.", summary.model_count);
                 replica.output.print_result(&summary, format_text)?;
@@ -71,7 +71,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 Ok(())
             }
             Command::Restore { directory, replica } => {
-                let summary = restore_backup(&CoordinatorConfig::load(&replica.config)?, &directory).await?;
+                let summary = restore_backup(&CoordinatorConfig::load_file(&replica.config)?, &directory).await?;
                 for hash in &summary.missing_models {
                     tracing::warn!(%hash, "the backup has no valid copy of this model; another replica may have one");
                 }
@@ -80,7 +80,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 replica.output.print_result(&summary, format_text)
             }
             Command::OverrideQuorum(replica) => {
-                let epoch = override_quorum(&CoordinatorConfig::load(&replica.config)?).await?;
+                let epoch = override_quorum(&CoordinatorConfig::load_file(&replica.config)?).await?;
                 replica
                     .output
                     .print_result(&json!({"epoch": epoch}), || format!("Started epoch {epoch}.\n{NEXT_STEPS}"))

@@ -19,7 +19,7 @@ pub enum Command {
 }
 
 pub fn run_command(Command::Coordinator { config, bootstrap }: Command) -> anyhow::Result<()> {
-    let config = CoordinatorConfig::load(&config)?;
+    let config = CoordinatorConfig::load_file(&config)?;
     configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {

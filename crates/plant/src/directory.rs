@@ -56,7 +56,7 @@ impl Fleet {
         directory.join(GROUND_TRUTH_NAME).is_file()
     }
 
-    pub fn load(directory: &Path) -> Result<Self> {
+    pub fn load_directory(directory: &Path) -> Result<Self> {
         let path = directory.join(GROUND_TRUTH_NAME);
         let text = fs::read_to_string(&path).with_context(|| {
             format!("{} is not a fleet from `pessimist generate`: cannot read {}", directory.display(), path.display())

@@ -49,7 +49,7 @@ pub struct Plant {
 }
 
 impl Plant {
-    pub(crate) fn sample(rng: &mut ChaCha8Rng) -> Self {
+    pub(crate) fn sample_parameters(rng: &mut ChaCha8Rng) -> Self {
         let mut sample_range = |low, high| sample_uniform(rng, (low, high));
         Self {
             climate_mean: sample_range(3.0, 9.0),

@@ -27,7 +27,7 @@ pub struct PairedDifference {
 
 impl PairedDifference {
     /// Compares the scores of two controllers on the same two or more episodes.
-    pub fn compute(scores: &[f64], baseline_scores: &[f64]) -> Self {
+    pub fn from_scores(scores: &[f64], baseline_scores: &[f64]) -> Self {
         assert_eq!(scores.len(), baseline_scores.len(), "paired scores must come from the same episodes");
         let differences = scores.iter().zip(baseline_scores).map(|(score, baseline)| score - baseline);
         let count = scores.len() as f64;
@@ -172,7 +172,10 @@ impl Evaluator {
                 operator_quality: site.operator.quality,
                 score: compute_mean_score(outcomes),
                 own_operator: compute_mean_score(own_outcomes),
-                gain_over_own_operator: PairedDifference::compute(&list_scores(outcomes), &list_scores(own_outcomes)),
+                gain_over_own_operator: PairedDifference::from_scores(
+                    &list_scores(outcomes),
+                    &list_scores(own_outcomes),
+                ),
                 unmet_demand: compute_unmet_share(outcomes),
                 own_operator_unmet_demand: compute_unmet_share(own_outcomes),
             })
@@ -186,7 +189,7 @@ impl Evaluator {
             median_skilled_operator: self.median_skilled_score,
             own_operators: compute_mean_score(&self.own_outcomes),
             ceiling: self.ceiling_score,
-            gain_over_best_logging_policy: PairedDifference::compute(
+            gain_over_best_logging_policy: PairedDifference::from_scores(
                 &episode_scores,
                 &self.list_best_operator_scores(),
             ),

@@ -96,12 +96,13 @@ impl Fleet {
         let digit_count = (site_count - 1).to_string().len().max(3);
         let create_site = |(index, rank): (usize, usize)| {
             let (quality, fault) = assign_quality(scenario, rank, site_count, poor_count);
-            let mut operator = Operator::sample(quality, &mut create_rng(seed, Purpose::SiteOperator, index));
+            let mut operator =
+                Operator::sample_parameters(quality, &mut create_rng(seed, Purpose::SiteOperator, index));
             let is_exploring_script = scenario == Scenario::PoorExploring && quality == Quality::Poor;
             if is_exploring_script || matches!(fault, Some(Fault::Byzantine { .. })) {
                 operator.exploration = WIDE_EXPLORATION;
             }
-            let plant = Plant::sample(&mut create_rng(seed, Purpose::SitePlant, index));
+            let plant = Plant::sample_parameters(&mut create_rng(seed, Purpose::SitePlant, index));
             Site { id: format!("site-{index:0digit_count$}"), plant, operator, row_count: 0, fault }
         };
         let mut sites: Vec<Site> = quality_ranks.into_iter().enumerate().map(create_site).collect();
@@ -163,7 +164,7 @@ impl Fleet {
         let [mut operator_rng, rng] = [0, 1].map(|index| create_rng(self.settings.seed, Purpose::ReferenceLog, index));
         let mut simulator = LogSimulator::new(self.settings.form, row_count, None, rng);
         for (index, (quality, plant)) in qualities.into_iter().zip(sample_reference_plants()).enumerate() {
-            let operator = Operator::sample(quality, &mut operator_rng);
+            let operator = Operator::sample_parameters(quality, &mut operator_rng);
             simulator.log_operator(&format!("plant-{index}-loop"), &plant, &operator, row_count / qualities.len());
         }
         Some(simulator.build_log())

@@ -91,7 +91,7 @@ impl LogSimulator {
     ) {
         let Self { form, fault, builder, rng } = self;
         builder.start_segment(series, (START_UNIX_SECONDS + steps.start * STEP_SECONDS) as i64);
-        let mut weather = Weather::sample(steps.start - WARM_UP_STEPS, rng);
+        let mut weather = Weather::sample_initial(steps.start - WARM_UP_STEPS, rng);
         let (mut state, mut setpoints) = (State::sample_initial(rng), INITIAL_SETPOINTS);
         let (mut departures, mut observation) = ([0.0; ACTION_COUNT], vec![0.0; form.count_observations()]);
         for step in steps.start - WARM_UP_STEPS..steps.end {

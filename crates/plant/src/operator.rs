@@ -51,7 +51,7 @@ const PARAMETER_RANGES: [(usize, [(f32, f32); 4]); 8] = [
 ];
 
 impl Operator {
-    pub(crate) fn sample(quality: Quality, rng: &mut ChaCha8Rng) -> Self {
+    pub(crate) fn sample_parameters(quality: Quality, rng: &mut ChaCha8Rng) -> Self {
         let speciality = rng.random_range(0..ACTION_COUNT);
         let parameters = PARAMETER_RANGES.map(|(setpoint_index, [specialist, skilled, average, poor])| {
             let range = match quality {

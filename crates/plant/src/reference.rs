@@ -13,7 +13,7 @@ const PLANT_COUNT: usize = 32;
 const EPISODES_PER_PLANT: usize = 8;
 
 pub(crate) fn sample_reference_plants() -> Vec<Plant> {
-    (0..PLANT_COUNT).map(|index| Plant::sample(&mut create_rng(0, Purpose::ReferencePlant, index))).collect()
+    (0..PLANT_COUNT).map(|index| Plant::sample_parameters(&mut create_rng(0, Purpose::ReferencePlant, index))).collect()
 }
 
 pub struct ReferenceSimulator {

@@ -26,8 +26,8 @@ pub(crate) struct Episode {
 }
 
 impl Episode {
-    pub fn sample(plant: Plant, start_step: usize, rng: &mut ChaCha8Rng) -> Self {
-        let mut weather = Weather::sample(start_step, rng);
+    pub fn sample_for_plant(plant: Plant, start_step: usize, rng: &mut ChaCha8Rng) -> Self {
+        let mut weather = Weather::sample_initial(start_step, rng);
         let conditions = (0..WARM_UP_STEPS + SCORED_STEPS).map(|_| weather.sample_conditions(&plant, rng)).collect();
         Self { plant, initial_state: State::sample_initial(rng), conditions }
     }
@@ -39,7 +39,7 @@ pub(crate) fn sample_episodes(plants: &[Plant], count_per_plant: usize, seed: u6
         let mut rng = create_rng(seed, purpose, index);
         let season = ((index % count_per_plant) as f32 + sample_uniform(&mut rng, (0.0, 1.0))) / count_per_plant as f32;
         let start_step = (season * STEPS_PER_YEAR as f32) as usize;
-        Episode::sample(plants[index / count_per_plant], start_step, &mut rng)
+        Episode::sample_for_plant(plants[index / count_per_plant], start_step, &mut rng)
     };
     (0..plants.len() * count_per_plant).into_par_iter().map(sample_episode).collect()
 }

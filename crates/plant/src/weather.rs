@@ -66,7 +66,7 @@ pub(crate) struct Weather {
 }
 
 impl Weather {
-    pub fn sample(start_step: usize, rng: &mut ChaCha8Rng) -> Self {
+    pub fn sample_initial(start_step: usize, rng: &mut ChaCha8Rng) -> Self {
         Self { step: start_step, temperature_anomaly: ANOMALY_DEVIATION_KELVIN * sample_normal(rng), load_noise: 0.0 }
     }
 

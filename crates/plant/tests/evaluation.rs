@@ -12,7 +12,7 @@ fn create_constant_policy(observation_count: usize, action: [f32; 3]) -> Policy 
 
 #[test]
 fn paired_difference_matches_a_worked_example() {
-    let difference = PairedDifference::compute(&[11.0, 23.0], &[10.0, 20.0]);
+    let difference = PairedDifference::from_scores(&[11.0, 23.0], &[10.0, 20.0]);
     assert_eq!(difference, PairedDifference { mean: 2.0, standard_error: 1.0 });
 }
 

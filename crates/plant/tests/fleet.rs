@@ -145,11 +145,11 @@ fn task_directory_round_trips_and_is_never_overwritten() {
     let directory = tempfile::tempdir().unwrap();
     let (fleet, path) = (create_fleet(FleetSettings { site_count: 3, ..FleetSettings::default() }), directory.path());
     assert!(!Fleet::is_generated(path));
-    assert!(Fleet::load(path).unwrap_err().to_string().contains("is not a fleet"));
+    assert!(Fleet::load_directory(path).unwrap_err().to_string().contains("is not a fleet"));
     fleet.write_directory(path).unwrap();
     assert!(Fleet::is_generated(path));
-    assert_eq!(Fleet::load(path).unwrap(), fleet);
-    let task = Task::load(path.join("task.toml")).unwrap();
+    assert_eq!(Fleet::load_directory(path).unwrap(), fleet);
+    let task = Task::load_file(path.join("task.toml")).unwrap();
     assert_eq!(task, fleet.create_task());
     let (log, _) = import_log(&task, &[path.join("sites/site-001.parquet")], &LogFormat::default()).unwrap();
     assert_eq!(log, fleet.generate_site_log(1));

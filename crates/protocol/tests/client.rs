@@ -28,7 +28,7 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
-        Self { authority: Authority::generate().unwrap(), directory: TempDir::new().unwrap() }
+        Self { authority: Authority::generate_self_signed().unwrap(), directory: TempDir::new().unwrap() }
     }
 
     fn issue_credentials(&self, role: Role, addresses: &[String], lifetime: Duration) -> Credentials {
@@ -120,7 +120,7 @@ async fn final_refusal_is_returned_with_its_code() {
 #[tokio::test]
 async fn interrupted_upload_resumes_and_acknowledged_upload_is_not_sent_again() {
     let contents: Bytes = (0..1_000_000u32).map(|index| (index % 251) as u8).collect();
-    let (site, hash) = ("north".parse().unwrap(), Hash::compute(&contents));
+    let (site, hash) = ("north".parse().unwrap(), Hash::digest_bytes(&contents));
     let receipt = Receipt { site, round: 1, hash, base_version: 0, size_bytes: 0, received_at_ms: 0, target_round: 1 };
     let status = UploadStatus::Pending;
     let upload = Upload { receipt, status, version: None, reason: None, detail: None, previous_round: None };
@@ -142,7 +142,7 @@ async fn interrupted_upload_resumes_and_acknowledged_upload_is_not_sent_again() 
     let (stored, recorded) = (received.clone(), upload.clone());
     let describe_transfer = async move || {
         let stored = stored.lock().unwrap();
-        let upload = (Hash::compute(&stored) == hash).then_some(recorded);
+        let upload = (Hash::digest_bytes(&stored) == hash).then_some(recorded);
         Json(TransferStatus { received_bytes: stored.len() as u64, upload })
     };
     let router = Router::new()
@@ -183,7 +183,8 @@ async fn connection_failures_name_the_cause_and_the_remedy() {
     let foreign_directory = other_cluster.directory.path().join("site");
     other_cluster.create_client(std::slice::from_ref(&address));
     std::fs::write(foreign_directory.join("ca.pem"), cluster.authority.get_certificate_pem()).unwrap();
-    let foreign_client = Client::new(Credentials::load(&foreign_directory).unwrap(), ClientOptions::default()).unwrap();
+    let foreign_client =
+        Client::new(Credentials::load_directory(&foreign_directory).unwrap(), ClientOptions::default()).unwrap();
     let message = describe_failure(&foreign_client, &address).await;
     assert!(message.contains("is from another cluster"), "{message}");
 }
@@ -199,7 +200,7 @@ async fn installed_certificate_is_presented_without_a_new_client() {
 
     tokio::time::sleep(Duration::from_millis(1100)).await;
     client.get_credentials().install_certificate(&cluster.authority.renew_certificate(&old).unwrap()).unwrap();
-    let new = Credentials::load(&cluster.directory.path().join("site")).unwrap().get_certificate_info();
+    let new = Credentials::load_directory(&cluster.directory.path().join("site")).unwrap().get_certificate_info();
     assert!(new.not_after > old.not_after);
     assert_eq!((new.key_hash, new.get_lifetime()), (old.key_hash, DEFAULT_CERTIFICATE_LIFETIME));
     assert_eq!(fetch_description(&addresses[1]).await, format!("site north {}", new.not_after).as_bytes());
@@ -215,16 +216,16 @@ fn certificate_for_another_key_is_not_installed() {
     let certificate = cluster.authority.sign_request(&identity, &request, DEFAULT_CERTIFICATE_LIFETIME).unwrap();
     assert_ne!(CertificateInfo::from_pem(&certificate).unwrap().key_hash, credentials.get_certificate_info().key_hash);
     assert!(credentials.install_certificate(&certificate).is_err());
-    Credentials::load(&cluster.directory.path().join("site")).unwrap();
+    Credentials::load_directory(&cluster.directory.path().join("site")).unwrap();
 }
 
 #[test]
 fn token_survives_line_wrapping_but_not_truncation() {
-    let token = EnrolmentToken::issue(&Cluster::new().authority, "Väst 1", vec![], Duration::from_secs(60));
-    let text = token.unwrap().encode();
-    let wrapped = EnrolmentToken::decode(&format!(" {}\r\n{}\n", &text[..70], &text[70..])).unwrap();
+    let token = EnrolmentToken::issue_for_site(&Cluster::new().authority, "Väst 1", vec![], Duration::from_secs(60));
+    let text = token.unwrap().encode_text();
+    let wrapped = EnrolmentToken::decode_text(&format!(" {}\r\n{}\n", &text[..70], &text[70..])).unwrap();
     assert_eq!(Credentials::from_token(&wrapped).unwrap().get_identity(), Identity::new(Role::Enrolment, "Väst 1"));
-    let error = EnrolmentToken::decode(&text[..text.len() - 8]).err().unwrap();
+    let error = EnrolmentToken::decode_text(&text[..text.len() - 8]).err().unwrap();
     assert!(error.to_string().contains("truncated"));
 }
 
@@ -232,9 +233,15 @@ fn token_survives_line_wrapping_but_not_truncation() {
 fn authority_with_another_key_is_refused() {
     let (cluster, other) = (Cluster::new(), Cluster::new());
     cluster.authority.save_files(cluster.directory.path()).unwrap();
-    Authority::load(cluster.directory.path()).unwrap();
+    Authority::load_directory(cluster.directory.path()).unwrap();
     std::fs::write(cluster.directory.path().join("ca.pem"), other.authority.get_certificate_pem()).unwrap();
-    assert!(Authority::load(cluster.directory.path()).err().unwrap().to_string().contains("not the key of ca.pem"));
+    assert!(
+        Authority::load_directory(cluster.directory.path())
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("not the key of ca.pem")
+    );
 }
 
 #[tokio::test]

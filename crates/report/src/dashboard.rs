@@ -49,7 +49,7 @@ async fn serve_overview(State(client): State<Client>) -> Html<String> {
 }
 
 async fn render_overview(client: &Client) -> Result<Markup> {
-    let night = Night::fetch(client).await?;
+    let night = Night::fetch_from_cluster(client).await?;
     let addresses: Vec<String> = night.status.nodes.iter().map(|node| node.address.clone()).collect();
     client.get_credentials().set_replica_addresses(&addresses)?;
     let first_version = night.status.state.latest_version.unwrap_or(0).saturating_sub(CHART_VERSION_COUNT - 1);

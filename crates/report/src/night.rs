@@ -32,7 +32,7 @@ pub struct Benchmarks {
 }
 
 impl Night {
-    pub async fn fetch(client: &Client) -> Result<Self> {
+    pub async fn fetch_from_cluster(client: &Client) -> Result<Self> {
         let (status, sites) = tokio::try_join!(client.get_status(), client.list_sites())?;
         let rounds = match &status.run {
             Some(run) => fetch_rounds(client, run).await?,

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use pessimist_ledger::{
     Blob, BlobKind, Command, CommandError, Hash, MemoryStore, Node, NodeId, NodeRole, Queries, Response, SiteActivity,
-    SiteId, SiteStatus, StoreResult, Upload, UploadHeader, apply, decode, encode,
+    SiteId, SiteStatus, StoreResult, Upload, UploadHeader, apply_command, decode_value, encode_value,
 };
 use pessimist_protocol::wire::{PollRequest, SiteView};
 
@@ -82,8 +82,8 @@ impl Cluster {
         if !self.has_leader() {
             return None;
         }
-        self.log.push(encode(command));
-        let response = apply(&mut self.ledger, command.clone()).expect("the ledger is consistent");
+        self.log.push(encode_value(command));
+        let response = apply_command(&mut self.ledger, command.clone()).expect("the ledger is consistent");
         match (command, &response) {
             (Command::RegisterSites { sites }, _) => self.roster.extend(sites.iter().cloned()),
             (Command::SetSiteStatus { site, status: SiteStatus::Active }, Response::Site(_)) => {
@@ -105,7 +105,8 @@ impl Cluster {
         }
         let replica = &mut self.replicas[index];
         for entry in &self.log[replica.applied_count..] {
-            apply(&mut replica.store, decode(entry).expect("the log is intact")).expect("the ledger is consistent");
+            apply_command(&mut replica.store, decode_value(entry).expect("the log is intact"))
+                .expect("the ledger is consistent");
         }
         replica.applied_count = self.log.len();
         Some(())
@@ -182,7 +183,7 @@ impl World {
         };
         let response = match self.propose_command(replica, command.clone()).await {
             None if self.has_bug(PlantedBug::EarlyAcknowledgement) => {
-                apply(&mut self.cluster.borrow().ledger.clone(), command).ok()?
+                apply_command(&mut self.cluster.borrow().ledger.clone(), command).ok()?
             }
             response => response?,
         };
@@ -287,7 +288,7 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         active_run: state.active_run,
         round: state.active_round.map(|round| store.get_round(round)).transpose()?.flatten(),
         latest_version: state.latest_version,
-        latest_hash: latest_manifest.as_deref().map(Hash::compute),
+        latest_hash: latest_manifest.as_deref().map(Hash::digest_bytes),
         release: store.get_release()?,
         last_upload: store.list_site_uploads(site, None, 1)?.pop(),
         node_addresses: Vec::new(),

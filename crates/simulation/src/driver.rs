@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use pessimist_ledger::{
     Action, Baselines, Blob, Command, Evidence, Hash, Planner, PlannerInput, Publication, Queries, Receipt,
-    RefusalReason, RejectionReason, Response, Round, RoundStatus, apply, check_gate,
+    RefusalReason, RejectionReason, Response, Round, RoundStatus, apply_command, check_gate,
 };
 
 use crate::history::ModelOrigin;
@@ -189,7 +189,7 @@ impl Driver {
     }
 
     fn predict_version(&self, command: &Command) -> Option<(u64, Hash)> {
-        match self.world.read_ledger(self.replica, |store| apply(&mut store.clone(), command.clone())) {
+        match self.world.read_ledger(self.replica, |store| apply_command(&mut store.clone(), command.clone())) {
             Response::Version(version) => Some((version.manifest.version, version.hash)),
             _ => None,
         }

@@ -289,7 +289,7 @@ impl Simulation {
             cluster.pass_read_barrier(index);
             verify!(Determinism, cluster.replicas[index].store == cluster.ledger, "replica {index} diverged");
         }
-        let log_hash = Some(Hash::compute(&cluster.log.concat()));
+        let log_hash = Some(Hash::digest_bytes(&cluster.log.concat()));
         drop(cluster);
 
         let release = self.read_ledger(Queries::get_release);

@@ -146,7 +146,7 @@ impl World {
 pub fn create_spec(task_text: &str, round_count: u32, timing: RoundTiming) -> RunSpec {
     RunSpec {
         task_text: task_text.into(),
-        task_hash: Hash::compute(task_text.as_bytes()),
+        task_hash: Hash::digest_bytes(task_text.as_bytes()),
         learner_settings: String::new(),
         model_signature: String::new(),
         round_count,

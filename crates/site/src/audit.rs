@@ -38,7 +38,7 @@ struct Audit<'a> {
 /// Verifies the chain on every replica, and the models and upload lists from `first_version` on.
 pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Result<AuditReport> {
     let status = client.get_status().await?;
-    let mut audit = Audit::load(client, status.state.epoch).await?;
+    let mut audit = Audit::load_chain(client, status.state.epoch).await?;
     for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
         audit.compare_replica(&node.name, &node.address).await;
     }
@@ -95,7 +95,7 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
     let mut own_uploads = BTreeMap::new();
     read_history(data_directory, client.get_credentials(), |record| {
         match record {
-            Record::Manifest(text) => own_versions.push(Version::parse(text.as_bytes())?),
+            Record::Manifest(text) => own_versions.push(Version::parse_manifest(text.as_bytes())?),
             Record::Upload(upload) => _ = own_uploads.insert(upload.receipt.round, upload),
             Record::UploadLost { .. } | Record::Release { .. } => {}
         }
@@ -103,7 +103,7 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
     })?;
     let recorded_uploads = list_site_uploads(client, &site).await?;
     let epoch = client.poll_cluster(&PollRequest::default()).await?.epoch;
-    let mut audit = Audit::load(client, epoch).await?;
+    let mut audit = Audit::load_chain(client, epoch).await?;
     // A restore's epoch is its time in Unix seconds.
     let precedes_restore = |time_ms: u64| time_ms / 1000 <= epoch;
 
@@ -174,7 +174,7 @@ fn compare_entries(
 
 impl<'a> Audit<'a> {
     /// Downloads all manifests, and checks the chain (P1) and the gate (P5).
-    async fn load(client: &'a Client, epoch: u64) -> Result<Self, ClientError> {
+    async fn load_chain(client: &'a Client, epoch: u64) -> Result<Self, ClientError> {
         let mut audit = Self { client, epoch, versions: BTreeMap::new(), report: AuditReport::default() };
         let mut parent: Option<Version> = None;
         loop {
@@ -182,7 +182,7 @@ impl<'a> Audit<'a> {
             let manifests = client.list_manifests(PageQuery { from: Some(from), limit: None }).await?;
             for text in &manifests {
                 let violations = &mut audit.report.violations;
-                let version = match Version::parse(text.as_bytes()) {
+                let version = match Version::parse_manifest(text.as_bytes()) {
                     Ok(version) => version,
                     Err(error) => {
                         violations.push(format!("a manifest at or after version {from} is invalid: {error}"));
@@ -203,7 +203,7 @@ impl<'a> Audit<'a> {
 
     async fn compare_replica(&mut self, name: &str, address: &str) {
         let client = self.client.pin_address(address);
-        match Audit::load(&client, self.epoch).await {
+        match Audit::load_chain(&client, self.epoch).await {
             Ok(other) => {
                 let get_other_hash = |number| other.versions.get(number).map(|version| version.hash);
                 let mut versions = self.versions.iter();
@@ -295,5 +295,5 @@ async fn list_site_uploads(client: &Client, site: &SiteId) -> Result<BTreeMap<u6
 
 fn compute_digest(site: &SiteId, round: u64, hash: Hash, base_version: u64) -> u128 {
     let fields = [&round.to_le_bytes()[..], &base_version.to_le_bytes(), &hash.0, site.as_str().as_bytes()];
-    u128::from_le_bytes(*Hash::compute(&fields.concat()).0.first_chunk().expect("a hash has 32 bytes"))
+    u128::from_le_bytes(*Hash::digest_bytes(&fields.concat()).0.first_chunk().expect("a hash has 32 bytes"))
 }

@@ -32,7 +32,7 @@ impl SiteConfig {
     }
 
     /// Reads `path`, and requires the keys that the agent needs.
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
+    pub fn load_file(path: &Path) -> anyhow::Result<Self> {
         let config = Self::load_partial(path)?;
         for (key, is_empty) in [
             ("credentials_directory", config.credentials_directory.as_os_str().is_empty()),
@@ -72,7 +72,7 @@ mod tests {
         let path = directory.path().join("site.toml");
         std::fs::write(&path, "logs = ['a.csv']\ndata_directory = 'data'").unwrap();
         assert_eq!(SiteConfig::load_partial(&path).unwrap().logs, [directory.path().join("a.csv")]);
-        assert!(SiteConfig::load(&path).unwrap_err().to_string().contains("`credentials_directory`"));
+        assert!(SiteConfig::load_file(&path).unwrap_err().to_string().contains("`credentials_directory`"));
         std::fs::write(&path, "[limit]").unwrap();
         assert!(format!("{:#}", SiteConfig::load_partial(&path).unwrap_err()).contains("unknown field `limit`"));
     }

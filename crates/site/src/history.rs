@@ -73,7 +73,7 @@ pub(crate) struct HistoryWriter {
 
 impl HistoryWriter {
     /// Locks the data directory for this process, and replays the history.
-    pub(crate) fn open(
+    pub(crate) fn open_file(
         data_directory: &Path,
         credentials: &Credentials,
         visit: impl FnMut(Record) -> anyhow::Result<()>,
@@ -128,7 +128,7 @@ mod tests {
 
     fn create_credentials(directory: &Path) -> Credentials {
         let identity = Identity::new(Role::Site, "north");
-        let authority = Authority::generate().unwrap();
+        let authority = Authority::generate_self_signed().unwrap();
         authority.issue_credentials(directory, &identity, &[], DEFAULT_CERTIFICATE_LIFETIME).unwrap()
     }
 
@@ -143,7 +143,7 @@ mod tests {
                 records.push(record);
                 Ok(())
             };
-            let mut writer = HistoryWriter::open(directory.path(), &credentials, collect_record).unwrap();
+            let mut writer = HistoryWriter::open_file(directory.path(), &credentials, collect_record).unwrap();
             assert_eq!(records, expected);
             expected.push(Record::UploadLost { round: round as u64 });
             writer.append_records(&expected[round..]).await.unwrap();
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn second_agent_and_other_cluster_are_refused() {
         let directory = tempfile::tempdir().unwrap();
-        let open_history = |credentials| HistoryWriter::open(directory.path(), credentials, |_| Ok(()));
+        let open_history = |credentials| HistoryWriter::open_file(directory.path(), credentials, |_| Ok(()));
         let [credentials, other_credentials] = [(); 2].map(|()| create_credentials(directory.path()));
         let writer = open_history(&credentials).unwrap();
         assert!(open_history(&credentials).err().unwrap().to_string().contains("another agent"));

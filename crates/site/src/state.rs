@@ -170,7 +170,7 @@ impl AgentState {
         let mut parent = self.head.clone();
         let mut records = Vec::new();
         for text in manifests {
-            let version = Version::parse(text.as_bytes()).map_err(|error| error.to_string())?;
+            let version = Version::parse_manifest(text.as_bytes()).map_err(|error| error.to_string())?;
             let number = version.manifest.version;
             if Some(number) > view.latest_version {
                 break;
@@ -205,7 +205,7 @@ impl AgentState {
     pub fn apply_record(&mut self, record: &Record) -> Result<(), ManifestError> {
         match record {
             Record::Manifest(text) => {
-                let version = Version::parse(text.as_bytes())?;
+                let version = Version::parse_manifest(text.as_bytes())?;
                 self.highest_announced_version = self.highest_announced_version.max(Some(version.manifest.version));
                 self.highest_round = self.highest_round.max(version.manifest.round.unwrap_or(0));
                 self.head = Some(version);

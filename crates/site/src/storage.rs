@@ -31,7 +31,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(crate) fn open(directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn open_directory(directory: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(directory.join("released"))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(Self { directory: directory.to_owned() })
@@ -106,7 +106,7 @@ fn write_if_changed(path: &Path, contents: &[u8]) -> io::Result<()> {
 
 fn encode_header(number: u64, contents: &[u8]) -> Vec<u8> {
     let number = number.to_le_bytes();
-    let checksum = Hash::compute(&[&number[..], &Hash::compute(contents).0].concat());
+    let checksum = Hash::digest_bytes(&[&number[..], &Hash::digest_bytes(contents).0].concat());
     [&MAGIC[..], &number, &checksum.0].concat()
 }
 
@@ -117,7 +117,7 @@ mod tests {
     #[test]
     fn torn_slot_reads_as_absent() {
         let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::open(directory.path()).unwrap();
+        let storage = Storage::open_directory(directory.path()).unwrap();
         storage.write_slot(Slot::Outbox, 1, b"a longer first upload").unwrap();
         storage.write_slot(Slot::Outbox, 2, b"second").unwrap();
         assert_eq!(storage.read_slot(Slot::Outbox).unwrap(), Some((2, Bytes::from_static(b"second"))));

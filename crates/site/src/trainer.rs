@@ -76,7 +76,7 @@ impl BusyTrainer {
 
 impl Trainer {
     /// Imports the logs as they are now, and resumes from a state that was saved in the same run.
-    pub(crate) fn create(
+    pub(crate) fn new(
         config: &SiteConfig,
         site: SiteId,
         storage: Storage,
@@ -168,7 +168,7 @@ impl Trainer {
 }
 
 fn parse_spec(spec: &RunSpec) -> anyhow::Result<(Task, Settings)> {
-    let task = Task::parse(&spec.task_text)?;
+    let task = Task::parse_toml(&spec.task_text)?;
     if task.compute_hash() != spec.task_hash.to_string() {
         return Err(anyhow!("this agent computes task hash {}, the cluster {}", task.compute_hash(), spec.task_hash));
     }

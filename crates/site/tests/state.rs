@@ -34,7 +34,7 @@ fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String 
 }
 
 fn parse_version(text: &str) -> Version {
-    Version::parse(text.as_bytes()).unwrap()
+    Version::parse_manifest(text.as_bytes()).unwrap()
 }
 
 fn create_chain(length: u64) -> Vec<String> {

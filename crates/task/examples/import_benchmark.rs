@@ -16,7 +16,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let table = if index < 16 { "observations" } else { "actions" };
         text += &format!("[[{table}]]\nname = 'column_{index}'\nmin = -100\nmax = 100\n");
     }
-    let task = Task::parse(&text)?;
+    let task = Task::parse_toml(&text)?;
     match &std::env::args().collect::<Vec<_>>()[1..] {
         [mode, path] if mode == "write" => {
             let mut builder = LogBuilder::new(&task);

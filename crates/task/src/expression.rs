@@ -62,7 +62,7 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 impl Expression {
-    pub fn compile(text: &str, scope: &Scope) -> Result<Self, String> {
+    pub fn compile_text(text: &str, scope: &Scope) -> Result<Self, String> {
         if text.len() > MAX_EXPRESSION_BYTES {
             return Err(format!("it is longer than {MAX_EXPRESSION_BYTES} bytes; split it into [[inputs]]"));
         }

@@ -54,7 +54,7 @@ impl Schema {
         let variables: Vec<_> = inputs.chain(observations).chain(actions).collect();
         let columns: Vec<_> = variables.iter().map(|&(variable, slot)| (variable.name.as_str(), slot)).collect();
         let compile_field = |name: &str, text: Option<&String>, own_index| {
-            let expression = text.map(|text| Expression::compile(text, &Scope { columns: &columns, own_index }));
+            let expression = text.map(|text| Expression::compile_text(text, &Scope { columns: &columns, own_index }));
             expression.transpose().map_err(|cause| format!("the expression of {name:?} is refused: {cause}"))
         };
 

@@ -102,13 +102,13 @@ pub struct Reference {
 }
 
 impl Task {
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, TaskError> {
+    pub fn load_file(path: impl AsRef<Path>) -> Result<Self, TaskError> {
         let path = path.as_ref();
         let text = read_text_file(path).map_err(|source| TaskError::Read { path: path.into(), source })?;
-        Self::parse(&text).map_err(|error| TaskError::Invalid(format!("{}: {error}", path.display())))
+        Self::parse_toml(&text).map_err(|error| TaskError::Invalid(format!("{}: {error}", path.display())))
     }
 
-    pub fn parse(text: &str) -> Result<Self, TaskError> {
+    pub fn parse_toml(text: &str) -> Result<Self, TaskError> {
         let task: Self = toml::from_str(text).map_err(|error| TaskError::Invalid(error.to_string()))?;
         task.validate_fields().map_err(TaskError::Invalid)?;
         Ok(task)

@@ -32,7 +32,7 @@ const MAX_HORIZON_STEPS: f64 = 500.0;
 const PENALTY_WEIGHT: f32 = 6.0;
 /// The mean number of planes tested per step. A larger envelope is tested at an interval of several steps.
 const PLANES_PER_STEP: usize = 64;
-/// The logged reward's mean is moved to within this many standard deviations of 0: see [`compute_score_offset`].
+/// The logged reward's mean is moved to within this many standard deviations of 0: see `compute_score_offset`.
 const MAX_SCORE_LEVEL: f32 = 3.0;
 /// How far a controlled observation may leave its logged range, in standard deviations.
 const RANGE_MARGIN: f32 = 1.0;

@@ -30,7 +30,7 @@ pub(super) fn train_network(
     network.scale_output_layer(0.1);
     let mut optimizer = Adam::new(network.get_parameters().len(), LEARNING_RATE);
     optimizer.weight_decay = WEIGHT_DECAY;
-    let (mut batch, mut output_gradient) = (Matrix::default(), Matrix::zeros(BATCH_ROW_COUNT, output_width));
+    let (mut batch, mut output_gradient) = (Matrix::default(), Matrix::create_zeros(BATCH_ROW_COUNT, output_width));
     let (mut gradient, mut tape) = (vec![0.0; network.get_parameters().len()], Tape::new(Precision::Bf16));
     for step in 0..step_count {
         let rows: [usize; BATCH_ROW_COUNT] = std::array::from_fn(|_| rng.random_range(0..inputs.get_row_count()));

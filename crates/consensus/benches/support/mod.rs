@@ -19,7 +19,7 @@ impl BlobHook for NoBlobs {
 
 /// Returns `node_count` configurations, of which the first `voter_count` form the initial cluster.
 pub fn create_configs(directory: &Path, node_count: usize, voter_count: usize) -> Vec<Config> {
-    let authority = Authority::generate().unwrap();
+    let authority = Authority::generate_self_signed().unwrap();
     let listeners: Vec<_> = (0..node_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     let create_peer = |(index, listener): (usize, &TcpListener)| {
         let address = listener.local_addr().unwrap().to_string();
@@ -47,7 +47,7 @@ pub fn create_configs(directory: &Path, node_count: usize, voter_count: usize) -
 
 /// Returns when the node is ready.
 pub async fn start_node(config: &Config) -> Consensus {
-    let node = Consensus::start(config.clone(), Arc::new(NoBlobs)).unwrap();
+    let node = Consensus::start_node(config.clone(), Arc::new(NoBlobs)).unwrap();
     node.watch_status().wait_for(Status::is_ready).await.unwrap();
     node
 }

@@ -78,7 +78,7 @@ impl Connection {
     pub async fn receive_ledger(&mut self, destination: PathBuf) -> Result<StagedLedger, Error> {
         let (sender, mut receiver) = mpsc::channel::<Chunk>(QUEUED_CHUNK_COUNT);
         let write_chunks = run_blocking(move || {
-            StagedLedger::create(&destination, |sink| {
+            StagedLedger::create_file(&destination, |sink| {
                 loop {
                     let chunk = receiver.blocking_recv().ok_or(Fault::Other("the transfer was interrupted".into()))?;
                     let rows: Vec<Row> =

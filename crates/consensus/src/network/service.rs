@@ -145,7 +145,7 @@ async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<
 /// The outer error makes the caller repeat the whole batch, and the inner one is final.
 async fn append_proposal(raft: &Raft, proposal: Proposal) -> Result<ProposalResult, Error> {
     // During a rolling upgrade, a newer node's command would otherwise stop this node when it is applied.
-    if let Err(error) = pessimist_ledger::decode::<Command>(&proposal.command) {
+    if let Err(error) = pessimist_ledger::decode_value::<Command>(&proposal.command) {
         return Ok(Err(Error::InvalidRequest(format!("the leader cannot decode the command: {error}"))));
     }
     let reply = raft.client_write(proposal).await.map_err(Error::from_unavailable)?;

@@ -53,8 +53,8 @@ impl LedgerWriter<'_, '_> {
         if let Some(response) = self.table.get_row(&key)? {
             return Ok(response.into());
         }
-        let command = pessimist_ledger::decode(&proposal.command)?;
-        let response = pessimist_ledger::encode(&pessimist_ledger::apply(self, command)?);
+        let command = pessimist_ledger::decode_value(&proposal.command)?;
+        let response = pessimist_ledger::encode_value(&pessimist_ledger::apply_command(self, command)?);
         put_row(self.table, &key, &response)?;
         Ok(response.into())
     }
@@ -69,6 +69,6 @@ impl LedgerWriter<'_, '_> {
             };
             Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
         });
-        Ok(pessimist_ledger::apply(self, Command::SetReplicas { replicas: replicas.collect() })?)
+        Ok(pessimist_ledger::apply_command(self, Command::SetReplicas { replicas: replicas.collect() })?)
     }
 }

@@ -47,14 +47,14 @@ pub struct LogStore {
 }
 
 impl LogStore {
-    pub fn create(path: &Path, identity: Identity) -> StorageResult<()> {
-        Database::create(path)?
+    pub fn create_file(path: &Path, identity: Identity) -> StorageResult<()> {
+        Database::create_file(path)?
             .run_transaction(Durability::Immediate, |table| put_row(table, IDENTITY_KEY, &encode_record(&identity)))
     }
 
     /// Blocks while it loads the log. The file closes when the last clone is dropped.
-    pub fn open(path: &Path, faults: FaultLatch) -> StorageResult<(Self, Identity)> {
-        let database = Database::open(path)?;
+    pub fn open_file(path: &Path, faults: FaultLatch) -> StorageResult<(Self, Identity)> {
+        let database = Database::open_file(path)?;
         let table = database.open_read_table()?;
         let identity = table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
         let mut contents = LogContents {

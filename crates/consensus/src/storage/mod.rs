@@ -85,9 +85,9 @@ impl DataDirectory {
             }
         }
         let faults = FaultLatch::default();
-        let (log, identity) = LogStore::open(&directory.join(LOG_FILE), faults.clone())?;
+        let (log, identity) = LogStore::open_file(&directory.join(LOG_FILE), faults.clone())?;
         let ledger_path = directory.join(LEDGER_FILE);
-        let state_machine = StateMachine::new(Database::open(&ledger_path)?, &ledger_path, faults.clone());
+        let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone());
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
 
@@ -101,9 +101,10 @@ impl DataDirectory {
         let directory = self.path.join("consensus.new");
         remove_directory(&directory)?;
         fs::create_dir(&directory)?;
-        LogStore::create(&directory.join(LOG_FILE), identity)?;
+        LogStore::create_file(&directory.join(LOG_FILE), identity)?;
         let ledger_path = directory.join(LEDGER_FILE);
-        let staged = StagedLedger::create(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
+        let staged =
+            StagedLedger::create_file(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
         let state_machine =
             StateMachine::new(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
         initialize(&state_machine)?;

@@ -40,13 +40,13 @@ pub struct StagedLedger {
 
 impl StagedLedger {
     /// Writes the rows that `produce_chunks` passes to its argument into a new file next to `destination`.
-    pub fn create(
+    pub fn create_file(
         destination: &Path,
         produce_chunks: impl FnOnce(&mut dyn FnMut(Vec<Row>) -> bool) -> StorageResult<()>,
     ) -> StorageResult<Self> {
         let directory = destination.parent().expect("destination is a file");
         let path = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?.into_temp_path();
-        let database = Database::create(&path)?;
+        let database = Database::create_file(&path)?;
         database.run_transaction(Durability::Immediate, |table| {
             let mut result = Ok(());
             produce_chunks(&mut |chunk| {
@@ -162,7 +162,9 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         self.run_operation(|state_machine| {
             let staged = match data {
                 SnapshotData::Received(staged) => staged,
-                SnapshotData::Local(view) => StagedLedger::create(&state_machine.path, |sink| view.visit_chunks(sink))?,
+                SnapshotData::Local(view) => {
+                    StagedLedger::create_file(&state_machine.path, |sink| view.visit_chunks(sink))?
+                }
             };
             let database = Arc::new(staged.persist_database(&state_machine.path)?);
             let replaced = std::mem::replace(&mut *state_machine.database.write().expect("no holder panics"), database);

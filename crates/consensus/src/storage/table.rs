@@ -32,14 +32,14 @@ pub struct Database {
 
 impl Database {
     /// Creates the table in the new or empty file at `path`.
-    pub fn create(path: &Path) -> StorageResult<Self> {
+    pub fn create_file(path: &Path) -> StorageResult<Self> {
         let database = Self::from_redb(redb::Builder::new().set_cache_size(CACHE_BYTES).create(path)?, path)?;
         database.run_transaction(Durability::None, |_| Ok(()))?;
         Ok(database)
     }
 
     /// Opens an existing file, and verifies every page.
-    pub fn open(path: &Path) -> StorageResult<Self> {
+    pub fn open_file(path: &Path) -> StorageResult<Self> {
         if !path.try_exists()? {
             return Err(Fault::Corrupt(format!("{} is missing", path.display())));
         }

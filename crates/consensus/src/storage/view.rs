@@ -78,31 +78,31 @@ fn scan_ledger(table: &impl ReadRows, start: &[u8], end: &[u8], order: Order, li
 }
 
 impl ReadStore for LedgerView {
-    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         convert_result(&self.faults, self.table.get_row(&add_prefix(key)))
     }
 
-    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
         convert_result(&self.faults, scan_ledger(&self.table, start, end, order, limit))
     }
 }
 
 impl ReadStore for LedgerWriter<'_, '_> {
-    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         convert_result(self.faults, self.table.get_row(&add_prefix(key)))
     }
 
-    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
         convert_result(self.faults, scan_ledger(self.table, start, end, order, limit))
     }
 }
 
 impl Store for LedgerWriter<'_, '_> {
-    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
         convert_result(self.faults, put_row(self.table, &add_prefix(key), value))
     }
 
-    fn delete(&mut self, key: &[u8]) -> StoreResult<()> {
+    fn delete_key(&mut self, key: &[u8]) -> StoreResult<()> {
         convert_result(self.faults, self.table.remove(add_prefix(key).as_slice()).map(drop).map_err(Into::into))
     }
 }

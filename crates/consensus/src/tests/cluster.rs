@@ -55,7 +55,7 @@ impl TestCluster {
             nodes: Vec::new(),
             hook: Arc::default(),
             directory: TempDir::new().unwrap(),
-            authority: Authority::generate().unwrap(),
+            authority: Authority::generate_self_signed().unwrap(),
             host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
         };
         for _ in 0..voter_count {
@@ -65,7 +65,7 @@ impl TestCluster {
         cluster
     }
 
-    pub async fn start(voter_count: usize) -> Self {
+    pub async fn start_voters(voter_count: usize) -> Self {
         let mut cluster = Self::new(voter_count);
         cluster.start_stopped_nodes();
         cluster.wait_until_all_ready().await;
@@ -116,7 +116,7 @@ impl TestCluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        self.nodes[index] = Some(Consensus::start(self.configs[index].clone(), self.hook.clone()).unwrap());
+        self.nodes[index] = Some(Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap());
     }
 
     pub fn start_stopped_nodes(&mut self) {

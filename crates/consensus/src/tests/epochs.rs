@@ -15,7 +15,7 @@ async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
 
 #[tokio::test]
 async fn restore_replaces_the_state_of_every_replica() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "saved").await;
     let path = cluster.directory.path().join("backup.redb");
     download_ledger(&cluster.configs[1], &path).await.unwrap();
@@ -38,7 +38,7 @@ async fn restore_replaces_the_state_of_every_replica() {
 
 #[tokio::test]
 async fn disk_from_just_after_an_override_does_not_continue_alone() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.stop_all_nodes().await;
     let epoch = override_quorum(&cluster.configs[0]).await.unwrap();
     cluster.save_disk(0);
@@ -57,7 +57,7 @@ async fn disk_from_just_after_an_override_does_not_continue_alone() {
 
 #[tokio::test]
 async fn override_continues_from_the_most_recent_log() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let [holder, lost, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
     cluster.stop_node(lagging).await;
     cluster.commit_site(holder, "acknowledged").await;

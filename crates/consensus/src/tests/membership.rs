@@ -6,7 +6,7 @@ use crate::{Error, Phase, Role};
 
 #[tokio::test]
 async fn replica_joins_after_admission_and_votes_after_the_hook() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "site").await;
     let index = cluster.add_config(Role::Voter);
     cluster.start_node(index);
@@ -26,7 +26,7 @@ async fn replica_joins_after_admission_and_votes_after_the_hook() {
 
 #[tokio::test]
 async fn leader_is_removed_and_stays_out() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     let name = cluster.configs[order[0]].node.name.clone();
     cluster.wait_until("the removal commits", async || cluster.get_node(order[0]).remove_node(&name).await.ok()).await;
@@ -53,7 +53,7 @@ async fn leader_is_removed_and_stays_out() {
 
 #[tokio::test]
 async fn replica_at_a_new_address_replaces_its_running_namesake() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "site").await;
     let replaced = cluster.sort_by_leadership().await[0];
     let index = cluster.add_config(Role::Voter);
@@ -68,7 +68,7 @@ async fn replica_at_a_new_address_replaces_its_running_namesake() {
 
 #[tokio::test]
 async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.stop_node(0).await;
     cluster.save_disk(0);
     cluster.start_node(0);
@@ -93,10 +93,10 @@ async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() 
 
 #[tokio::test]
 async fn unsafe_removals_are_refused() {
-    let single = TestCluster::start(1).await;
+    let single = TestCluster::start_voters(1).await;
     assert!(matches!(single.get_node(0).remove_node("node-0").await, Err(Error::InvalidRequest(_))));
 
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     cluster.stop_node(order[2]).await;
     tokio::time::sleep(2 * crate::membership::LIVENESS_TIMEOUT).await;
@@ -110,7 +110,7 @@ async fn unsafe_removals_are_refused() {
 
 #[tokio::test]
 async fn worker_is_a_member_only_between_its_admission_and_its_removal() {
-    let mut cluster = TestCluster::start(1).await;
+    let mut cluster = TestCluster::start_voters(1).await;
     let index = cluster.add_config(Role::Worker);
     cluster.start_node(index);
     cluster.wait_for_status(index, |status| status.phase == Phase::Removed).await;
@@ -134,7 +134,7 @@ async fn worker_is_a_member_only_between_its_admission_and_its_removal() {
 
 #[tokio::test]
 async fn admission_changes_the_role_of_a_placeholder_but_not_of_a_member() {
-    let mut cluster = TestCluster::start(1).await;
+    let mut cluster = TestCluster::start_voters(1).await;
     let index = cluster.add_config(Role::Worker);
     let (leader, peer) = (cluster.get_node(0).clone(), cluster.configs[index].node.clone());
     for role in [Role::Voter, Role::Worker] {
@@ -153,7 +153,7 @@ async fn admission_changes_the_role_of_a_placeholder_but_not_of_a_member() {
 
 #[tokio::test]
 async fn delayed_membership_change_does_not_undo_a_later_one() {
-    let mut cluster = TestCluster::start(1).await;
+    let mut cluster = TestCluster::start_voters(1).await;
     let index = cluster.add_config(Role::Worker);
     let (leader, peer) = (cluster.get_node(0).clone(), cluster.configs[index].node.clone());
     let origin_index = leader.get_status().applied_index;

@@ -35,7 +35,7 @@ async fn run_client(node: Consensus, acknowledged: SiteNames) {
 
 async fn run_faults(voter_count: usize, seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut cluster = TestCluster::start(voter_count).await;
+    let mut cluster = TestCluster::start_voters(voter_count).await;
     cluster.stop_all_nodes().await;
     (0..voter_count).for_each(|index| cluster.save_disk(index));
     let acknowledged = SiteNames::default();

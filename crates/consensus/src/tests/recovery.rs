@@ -17,7 +17,7 @@ const ELECTION_DURATION: Duration = Duration::from_secs(4);
 #[tokio::test]
 async fn all_replicas_restart_with_their_ids() {
     for voter_count in [1, 3, 5] {
-        let mut cluster = TestCluster::start(voter_count).await;
+        let mut cluster = TestCluster::start_voters(voter_count).await;
         cluster.commit_site(0, "site").await;
         let list_ids = |cluster: &TestCluster| Vec::from_iter((0..voter_count).map(|index| cluster.get_node_id(index)));
         let ids = list_ids(&cluster);
@@ -30,7 +30,7 @@ async fn all_replicas_restart_with_their_ids() {
 
 #[tokio::test]
 async fn all_replicas_restart_on_new_ports() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "site").await;
     cluster.stop_all_nodes().await;
     for config in &mut cluster.configs {
@@ -47,7 +47,7 @@ async fn all_replicas_restart_on_new_ports() {
 
 #[tokio::test]
 async fn one_of_five_restarts_while_another_is_down() {
-    let mut cluster = TestCluster::start(5).await;
+    let mut cluster = TestCluster::start_voters(5).await;
     cluster.stop_node(0).await;
     cluster.stop_node(1).await;
     cluster.commit_site(2, "site").await;
@@ -95,7 +95,7 @@ async fn save_disk_of_running_node(cluster: &mut TestCluster, index: usize) {
 #[tokio::test]
 async fn damaged_disk_rejoins_under_a_new_id() {
     use Damage::*;
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let cluster_id = cluster.get_node(0).get_status().cluster_id;
     let file_damages = ["log.redb", "ledger.redb"].map(|name| [Overwritten(name), Truncated(name), Deleted(name)]);
     for damage in [Wiped, RolledBack].into_iter().chain(file_damages.into_iter().flatten()) {
@@ -121,7 +121,7 @@ async fn damaged_disk_rejoins_under_a_new_id() {
 
 /// An entry is on two of three replicas. One of them returns with a damaged disk while the other is down.
 async fn check_entry_survives_on_the_stopped_replica(damage: Damage) {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let [holder, damaged, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
     save_disk_of_running_node(&mut cluster, damaged).await;
     cluster.isolate_node(lagging);
@@ -156,7 +156,7 @@ async fn entry_survives_an_empty_disk_while_its_other_holder_is_down() {
 
 #[tokio::test]
 async fn fenced_node_refuses_a_candidate_that_its_own_log_would_allow() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let [holder, damaged, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
     save_disk_of_running_node(&mut cluster, damaged).await;
     cluster.stop_node(lagging).await;
@@ -190,7 +190,7 @@ async fn fenced_node_refuses_a_candidate_that_its_own_log_would_allow() {
 
 #[tokio::test]
 async fn replaced_id_never_returns() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let mut used_ids = vec![cluster.get_node_id(0)];
     cluster.stop_node(0).await;
     cluster.save_disk(0);
@@ -210,7 +210,7 @@ async fn replaced_id_never_returns() {
 
 #[tokio::test]
 async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
-    let mut cluster = TestCluster::start(1).await;
+    let mut cluster = TestCluster::start_voters(1).await;
     save_disk_of_running_node(&mut cluster, 0).await;
     for _ in 0..2 {
         let index = cluster.add_config(Role::Voter);
@@ -243,7 +243,7 @@ async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
 
 #[tokio::test]
 async fn bootstrap_flag_creates_no_second_cluster() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.stop_all_nodes().await;
     cluster.wipe_disk(0);
     cluster.wipe_disk(1);
@@ -260,7 +260,7 @@ async fn bootstrap_flag_creates_no_second_cluster() {
 
 #[tokio::test]
 async fn full_disk_resumes_even_while_another_replica_is_down() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "before").await;
     cluster.stop_node(2).await;
     let node_id = cluster.get_node_id(0);

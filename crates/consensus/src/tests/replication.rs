@@ -16,7 +16,7 @@ use crate::{Consensus, Error};
 #[tokio::test]
 async fn every_replica_commits_and_reads() {
     for voter_count in [1, 3, 5] {
-        let cluster = TestCluster::start(voter_count).await;
+        let cluster = TestCluster::start_voters(voter_count).await;
         for index in 0..voter_count {
             let name = format!("site-{index}");
             cluster.commit_site(index, &name).await;
@@ -44,7 +44,7 @@ async fn bootstrap_needs_every_peer_and_only_one_flag() {
 
 #[tokio::test]
 async fn stopped_leader_is_replaced() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "before").await;
     let order = cluster.sort_by_leadership().await;
     cluster.stop_node(order[0]).await;
@@ -55,7 +55,7 @@ async fn stopped_leader_is_replaced() {
 
 #[tokio::test]
 async fn isolated_leader_serves_no_stale_read() {
-    let cluster = TestCluster::start(3).await;
+    let cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     cluster.isolate_node(order[0]);
     cluster.commit_site(order[1], "majority").await;
@@ -68,7 +68,7 @@ async fn isolated_leader_serves_no_stale_read() {
 
 #[tokio::test]
 async fn leader_that_cannot_receive_is_replaced() {
-    let cluster = TestCluster::start(3).await;
+    let cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     cluster.block_link(order[1], order[0]);
     cluster.block_link(order[2], order[0]);
@@ -79,7 +79,7 @@ async fn leader_that_cannot_receive_is_replaced() {
 
 #[tokio::test]
 async fn majority_on_links_slower_than_the_lease_elects_a_leader_and_later_regains_its_timeouts() {
-    let cluster = TestCluster::start(5).await;
+    let cluster = TestCluster::start_voters(5).await;
     cluster.commit_site(0, "before").await;
     let order = cluster.sort_by_leadership().await;
     cluster.set_round_trip(Duration::from_millis(1500));
@@ -97,11 +97,11 @@ async fn majority_on_links_slower_than_the_lease_elects_a_leader_and_later_regai
 
 #[tokio::test]
 async fn repeated_proposal_is_applied_once() {
-    let cluster = TestCluster::start(1).await;
+    let cluster = TestCluster::start_voters(1).await;
     cluster.commit_site(0, "site").await;
     let consensus = cluster.get_node(0);
     let create_command = |status| Command::SetSiteStatus { site: "site".parse().unwrap(), status };
-    let command = pessimist_ledger::encode(&create_command(SiteStatus::Suspended)).into();
+    let command = pessimist_ledger::encode_value(&create_command(SiteStatus::Suspended)).into();
     let proposal = Proposal { origin_index: 1, nonce: 1, command };
     let session = consensus.node.get_current_session().unwrap();
     let first = session.commit_proposal(&consensus.node, proposal.clone()).await.unwrap();
@@ -114,7 +114,7 @@ async fn repeated_proposal_is_applied_once() {
 
 #[tokio::test]
 async fn node_behind_the_compacted_log_receives_a_snapshot() {
-    let mut cluster = TestCluster::start(3).await;
+    let mut cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     let node_id = cluster.get_node_id(order[2]);
     cluster.stop_node(order[2]).await;
@@ -136,7 +136,7 @@ async fn node_behind_the_compacted_log_receives_a_snapshot() {
 
 #[tokio::test]
 async fn calls_need_the_exact_identity_and_a_node_certificate() {
-    let cluster = TestCluster::start(1).await;
+    let cluster = TestCluster::start_voters(1).await;
     let address = &cluster.configs[0].node.consensus_address;
     let transport = Transport::new(&cluster.configs[0].credentials, None);
     let identity = transport.fetch_report(address).await.unwrap().get_identity().unwrap();
@@ -160,8 +160,8 @@ async fn calls_need_the_exact_identity_and_a_node_certificate() {
 
 #[tokio::test]
 async fn data_directory_and_port_are_exclusive() {
-    let mut cluster = TestCluster::start(1).await;
-    let get_start_error = |config| Consensus::start(config, cluster.hook.clone()).err().unwrap().to_string();
+    let mut cluster = TestCluster::start_voters(1).await;
+    let get_start_error = |config| Consensus::start_node(config, cluster.hook.clone()).err().unwrap().to_string();
     assert!(get_start_error(cluster.configs[0].clone()).contains("a running replica uses"));
     cluster.configs[0].data_directory.push("other");
     assert!(get_start_error(cluster.configs[0].clone()).contains("cannot listen on"));

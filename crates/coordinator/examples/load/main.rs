@@ -73,14 +73,14 @@ async fn start_run(arguments: &Arguments, operator: &Client) -> Result<()> {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let operator = create_client(Credentials::load(&arguments.cluster_directory.join("operator"))?)?;
+    let operator = create_client(Credentials::load_directory(&arguments.cluster_directory.join("operator"))?)?;
     if arguments.generator_index == 0 {
         start_run(&arguments, &operator).await?;
     }
     let first_round = round::wait_for_round(&operator, 1, |_| true).await?;
     let addresses: Vec<String> = operator.get_status().await?.nodes.into_iter().map(|node| node.address).collect();
 
-    let authority = Authority::load(&arguments.cluster_directory.join("authority"))?;
+    let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
     let credentials_directory = tempfile::tempdir()?;
     let create_site = |index: usize| -> Result<Site> {
         let id = format_site_id(index);

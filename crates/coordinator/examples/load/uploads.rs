@@ -20,7 +20,7 @@ pub struct UploadTrainer {
 
 impl UploadTrainer {
     pub fn new(task_directory: &Path, spec: RunSpec) -> Result<Self> {
-        let task = Task::parse(&spec.task_text)?;
+        let task = Task::parse_toml(&spec.task_text)?;
         let settings = Settings::from_json(&spec.learner_settings)?;
         let mut learners = Vec::new();
         for entry in std::fs::read_dir(task_directory.join("sites"))? {

@@ -46,13 +46,13 @@ async fn create_token(
     let guard = coordinator.guard_subject(Subject::Site(site.clone()))?;
     let addresses = list_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    let token = EnrolmentToken::issue(get_authority(&coordinator)?, site.as_str(), addresses, lifetime);
+    let token = EnrolmentToken::issue_for_site(get_authority(&coordinator)?, site.as_str(), addresses, lifetime);
     let token = token.map_err(Error::from_invalid_input)?;
     let info = token.get_certificate_info()?;
     let expires_at_ms = convert_to_ms(info.not_after);
     let record = pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms };
     coordinator.propose_command(guard(Command::InviteSite { site, token: record })).await?;
-    Ok(Json(TokenReply { token: token.encode(), expires_at_ms }))
+    Ok(Json(TokenReply { token: token.encode_text(), expires_at_ms }))
 }
 
 /// Exchange an enrolment token for a site certificate

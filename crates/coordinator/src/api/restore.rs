@@ -55,7 +55,7 @@ async fn restore_manifests(
     Json(request): Json<ManifestList>,
 ) -> Result<StatusCode> {
     for text in request.manifests {
-        let version = Version::parse(text.as_bytes()).map_err(Error::from_invalid_input)?;
+        let version = Version::parse_manifest(text.as_bytes()).map_err(Error::from_invalid_input)?;
         let known = coordinator.read_ledger(|ledger| ledger.get_version(version.manifest.version))?;
         if known.is_none_or(|known| known.hash != version.hash) {
             require_restore(&coordinator)?;
@@ -89,7 +89,7 @@ async fn restore_model(
     let bytes = axum::body::to_bytes(body, max_bytes as usize).await.map_err(|error| {
         Error::new(ErrorCode::TransferFailed, format!("cannot read a model of at most {max_bytes} bytes: {error}"))
     })?;
-    if Hash::compute(&bytes) != manifest.model_hash {
+    if Hash::digest_bytes(&bytes) != manifest.model_hash {
         return Err(Error::from_invalid_input(format!("the body does not have the model_hash of version {version}")));
     }
     let model = Some(coordinator.store_version_blob(bytes).await?);

@@ -121,7 +121,7 @@ async fn set_schedule(
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
     let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
-    schedule.validate()?;
+    schedule.validate_fields()?;
     coordinator.propose_command(guard(Command::SetSchedule { schedule: Some(schedule.clone()) })).await?;
     Ok(Json(schedule))
 }

@@ -44,7 +44,7 @@ pub(super) struct StoreState {
 
 impl BlobStore {
     /// Opens or creates the store in `data_directory`. Uploads must leave `reserved_bytes` of the disk free.
-    pub fn open(data_directory: &Path, reserved_bytes: u64) -> io::Result<Self> {
+    pub fn open_directory(data_directory: &Path, reserved_bytes: u64) -> io::Result<Self> {
         let root_directory = data_directory.join("blobs");
         let state = StoreState {
             staging_directory: root_directory.join("staging"),

@@ -25,12 +25,12 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let content: Bytes = (0..700_001u32).map(|index| (index % 251) as u8).collect();
         Self {
-            store: BlobStore::open(directory.path(), 0).unwrap(),
+            store: BlobStore::open_directory(directory.path(), 0).unwrap(),
             directory,
             partial_uploads: PartialUploads::default(),
             pool: BufferPool::new(1 << 20),
             site: "a".parse().unwrap(),
-            key: BlobKey::for_upload(7, Hash::compute(&content)),
+            key: BlobKey::for_upload(7, Hash::digest_bytes(&content)),
             content,
         }
     }
@@ -61,7 +61,7 @@ async fn blob_is_visible_only_after_persist_and_survives_reopening() {
     assert!(matches!(fixture.store.confirm_copy(fixture.key).await, Err(BlobError::NotFound(_))));
     staged.persist_blob().await.unwrap();
 
-    let reopened = BlobStore::open(fixture.directory.path(), 0).unwrap();
+    let reopened = BlobStore::open_directory(fixture.directory.path(), 0).unwrap();
     assert_eq!(reopened.read_blob(fixture.key, &fixture.pool).await.unwrap().bytes, fixture.content);
     assert_eq!(reopened.list_upload_rounds().unwrap(), [7]);
     assert_eq!(reopened.measure_round_usage(7).unwrap().size_bytes, 700_001);
@@ -130,7 +130,7 @@ async fn corrupt_file_is_reported_missing_and_can_be_replaced() {
 #[tokio::test]
 async fn write_that_would_use_the_reserve_is_refused() {
     let fixture = Fixture::new();
-    let store = BlobStore::open(fixture.directory.path(), u64::MAX / 2).unwrap();
+    let store = BlobStore::open_directory(fixture.directory.path(), u64::MAX / 2).unwrap();
     assert!(matches!(store.write_blob(fixture.key, fixture.content.clone()).await, Err(BlobError::DiskFull)));
 }
 
@@ -138,7 +138,7 @@ async fn write_that_would_use_the_reserve_is_refused() {
 async fn sweep_spares_a_blob_that_was_counted_after_marking() {
     let fixture = Fixture::new();
     let contents = [&b"confirmed"[..], b"rewritten", b"unused"].map(Bytes::from_static);
-    let keys = contents.each_ref().map(|content| BlobKey::for_version(Hash::compute(content)));
+    let keys = contents.each_ref().map(|content| BlobKey::for_version(Hash::digest_bytes(content)));
     for (key, content) in keys.iter().zip(&contents) {
         fixture.store.write_blob(*key, content.clone()).await.unwrap();
     }

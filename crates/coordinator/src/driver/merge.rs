@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
-use pessimist_learn::{Candidate, Contribution, MergeInput, Probes, RoundPosition, Scores, merge};
+use pessimist_learn::{Candidate, Contribution, MergeInput, Probes, RoundPosition, Scores, merge_contributions};
 use pessimist_ledger::{
     Command, Evidence, Hash, Publication, Queries, Receipt, RefusalReason, Rejection, Round, RoundStatus, SiteId,
     check_gate,
@@ -73,7 +73,7 @@ impl Driver {
         // The blobs are stored during the check. Those of a refused candidate are never served, and are swept.
         self.set_phase(DriverPhase::Checking);
         let model_bytes = Bytes::from(candidate.model.to_bytes());
-        let model_hash = Hash::compute(&model_bytes);
+        let model_hash = Hash::digest_bytes(&model_bytes);
         let (score, model, merge_state) = tokio::join!(
             self.score_candidate(&check, model_hash, model_bytes.clone()),
             coordinator.store_version_blob(model_bytes),
@@ -158,7 +158,7 @@ fn merge_uploads(
             scores,
         })
         .collect();
-    Ok(merge(MergeInput {
+    Ok(merge_contributions(MergeInput {
         probes,
         contributions: &contributions,
         step_scale: round.step_scale as f32,

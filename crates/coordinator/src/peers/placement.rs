@@ -75,7 +75,7 @@ impl Coordinator {
 
     /// Makes a model or a merge state durable on f+1 replicas. The other replicas fetch it after the commit.
     pub async fn store_version_blob(&self, bytes: Bytes) -> Result<Blob> {
-        let key = BlobKey::for_version(Hash::compute(&bytes));
+        let key = BlobKey::for_version(Hash::digest_bytes(&bytes));
         self.version_blobs.get_or_load(key.hash, async { Ok::<_, Error>(bytes.clone()) }).await?;
         self.store_copies(key, bytes.clone(), self.blobs.write_blob(key, bytes)).await
     }
@@ -102,7 +102,7 @@ impl Coordinator {
         let attempts = self.rank_peers(&nodes, key.hash, &holders).into_iter().map(|peer| {
             (peer.health.clone(), async move {
                 let bytes = peer.download_blob(key).await?;
-                run_blocking(move || match Hash::compute(&bytes) {
+                run_blocking(move || match Hash::digest_bytes(&bytes) {
                     hash if hash == key.hash => Ok(bytes),
                     hash => {
                         Err(peer.create_error(ErrorCode::Unavailable, format!("its copy arrived with hash {hash}")))

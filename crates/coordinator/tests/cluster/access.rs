@@ -13,7 +13,7 @@ use crate::harness::{Cluster, create_client, get_site_id, wait_until};
 
 async fn create_token_client(cluster: &Cluster, site_index: usize) -> Client {
     let reply = cluster.operator.create_token(&get_site_id(site_index), Duration::from_secs(3600)).await.unwrap();
-    create_client(Credentials::from_token(&EnrolmentToken::decode(&reply.token).unwrap()).unwrap())
+    create_client(Credentials::from_token(&EnrolmentToken::decode_text(&reply.token).unwrap()).unwrap())
 }
 
 /// Returns (method, path, permitted roles) for every route, with arguments that name "site 0".
@@ -37,7 +37,7 @@ fn list_routes() -> Vec<(String, String, serde_json::Value)> {
 #[tokio::test]
 async fn each_route_admits_exactly_the_roles_that_it_documents() {
     let cluster = Cluster::start_with(1, 0, 2, |_| {}).await;
-    let node = create_client(Credentials::load(&cluster.configs[0].credentials_directory).unwrap());
+    let node = create_client(Credentials::load_directory(&cluster.configs[0].credentials_directory).unwrap());
     let token = create_token_client(&cluster, 7).await;
     let (directory, identity) = (cluster.directory.path().join("monitor"), Identity::new(Role::Monitor, "monitor"));
     let addresses = token.get_credentials().get_replica_addresses();
@@ -79,7 +79,7 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
 
 #[tokio::test]
 async fn token_enrols_once_and_replaces_the_previous_key() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start_with_sites(1).await;
     let token = create_token_client(&cluster, 0).await;
     let create_request =
         |name| SigningRequest::create_pem(&load_or_create_key(&cluster.directory.path().join(name)).unwrap()).unwrap();
@@ -90,7 +90,7 @@ async fn token_enrols_once_and_replaces_the_previous_key() {
     let (directory, addresses) =
         (cluster.directory.path().join("first"), token.get_credentials().get_replica_addresses());
     let credentials =
-        Credentials::create(&directory, cluster.authority.get_certificate_pem(), &certificate, &addresses);
+        Credentials::create_in_directory(&directory, cluster.authority.get_certificate_pem(), &certificate, &addresses);
     create_client(credentials.unwrap()).poll_cluster(&PollRequest::default()).await.unwrap();
     let old_key_error = cluster.sites[0].poll_cluster(&PollRequest::default()).await.unwrap_err();
     assert_eq!(old_key_error.get_code(), Some(ErrorCode::SiteRevoked));
@@ -110,7 +110,10 @@ async fn replica_and_worker_renew_their_certificates_without_a_restart() {
         cluster.start_node(index);
     }
     let get_expiry = |index: usize| {
-        Credentials::load(&cluster.configs[index].credentials_directory).unwrap().get_certificate_info().not_after
+        Credentials::load_directory(&cluster.configs[index].credentials_directory)
+            .unwrap()
+            .get_certificate_info()
+            .not_after
     };
     for (index, first_expiry) in [0, 1].map(get_expiry).into_iter().enumerate() {
         wait_until("the certificate is renewed", async || (get_expiry(index) > first_expiry).then_some(())).await;

@@ -73,7 +73,7 @@ pub fn get_site_id(index: usize) -> SiteId {
 
 impl Cluster {
     /// Starts three replicas and registers `site_count` sites.
-    pub async fn start(site_count: usize) -> Self {
+    pub async fn start_with_sites(site_count: usize) -> Self {
         Self::start_with(3, 0, site_count, |_| {}).await
     }
 
@@ -83,7 +83,7 @@ impl Cluster {
         site_count: usize,
         edit_config: impl Fn(&mut CoordinatorConfig),
     ) -> Self {
-        let (directory, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
+        let (directory, authority) = (TempDir::new().unwrap(), Authority::generate_self_signed().unwrap());
         // With a random loopback address, concurrent tests cannot take a stopped node's ports.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let create_node = |index: usize| NodeConfig {
@@ -306,7 +306,7 @@ impl Cluster {
 }
 
 pub fn has_content(path: PathBuf, hash: Hash) -> bool {
-    fs::read(path).is_ok_and(|bytes| Hash::compute(&bytes) == hash)
+    fs::read(path).is_ok_and(|bytes| Hash::digest_bytes(&bytes) == hash)
 }
 
 impl Drop for Cluster {

@@ -21,7 +21,7 @@ async fn wait_for_models(cluster: &Cluster, node_index: usize, hashes: &[Hash]) 
 
 #[tokio::test]
 async fn every_replica_gets_every_version_and_repairs_corrupt_files() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = Cluster::start_with_sites(3).await;
     cluster.start_run(2).await;
     cluster.complete_round(1).await;
     let upload = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
@@ -38,14 +38,14 @@ async fn every_replica_gets_every_version_and_repairs_corrupt_files() {
     cluster.start_node(holder);
     let model =
         cluster.call_available_node(&cluster.sites[0], holder, "GET", "/v1/versions/0/model", Bytes::new()).await;
-    assert_eq!(Hash::compute(&model.unwrap()), hashes[0]);
+    assert_eq!(Hash::digest_bytes(&model.unwrap()), hashes[0]);
     wait_for_models(&cluster, holder, &hashes).await;
     wait_until("the upload is repaired", async || cluster.list_holders(&upload).contains(&holder).then_some(())).await;
 }
 
 #[tokio::test]
 async fn model_that_is_served_from_memory_is_repaired_on_the_disk() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start_with_sites(1).await;
     cluster.start_run(2).await;
     cluster.complete_round(1).await;
     let hashes = list_model_hashes(&cluster).await;
@@ -53,7 +53,7 @@ async fn model_that_is_served_from_memory_is_repaired_on_the_disk() {
     let download_model = async || {
         let model =
             cluster.call_available_node(&cluster.sites[0], 0, "GET", "/v1/versions/0/model", Bytes::new()).await;
-        assert_eq!(Hash::compute(&model.unwrap()), hashes[0]);
+        assert_eq!(Hash::digest_bytes(&model.unwrap()), hashes[0]);
     };
     download_model().await;
     let damages: [fn(PathBuf) -> io::Result<()>; 2] = [|path| fs::write(path, "corrupt"), fs::remove_file];
@@ -66,7 +66,7 @@ async fn model_that_is_served_from_memory_is_repaired_on_the_disk() {
 
 #[tokio::test]
 async fn wiped_replica_has_its_copies_before_it_serves_again() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = Cluster::start_with_sites(3).await;
     cluster.start_run(2).await;
     cluster.complete_round(1).await;
     let upload = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
@@ -91,7 +91,7 @@ async fn copies_move_off_a_removed_node_and_off_an_unreachable_one() {
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let bytes = cluster.create_tensors(0, &round).await.to_bytes();
-    let path = format!("/v1/sites/site 0/uploads/1?hash={}&size_bytes={}", Hash::compute(&bytes), bytes.len());
+    let path = format!("/v1/sites/site 0/uploads/1?hash={}&size_bytes={}", Hash::digest_bytes(&bytes), bytes.len());
     let reply = cluster.call_available_node(&cluster.sites[0], 4, "PUT", &path, bytes.into()).await.unwrap();
     let upload = serde_json::from_slice(&reply).unwrap();
     let count_holders = |cluster: &Cluster, excluded: &[usize]| {

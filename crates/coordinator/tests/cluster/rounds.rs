@@ -11,7 +11,7 @@ use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
 
 #[tokio::test]
 async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::start_with_sites(3).await;
     let run = cluster.start_run(3).await;
     for (round, score) in [(1, 101), (2, 103), (3, 102)] {
         cluster.wait_until_opened(round).await;
@@ -23,7 +23,7 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
     let site = &cluster.sites[2];
     let mut parent = None;
     for text in site.list_manifests(PageQuery::default()).await.unwrap() {
-        let version = Version::parse(text.as_bytes()).unwrap();
+        let version = Version::parse_manifest(text.as_bytes()).unwrap();
         version.check_parent(parent.as_ref()).unwrap();
         let uploads = version.parse_upload_list(&site.get_upload_list_bytes(version.manifest.version).await.unwrap());
         assert_eq!(uploads.unwrap().len(), if parent.is_some() { 2 } else { 0 });
@@ -41,7 +41,7 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
 
 #[tokio::test]
 async fn low_failed_and_hanging_checks_refuse_the_round() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start_with_sites(1).await;
     let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3"));
     cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None).await.unwrap();
     let cases = [
@@ -118,7 +118,7 @@ const HANGING_CHECK: &str = "touch hanging; while grep -q hanging behavior.sh; d
 
 #[tokio::test]
 async fn new_leader_repeats_the_merge_of_a_sealed_round() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = Cluster::start_with_sites(3).await;
     cluster.start_run(2).await;
     let round = cluster.wait_until_opened(1).await;
     cluster.set_check_behavior(HANGING_CHECK);
@@ -136,7 +136,7 @@ async fn new_leader_repeats_the_merge_of_a_sealed_round() {
 
 #[tokio::test]
 async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_policy() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start_with_sites(1).await;
     let run = cluster.start_run(2).await;
     let round = cluster.wait_until_opened(1).await;
     cluster.set_check_behavior(HANGING_CHECK);
@@ -160,7 +160,7 @@ async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_pol
 
 #[tokio::test]
 async fn long_poll_reports_liveness_returns_on_a_new_round_and_never_goes_back() {
-    let cluster = Cluster::start(2).await;
+    let cluster = Cluster::start_with_sites(2).await;
     let site = &cluster.sites[0];
     let view = site.poll_cluster(&PollRequest::default()).await.unwrap();
     let request = PollRequest { revision: Some(view.revision.clone()), wait_ms: 30_000, ..PollRequest::default() };

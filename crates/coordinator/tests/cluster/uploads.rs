@@ -11,7 +11,7 @@ fn format_upload_path(site_index: usize, round: u64, bytes: &[u8]) -> String {
     format!(
         "/v1/sites/{}/uploads/{round}?hash={}&size_bytes={}",
         get_site_id(site_index),
-        Hash::compute(bytes),
+        Hash::digest_bytes(bytes),
         bytes.len()
     )
 }
@@ -31,7 +31,7 @@ async fn put_upload(
 
 #[tokio::test]
 async fn same_upload_gets_one_receipt_on_every_node_and_other_bytes_conflict() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::start_with_sites(5).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let bytes = cluster.create_tensors(0, &round).await.to_bytes();
@@ -48,7 +48,7 @@ async fn same_upload_gets_one_receipt_on_every_node_and_other_bytes_conflict() {
 
 #[tokio::test]
 async fn defective_uploads_are_recorded_with_their_reason() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::start_with_sites(5).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let mut truncated = cluster.create_tensors(0, &round).await.to_bytes();
@@ -58,7 +58,7 @@ async fn defective_uploads_are_recorded_with_their_reason() {
     let mut extra_tensor = cluster.create_tensors(2, &round).await;
     extra_tensor.insert_vector("rows", vec![1.0]);
     let mut wrong_base = cluster.create_tensors(3, &round).await;
-    wrong_base.metadata.insert("base_hash".into(), Hash::compute(b"other").to_string());
+    wrong_base.metadata.insert("base_hash".into(), Hash::digest_bytes(b"other").to_string());
     let cases = [
         (truncated, RejectionReason::Malformed),
         (non_finite, RejectionReason::NonFinite),
@@ -76,7 +76,7 @@ async fn defective_uploads_are_recorded_with_their_reason() {
 
 #[tokio::test]
 async fn upload_that_overflows_in_scoring_is_rejected_and_does_not_count_toward_the_seal() {
-    let cluster = Cluster::start(3).await;
+    let cluster = Cluster::start_with_sites(3).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let mut tensors = cluster.create_tensors(0, &round).await;
@@ -94,7 +94,7 @@ async fn upload_that_overflows_in_scoring_is_rejected_and_does_not_count_toward_
 
 #[tokio::test]
 async fn failed_requests_record_nothing_and_a_partial_body_resumes() {
-    let cluster = Cluster::start(5).await;
+    let cluster = Cluster::start_with_sites(5).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let bytes = cluster.create_tensors(0, &round).await.to_bytes();
@@ -117,7 +117,7 @@ async fn failed_requests_record_nothing_and_a_partial_body_resumes() {
         assert_eq!(put_upload(&cluster, 0, 0, &path, body).await.unwrap_err().code, expected_code, "{path}");
     }
 
-    let transfer_path = format!("/v1/sites/site 0/uploads/1/transfer?hash={}", Hash::compute(&bytes));
+    let transfer_path = format!("/v1/sites/site 0/uploads/1/transfer?hash={}", Hash::digest_bytes(&bytes));
     let reply = cluster.call_available_node(&cluster.sites[0], 0, "GET", &transfer_path, Bytes::new()).await.unwrap();
     assert_eq!(
         serde_json::from_slice::<TransferStatus>(&reply).unwrap(),

@@ -37,7 +37,7 @@ pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], 
     // A site that never explores measures no influence, so an upper quantile decides.
     let get_influence = |index| compute_quantile(summaries.iter().map(|summary| summary.influences[index]), 0.7);
     header.influences.get_or_insert_with(|| (0..summaries[0].influences.len()).map(get_influence).collect());
-    header.coverage = Coverage::merge([&pool_coverages(&summaries)].into_iter().chain(&header.coverage));
+    header.coverage = Coverage::compute_union([&pool_coverages(&summaries)].into_iter().chain(&header.coverage));
 }
 
 /// Returns the union of the sites' ranges, but at most half its width beyond what several sites confirm. Otherwise one

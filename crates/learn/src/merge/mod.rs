@@ -95,7 +95,7 @@ pub struct Candidate {
 }
 
 /// Builds the next version. Equal inputs give an equal candidate. In warm-up rounds its policy may be the parent's.
-pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
+pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let MergeInput { probes, contributions, .. } = input;
     if contributions.is_empty() {
         return Err(Error::NoContributions);
@@ -148,6 +148,6 @@ pub fn merge(input: MergeInput) -> Result<Candidate, Error> {
     }
     fleet::update_header(contributions, &evidence, &mut model);
     state.states = fleet::pool_states(input, &evidence, present_share, &model, generator);
-    model.validate()?;
+    model.validate_fields()?;
     Ok(Candidate { model, merge_state: state, evidence })
 }

@@ -58,7 +58,8 @@ impl Critic {
         fit: Fit,
         generator: &mut Generator,
     ) -> Targets {
-        let (bootstrap, max_norm) = (Bootstrap::choose(simulator), max_norm.min(CLIP_FACTOR * self.typical_norm));
+        let (bootstrap, max_norm) =
+            (Bootstrap::from_simulator(simulator), max_norm.min(CLIP_FACTOR * self.typical_norm));
         let targets = compute_targets(simulator, steps, &self.value.get_raw_network(), bootstrap, max_norm);
         self.typical_norm = compute_mean(targets.values.iterate_rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
         self.fit_values(&targets, bootstrap, fit, generator);
@@ -67,7 +68,7 @@ impl Critic {
     }
 
     fn fit_values(&mut self, targets: &Targets, bootstrap: Bootstrap, fit: Fit, generator: &mut Generator) {
-        let mut scaling = Scaling::fit(targets.values.as_slice(), &self.value.output_scaling);
+        let mut scaling = Scaling::fit_values(targets.values.as_slice(), &self.value.output_scaling);
         scaling.deviation.iter_mut().for_each(|deviation| *deviation += 1e-6);
         let values = scaling.normalize_matrix(&targets.values);
         self.value.set_output_scaling(scaling);

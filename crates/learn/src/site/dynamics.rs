@@ -49,7 +49,12 @@ pub struct Residuals {
 }
 
 impl Trend {
-    pub fn fit(transitions: &Transitions, columns: &Columns, settings: &Settings, generator: &mut Generator) -> Self {
+    pub fn fit_transitions(
+        transitions: &Transitions,
+        columns: &Columns,
+        settings: &Settings,
+        generator: &mut Generator,
+    ) -> Self {
         let reward_column = columns.controlled.len();
         let mean_reward = compute_mean(transitions.outcomes.iterate_rows().map(|outcome| outcome[reward_column]));
         let mut baseline = create_network(create_architecture(columns.observation_count, &[64, 64], 1), generator);

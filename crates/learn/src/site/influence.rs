@@ -102,7 +102,7 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
     // The variance floor keeps approximation errors of exactly predictable observations, such as clocks, from counting.
     let held_out_count = rows.len() - training_count;
     let (mut gains, mut variances) =
-        (Matrix::zeros(change_count, action_count), vec![0.05 * held_out_count as f32; change_count]);
+        (Matrix::create_zeros(change_count, action_count), vec![0.05 * held_out_count as f32; change_count]);
     let held_out =
         Matrix::from_fn(held_out_count, inputs.get_column_count(), |row, at| inputs[(training_count + row, at)]);
     for (output, target) in
@@ -155,7 +155,7 @@ fn build_examples(log: &Log, rows: &[(usize, usize)]) -> (Matrix, Matrix) {
     }
     let [inputs, targets] = [inputs, targets].map(|mut values| {
         let width = values.len() / rows.len();
-        Scaling::fit(&values, &Scaling::create_identity(width)).normalize_rows(&mut values);
+        Scaling::fit_values(&values, &Scaling::create_identity(width)).normalize_rows(&mut values);
         Matrix::from_vec(rows.len(), width, values)
     });
     (inputs, targets)

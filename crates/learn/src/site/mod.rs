@@ -48,7 +48,7 @@ pub struct SiteLearner {
 impl SiteLearner {
     /// Copies at most about `settings.max_row_count` rows of `log`, so the caller can drop it.
     pub fn new(task: &Task, log: &Log, settings: &Settings, site_id: &str) -> Result<Self, Error> {
-        settings.validate()?;
+        settings.validate_fields()?;
         check_log(log, task.observations.len(), task.actions.len())?;
         let generator = &mut create_generator(settings.seed, &format!("sample/{site_id}"), 0);
         let log = sample::sample_log(log, task.step_seconds, settings.max_row_count, generator);
@@ -81,7 +81,7 @@ impl SiteLearner {
         let generator = &mut create_generator(self.site.settings.seed, &purpose, position.index_in_run as u64);
         let mut night = match self.night.take() {
             Some(night) if night.state.preparation.matches_model(model) => night,
-            _ => Night::prepare(&self.site, model, generator),
+            _ => Night::new(&self.site, model, generator),
         };
         let tensors = night.train_round(&self.site, model, position, should_stop, generator);
         // A diverged night is dropped, so that the next round starts again from the log.
@@ -110,7 +110,7 @@ impl SiteLearner {
         if fingerprint != self.compute_fingerprint() {
             return Err(Error::Malformed("the learner state belongs to another log, task or settings".into()));
         }
-        self.night = state.map(|state| Night::restore(&self.site, state));
+        self.night = state.map(|state| Night::from_state(&self.site, state));
         Ok(())
     }
 

@@ -79,7 +79,7 @@ fn train_dynamics(twins: &mut [Twin; 2], dataset: &Dataset, settings: &Settings,
 }
 
 impl Night {
-    pub fn prepare(site: &Site, model: &GlobalModel, generator: &mut Generator) -> Self {
+    pub fn new(site: &Site, model: &GlobalModel, generator: &mut Generator) -> Self {
         let settings = &site.settings;
         let influences = model.header.influences.clone().unwrap_or_else(|| measure_influences(&site.log, generator));
         let (preparation, dataset) = Preparation::new(site, model, influences, generator);
@@ -97,7 +97,7 @@ impl Night {
             settings,
             generator,
         );
-        let logged_states = Mixture::fit(&transitions.inputs, columns.observation_count, generator);
+        let logged_states = Mixture::fit_states(&transitions.inputs, columns.observation_count, generator);
         Self {
             state: NightState {
                 preparation,
@@ -111,7 +111,7 @@ impl Night {
         }
     }
 
-    pub fn restore(site: &Site, state: NightState) -> Self {
+    pub fn from_state(site: &Site, state: NightState) -> Self {
         Self { dataset: state.preparation.build_dataset(site), state }
     }
 
@@ -224,7 +224,7 @@ impl Night {
             }
         }
         let observations = Matrix::from_vec(observations.len() / width, width, observations);
-        (Mixture::fit(&observations, width, generator), compute_mean(values))
+        (Mixture::fit_states(&observations, width, generator), compute_mean(values))
     }
 
     /// Takes the coordinator's step with this site's twins alone, so the result stays near `policy` and the log.

@@ -78,7 +78,7 @@ impl Preparation {
         let mut transitions = Transitions::new(&site.log, &coordinates, &columns);
         let behavior = fit_behavior(&transitions, &columns, &echoes, generator);
         let saturations = find_saturations(site, &coordinates, &mut transitions, &columns);
-        let trend = Trend::fit(&transitions, &columns, &site.settings, generator);
+        let trend = Trend::fit_transitions(&transitions, &columns, &site.settings, generator);
         let dataset = Dataset { residuals: trend.compute_residuals(&transitions, &columns), transitions, saturations };
         (Self { coordinates, influences, columns, behavior, trend, is_calibrated, roles, echoes }, dataset)
     }

@@ -73,7 +73,7 @@ pub struct Simulator<'a> {
 
 /// Copies the first `width` columns.
 pub fn take_columns(matrix: &Matrix, width: usize) -> Matrix {
-    let mut columns = Matrix::zeros(matrix.get_row_count(), width);
+    let mut columns = Matrix::create_zeros(matrix.get_row_count(), width);
     columns
         .iterate_rows_mut()
         .zip(matrix.iterate_rows())
@@ -91,7 +91,7 @@ impl Simulator<'_> {
         let mut noise = Matrix::from_fn(count, columns.action_count, |_, _| sample_normal(generator));
         let mut tapes: [Tape; 3] = Default::default();
         let mut steps = Vec::with_capacity(self.settings.rollout_length);
-        let mut logged_inputs = Matrix::zeros(count, columns.count_input_columns());
+        let mut logged_inputs = Matrix::create_zeros(count, columns.count_input_columns());
         let innovation = (1.0 - NOISE_CORRELATION.powi(2)).sqrt();
         let now = self.transitions.inputs[(self.transitions.count_rows() - 1, columns.get_recency())];
         while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {

@@ -42,7 +42,7 @@ pub enum Bootstrap {
 impl Bootstrap {
     /// Disturbances dominate a value, which makes its gradient inaccurate. Without them the gradient is the better
     /// choice, since it does not explode under unstable dynamics, and it alone feels the jump at a terminal state.
-    pub fn choose(simulator: &Simulator) -> Self {
+    pub fn from_simulator(simulator: &Simulator) -> Self {
         let is_smooth = !simulator.columns.disturbances.is_empty() && simulator.transitions.get_terminal_rate() == 0.0;
         if is_smooth { Self::PredictedDerivative } else { Self::DifferentiatedValue }
     }
@@ -73,7 +73,7 @@ pub fn compute_targets(
     max_norm: f32,
 ) -> Targets {
     let (columns, count) = (simulator.columns, steps[0].rewards.len());
-    let create_matrix = |width| Matrix::zeros(steps.len() * count, width);
+    let create_matrix = |width| Matrix::create_zeros(steps.len() * count, width);
     let mut targets = Targets {
         states: create_matrix(columns.count_state_columns()),
         values: create_matrix(count_value_columns(columns)),
@@ -121,8 +121,8 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     let reward_column = columns.controlled.len();
     let predictions = simulator.network.run_forward(&step.inputs, tape);
     let barrier = simulator.get_barrier();
-    let mut outcome_gradient = Matrix::zeros(count, reward_column + 1);
-    let mut network_gradient = Matrix::zeros(count, reward_column + 2);
+    let mut outcome_gradient = Matrix::create_zeros(count, reward_column + 1);
+    let mut network_gradient = Matrix::create_zeros(count, reward_column + 2);
     for (index, value) in values.iterate_rows_mut().enumerate() {
         let terminal_probability = compute_terminal_probability(predictions[(index, reward_column + 1)]);
         let retention = simulator.discount * (1.0 - terminal_probability);
@@ -146,7 +146,7 @@ fn backpropagate_dynamics(simulator: &Simulator, step: &Step, mut values: Matrix
     simulator.linear.run_backward(tape, &outcome_gradient, None, Some(&mut linear_gradient));
     input_gradient.as_mut_slice().iter_mut().zip(linear_gradient.as_slice()).for_each(|(sum, term)| *sum += term);
 
-    let mut slopes = Matrix::zeros(count, columns.action_count);
+    let mut slopes = Matrix::create_zeros(count, columns.action_count);
     for ((value, slope), gradient) in
         values.iterate_rows_mut().zip(slopes.iterate_rows_mut()).zip(input_gradient.iterate_rows_mut())
     {

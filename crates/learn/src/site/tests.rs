@@ -29,7 +29,8 @@ fn generate_log(row_count: usize, action_noise: f32, max_level: f32) -> Log {
         observations = [{ name = "inflow", min = -9, max = 9 }, { name = "level", min = -9, max = 9 }]
         actions = [{ name = "pump", min = -9, max = 9 }]
     "#;
-    let (mut builder, generator) = (LogBuilder::new(&Task::parse(text).unwrap()), &mut create_generator(0, "log", 0));
+    let (mut builder, generator) =
+        (LogBuilder::new(&Task::parse_toml(text).unwrap()), &mut create_generator(0, "log", 0));
     builder.start_segment("loop", 0);
     let mut level = 0.0_f32;
     for _ in 0..row_count {
@@ -51,7 +52,7 @@ fn build_transitions(log: &Log) -> (Transitions, Columns) {
 fn run_rollout(log: &Log, bias_change: f32) -> (Vec<Step>, Targets, Transitions) {
     let settings = Settings { rollout_count: 1, rollout_length: 20, support_limit: 100.0, ..Settings::default() };
     let ((transitions, columns), generator) = (build_transitions(log), &mut create_generator(0, "model", 0));
-    let trend = Trend::fit(&transitions, &columns, &settings, generator);
+    let trend = Trend::fit_transitions(&transitions, &columns, &settings, generator);
     let architecture = create_residual_network(&transitions, &[16], generator).get_architecture().clone();
     let mut network = Mlp::new(architecture, generator).unwrap();
     network.scale_output_layer(0.3);
@@ -112,7 +113,7 @@ fn slopes_match_finite_differences_of_the_return() {
 fn validation_keeps_a_fit_of_real_residuals_and_discards_one_of_noise() {
     let ((transitions, columns), generator) =
         (build_transitions(&generate_log(1000, 0.5, 0.5)), &mut create_generator(0, "model", 0));
-    let real = Trend::fit(&transitions, &columns, &Settings::default(), generator);
+    let real = Trend::fit_transitions(&transitions, &columns, &Settings::default(), generator);
     let [real, mut noise] = [(); 2].map(|()| real.compute_residuals(&transitions, &columns));
     noise.values.as_mut_slice().fill_with(|| sample_normal(generator));
     let mut measure_output = |residuals, validation_fold| {

@@ -106,10 +106,10 @@ pub struct Transitions {
 impl Transitions {
     pub fn new(log: &Log, coordinates: &Coordinates, columns: &Columns) -> Self {
         let count = log.count_transitions();
-        let mut inputs = Matrix::zeros(count, columns.count_input_columns());
-        let mut outcomes = Matrix::zeros(count, columns.controlled.len() + 1);
+        let mut inputs = Matrix::create_zeros(count, columns.count_input_columns());
+        let mut outcomes = Matrix::create_zeros(count, columns.controlled.len() + 1);
         let (mut successors, mut segment_starts) = (Vec::with_capacity(count), Vec::new());
-        let reward_deviation = Scaling::fit(&log.rewards, &Scaling::create_identity(1)).deviation[0];
+        let reward_deviation = Scaling::fit_values(&log.rewards, &Scaling::create_identity(1)).deviation[0];
         for segment in &log.segments {
             segment_starts.push(successors.len());
             let mut memory = Vec::new();
@@ -167,7 +167,7 @@ impl Transitions {
 
     /// Returns the observations, with zeros in all but the `visible` columns.
     pub fn get_observations(&self, observation_count: usize, visible: &[usize]) -> Matrix {
-        let mut observations = Matrix::zeros(self.count_rows(), observation_count);
+        let mut observations = Matrix::create_zeros(self.count_rows(), observation_count);
         for (observation, input) in observations.iterate_rows_mut().zip(self.inputs.iterate_rows()) {
             visible.iter().for_each(|&column| observation[column] = input[column]);
         }

@@ -4,7 +4,7 @@
 
 use pessimist_learn::{
     Candidate, Contribution, GlobalModel, MergeInput, MergeState, Probes, RoundPosition, Scores, Settings, SiteLearner,
-    merge, score_upload,
+    merge_contributions, score_upload,
 };
 use pessimist_nn::{Matrix, Policy, TensorMap};
 use pessimist_task::{Log, LogBuilder, Task};
@@ -21,7 +21,7 @@ pub fn create_task() -> Task {
         observations = [{ name = "demand", min = 0, max = 200 }, { name = "temperature", min = 0, max = 200 }]
         actions = [{ name = "setpoint", min = 0, max = 200 }]
     "#;
-    Task::parse(text).unwrap()
+    Task::parse_toml(text).unwrap()
 }
 
 pub fn create_settings() -> Settings {
@@ -40,7 +40,7 @@ pub fn create_settings() -> Settings {
 }
 
 /// Calls `record(observation, action, reward)` for each of `row_count` steps under `choose_action`.
-fn simulate(
+fn simulate_plant(
     seed: u64,
     row_count: usize,
     mut choose_action: impl FnMut(&[f32; 2], &mut ChaCha8Rng) -> f32,
@@ -61,7 +61,7 @@ pub fn generate_log(seed: u64, row_count: usize, margin: f32, reward_factor: f32
     builder.start_segment("loop", 0);
     let choose_action =
         |state: &[f32; 2], rng: &mut ChaCha8Rng| state[0] + margin + 4.0 * rng.sample::<f32, _>(StandardNormal);
-    simulate(seed, row_count, choose_action, |state, action, reward| {
+    simulate_plant(seed, row_count, choose_action, |state, action, reward| {
         builder.push_row(state, &[action], reward * reward_factor, false)
     });
     builder.build_log()
@@ -72,7 +72,7 @@ pub fn measure_cost(policy: &Policy) -> f32 {
     let mut cost = 0.0;
     let choose_action =
         |state: &[f32; 2], _: &mut ChaCha8Rng| policy.compute_actions(&Matrix::from_slice(1, 2, state))[(0, 0)];
-    simulate(999, 2000, choose_action, |_, _, reward| cost -= reward / 2000.0);
+    simulate_plant(999, 2000, choose_action, |_, _, reward| cost -= reward / 2000.0);
     cost
 }
 
@@ -133,7 +133,7 @@ impl Fleet {
                 check: self.has_check.then_some(&|policy: &Policy| Some(-f64::from(measure_cost(policy)))),
                 independent_parent_score: self.get_score.map(|get_score| get_score(index_in_run)),
             };
-            let candidate = merge(input).unwrap();
+            let candidate = merge_contributions(input).unwrap();
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();
             self.state = MergeState::from_bytes(&candidate.merge_state.to_bytes()).unwrap();
             self.models.push(self.model.clone());

@@ -2,7 +2,7 @@
 
 use pessimist_learn::{
     Contribution, Error, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Scores, Settings, SiteLearner,
-    get_upload_layout, merge, score_upload, validate_upload,
+    get_upload_layout, merge_contributions, score_upload, validate_upload,
 };
 use pessimist_nn::TensorMap;
 use pessimist_task::LogBuilder;
@@ -94,8 +94,8 @@ fn a_repeated_merge_gives_the_same_bytes() {
             position: POSITION,
             check: Some(&|_| None),
         };
-        assert_eq!(merge(MergeInput { contributions: &[], ..input }).err(), Some(Error::NoContributions));
-        let candidate = merge(input).unwrap();
+        assert_eq!(merge_contributions(MergeInput { contributions: &[], ..input }).err(), Some(Error::NoContributions));
+        let candidate = merge_contributions(input).unwrap();
         (candidate.model.to_bytes(), candidate.merge_state.to_bytes())
     };
     assert_eq!(merge_upload(), merge_upload());

@@ -163,7 +163,7 @@ fn the_policy_learns_to_avoid_termination() {
         observations = [{ name = "position", min = -2, max = 2 }]
         actions = [{ name = "force", min = -1, max = 1 }]
     "#;
-    let task = Task::parse(text).unwrap();
+    let task = Task::parse_toml(text).unwrap();
     let advance_position = |position: f32, force: f32| 1.1 * position + 0.3 * force;
     let generate_log = |seed| {
         let (mut builder, mut rng, mut position) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(seed), 0.0);

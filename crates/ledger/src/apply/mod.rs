@@ -17,13 +17,13 @@ use crate::{Command, CommandError, LedgerState, Queries, Response, Store, StoreE
 /// Applies one command. The result depends only on the store's contents and the command.
 ///
 /// After `Err`, discard the transaction and stop the replica. A refusal is `Ok(Response::Error(..))`.
-pub fn apply(store: &mut impl Store, command: Command) -> StoreResult<Response> {
+pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Response> {
     let previous_state = store.get_state()?;
     let mut ledger = Ledger { store, state: previous_state.clone() };
     match ledger.dispatch_command(command) {
         Ok(response) => {
             if ledger.state != previous_state {
-                tables::STATE.put(ledger.store, &(), &ledger.state)?;
+                tables::STATE.put_record(ledger.store, &(), &ledger.state)?;
             }
             Ok(response)
         }
@@ -119,7 +119,7 @@ impl Ledger<'_> {
                     return Err(CommandError::ConcurrentUpdate.into());
                 }
                 let response = self.dispatch_command(*command)?;
-                tables::REVISIONS.put(self.store, &subject, &(revision + 1))?;
+                tables::REVISIONS.put_record(self.store, &subject, &(revision + 1))?;
                 return Ok(response);
             }
         }

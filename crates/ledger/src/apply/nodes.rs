@@ -7,12 +7,12 @@ use crate::{Blob, BlobKind, CommandError, Hash, Node, NodeId, NodeRole, Queries,
 impl Ledger<'_> {
     pub(super) fn set_replicas(&mut self, mut nodes: Vec<Node>) -> Outcome<()> {
         nodes.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
-        Ok(NODES.put(self.store, &(), &nodes)?)
+        Ok(NODES.put_record(self.store, &(), &nodes)?)
     }
 
     pub(super) fn update_holders(&mut self, hash: Hash, added: &[NodeId], removed: &[NodeId]) -> Outcome<()> {
         for kind in BLOB_KINDS {
-            if let Some(mut blob) = get_blob_table(kind).get(self.store, &hash)? {
+            if let Some(mut blob) = get_blob_table(kind).get_record(self.store, &hash)? {
                 blob.holders.extend(added);
                 blob.holders.retain(|id| !removed.contains(id));
                 self.save_blob(kind, blob)?;
@@ -35,6 +35,6 @@ impl Ledger<'_> {
     pub(super) fn save_blob(&mut self, kind: BlobKind, mut blob: Blob) -> Outcome<()> {
         blob.holders.sort_unstable();
         blob.holders.dedup();
-        Ok(get_blob_table(kind).put(self.store, &blob.hash, &blob)?)
+        Ok(get_blob_table(kind).put_record(self.store, &blob.hash, &blob)?)
     }
 }

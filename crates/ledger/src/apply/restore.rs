@@ -67,7 +67,8 @@ impl Ledger<'_> {
 
     pub(super) fn adopt_version(&mut self, bytes: Vec<u8>, model: Option<Blob>) -> Outcome<Version> {
         require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
-        let version = Version::parse(&bytes).map_err(|error| CommandError::InvalidArgument(error.to_string()))?;
+        let version =
+            Version::parse_manifest(&bytes).map_err(|error| CommandError::InvalidArgument(error.to_string()))?;
         let manifest = &version.manifest;
         let existing = self.store.get_version(manifest.version)?;
         if let Some(existing) = &existing {
@@ -114,7 +115,7 @@ impl Ledger<'_> {
 
     pub(super) fn forget_model(&mut self, hash: Hash) -> Outcome<()> {
         require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
-        get_blob_table(BlobKind::Model).delete(self.store, &hash)?;
+        get_blob_table(BlobKind::Model).delete_record(self.store, &hash)?;
         if let Some(best) = self.state.best_version
             && !self.has_model(best)?
         {

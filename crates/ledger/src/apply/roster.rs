@@ -34,10 +34,10 @@ impl Ledger<'_> {
     pub(super) fn invite_site(&mut self, id: SiteId, token: EnrolmentToken) -> Outcome<Site> {
         let mut site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
         // A delayed duplicate must not revive a token that was used, replaced or revoked.
-        if ISSUED_TOKENS.get(self.store, &token.hash)?.is_none() {
-            ISSUED_TOKENS.put(self.store, &token.hash, &())?;
+        if ISSUED_TOKENS.get_record(self.store, &token.hash)?.is_none() {
+            ISSUED_TOKENS.put_record(self.store, &token.hash, &())?;
             site.token = Some(token);
-            SITES.put(self.store, &site.id, &site)?;
+            SITES.put_record(self.store, &site.id, &site)?;
         }
         Ok(site)
     }
@@ -75,7 +75,7 @@ impl Ledger<'_> {
         }
         site.certificate = Some(certificate);
         site.previous_key_hash = Some(presented_key_hash);
-        SITES.put(self.store, id, &site)?;
+        SITES.put_record(self.store, id, &site)?;
         Ok(site)
     }
 
@@ -98,7 +98,7 @@ impl Ledger<'_> {
             self.state.roster_size += 1;
             site.first_round = self.state.last_round + 1;
         }
-        SITES.put(self.store, &site.id, &site)?;
+        SITES.put_record(self.store, &site.id, &site)?;
         if was_active && let Some(reason) = find_status_rejection(status) {
             self.state.roster_size -= 1;
             self.reject_site_uploads(&site.id, reason)?;

@@ -66,7 +66,7 @@ impl Ledger<'_> {
             detail: None,
         };
         round.set_reported_count(WAITING.list_all(self.store)?.len() as u32, now_ms);
-        ROUNDS.put(self.store, &number, &round)?;
+        ROUNDS.put_record(self.store, &number, &round)?;
         self.state.last_round = number;
         self.state.active_round = Some(number);
         self.state.last_allocated_at_ms = now_ms;
@@ -85,12 +85,12 @@ impl Ledger<'_> {
         receipts.retain(|receipt| receipt.target_round <= number);
         assert_eq!(receipts.len(), round.reported_count as usize, "round {number} miscounted its uploads");
         for receipt in receipts {
-            WAITING.delete(self.store, &receipt.site)?;
-            SEALED.put(self.store, &receipt.site, &receipt)?;
+            WAITING.delete_record(self.store, &receipt.site)?;
+            SEALED.put_record(self.store, &receipt.site, &receipt)?;
         }
         round.status = RoundStatus::Sealed;
         round.sealed_at_ms = Some(now_ms);
-        ROUNDS.put(self.store, &number, &round)?;
+        ROUNDS.put_record(self.store, &number, &round)?;
         Ok(round)
     }
 
@@ -117,7 +117,7 @@ impl Ledger<'_> {
         }
         let mut run = RUNS.get_existing(self.store, &round.run)?;
         let round = self.save_refusal(&mut run, round, refusal, now_ms)?;
-        RUNS.put(self.store, &run.run, &run)?;
+        RUNS.put_record(self.store, &run.run, &run)?;
         Ok(round)
     }
 
@@ -152,7 +152,7 @@ impl Ledger<'_> {
 
     pub(super) fn close_round(&mut self, mut round: Round, now_ms: u64) -> Outcome<Round> {
         round.closed_at_ms = Some(now_ms);
-        ROUNDS.put(self.store, &round.round, &round)?;
+        ROUNDS.put_record(self.store, &round.round, &round)?;
         self.state.active_round = None;
         Ok(round)
     }

@@ -18,9 +18,9 @@ impl Ledger<'_> {
     }
 
     pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Outcome<()> {
-        let Some(schedule) = schedule else { return Ok(SCHEDULE.delete(self.store, &())?) };
-        schedule.spec.validate()?;
-        Ok(SCHEDULE.put(self.store, &(), &schedule)?)
+        let Some(schedule) = schedule else { return Ok(SCHEDULE.delete_record(self.store, &())?) };
+        schedule.spec.validate_fields()?;
+        Ok(SCHEDULE.put_record(self.store, &(), &schedule)?)
     }
 
     pub(super) fn start_run(
@@ -30,10 +30,10 @@ impl Ledger<'_> {
         finish_by_ms: Option<u64>,
         now_ms: u64,
     ) -> Outcome<Run> {
-        if let Some(existing) = RUNS_BY_TRIGGER.get(self.store, &trigger)? {
+        if let Some(existing) = RUNS_BY_TRIGGER.get_record(self.store, &trigger)? {
             return Ok(RUNS.get_existing(self.store, &existing)?);
         }
-        spec.validate()?;
+        spec.validate_fields()?;
         match &trigger {
             RunTrigger::Manual { request_id } => {
                 require!((1..=128).contains(&request_id.len()), InvalidArgument, "request_id must have 1 to 128 bytes");
@@ -70,9 +70,9 @@ impl Ledger<'_> {
             best: None,
             released_version: None,
         };
-        RUNS.put(self.store, &run.run, &run)?;
-        RUN_SPECS.put(self.store, &run.run, &spec)?;
-        RUNS_BY_TRIGGER.put(self.store, &run.trigger, &run.run)?;
+        RUNS.put_record(self.store, &run.run, &run)?;
+        RUN_SPECS.put_record(self.store, &run.run, &spec)?;
+        RUNS_BY_TRIGGER.put_record(self.store, &run.trigger, &run.run)?;
         self.state.last_run = run.run;
         self.state.active_run = Some(run.run);
         Ok(run)
@@ -113,7 +113,7 @@ impl Ledger<'_> {
             });
         }
         run.baselines = Some(baselines);
-        RUNS.put(self.store, &run.run, &run)?;
+        RUNS.put_record(self.store, &run.run, &run)?;
         Ok(run)
     }
 
@@ -159,7 +159,7 @@ impl Ledger<'_> {
         run.status = status;
         run.detail = truncate_detail(detail);
         run.finished_at_ms = Some(now_ms);
-        RUNS.put(self.store, &number, &run)?;
+        RUNS.put_record(self.store, &number, &run)?;
         self.state.active_run = None;
         Ok(run)
     }
@@ -173,7 +173,7 @@ impl Ledger<'_> {
     }
 
     pub(super) fn release_version(&mut self, number: u64, version: u64, now_ms: u64) -> Outcome<Release> {
-        if let Some(existing) = RELEASES.get(self.store, &number)?.filter(|release| release.version == version) {
+        if let Some(existing) = RELEASES.get_record(self.store, &number)?.filter(|release| release.version == version) {
             return Ok(existing);
         }
         if self.state.restore.is_some() {
@@ -195,7 +195,7 @@ impl Ledger<'_> {
     ) -> Outcome<Release> {
         let hash = get_existing_version(self.store, version)?.hash;
         let release = Release { release: number, version, hash, run, released_at_ms: now_ms };
-        RELEASES.put(self.store, &number, &release)?;
+        RELEASES.put_record(self.store, &number, &release)?;
         self.state.last_release = number;
         Ok(release)
     }

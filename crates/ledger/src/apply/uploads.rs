@@ -37,7 +37,7 @@ impl Ledger<'_> {
         now_ms: u64,
     ) -> Outcome<Upload> {
         let key = (header.round, header.site.clone());
-        if let Some(existing) = UPLOADS.get(self.store, &key)? {
+        if let Some(existing) = UPLOADS.get_record(self.store, &key)? {
             let is_retry = existing.receipt.hash == blob.hash;
             return if is_retry { Ok(existing) } else { Err(CommandError::UploadConflict(Box::new(existing)).into()) };
         }
@@ -45,7 +45,7 @@ impl Ledger<'_> {
         if !(1..=self.state.last_round).contains(&header.round) {
             return Err(CommandError::UnknownRound(header.round).into());
         }
-        let waiting = WAITING.get(self.store, &site.id)?;
+        let waiting = WAITING.get_record(self.store, &site.id)?;
         let is_superseded = waiting.as_ref().is_some_and(|receipt| receipt.round > header.round);
         let rejection = defect
             .or(self.find_rejection(&site, &header)?)
@@ -67,7 +67,7 @@ impl Ledger<'_> {
         };
         let previous_round = site.statistics.last_upload_round.replace(receipt.round);
         site.statistics.last_upload_at_ms = Some(now_ms);
-        SITES.put(self.store, &site.id, &site)?;
+        SITES.put_record(self.store, &site.id, &site)?;
         let upload = Upload {
             receipt,
             status: UploadStatus::Pending,
@@ -84,10 +84,10 @@ impl Ledger<'_> {
             self.resolve_upload(WAITING, &older, RejectionReason::Superseded.into())?;
         } else if let Some(mut round) = open_round {
             round.set_reported_count(round.reported_count + 1, now_ms);
-            ROUNDS.put(self.store, &round.round, &round)?;
+            ROUNDS.put_record(self.store, &round.round, &round)?;
         }
-        UPLOADS.put(self.store, &key, &upload)?;
-        WAITING.put(self.store, &site.id, &upload.receipt)?;
+        UPLOADS.put_record(self.store, &key, &upload)?;
+        WAITING.put_record(self.store, &site.id, &upload.receipt)?;
         self.save_blob(BlobKind::Upload, blob)?;
         Ok(upload)
     }
@@ -142,8 +142,8 @@ impl Ledger<'_> {
     ) -> Outcome<()> {
         let upload = UPLOADS.get_existing(self.store, &(receipt.round, receipt.site.clone()))?;
         assert_eq!(upload.status, UploadStatus::Pending, "the queued upload {receipt:?} is already resolved");
-        queue.delete(self.store, &receipt.site)?;
-        get_blob_table(BlobKind::Upload).delete(self.store, &receipt.hash)?;
+        queue.delete_record(self.store, &receipt.site)?;
+        get_blob_table(BlobKind::Upload).delete_record(self.store, &receipt.hash)?;
         self.save_resolution(upload, resolution).map(drop)
     }
 
@@ -167,15 +167,15 @@ impl Ledger<'_> {
                 statistics.last_rejection = Some(reason);
             }
         }
-        SITES.put(self.store, &site.id, &site)?;
-        UPLOADS.put(self.store, &(upload.receipt.round, site.id), &upload)?;
+        SITES.put_record(self.store, &site.id, &site)?;
+        UPLOADS.put_record(self.store, &(upload.receipt.round, site.id), &upload)?;
         Ok(upload)
     }
 
     /// Rejects the uploads of a site that leaves the roster. A merge that used one of them must be repeated.
     pub(super) fn reject_site_uploads(&mut self, site: &SiteId, reason: RejectionReason) -> Outcome<()> {
         for (queue, counted_in) in [(WAITING, RoundStatus::Open), (SEALED, RoundStatus::Sealed)] {
-            if let Some(receipt) = queue.get(self.store, site)? {
+            if let Some(receipt) = queue.get_record(self.store, site)? {
                 self.withdraw_upload(queue, counted_in, &receipt, reason.into())?;
             }
         }
@@ -183,7 +183,7 @@ impl Ledger<'_> {
     }
 
     pub(super) fn reject_waiting_upload(&mut self, site: &SiteId, round: u64, rejection: Rejection) -> Outcome<()> {
-        let receipt = WAITING.get(self.store, site)?.filter(|receipt| receipt.round == round);
+        let receipt = WAITING.get_record(self.store, site)?.filter(|receipt| receipt.round == round);
         receipt.map_or(Ok(()), |receipt| self.withdraw_upload(WAITING, RoundStatus::Open, &receipt, rejection))
     }
 
@@ -201,7 +201,7 @@ impl Ledger<'_> {
             && receipt.target_round <= round.round
         {
             round.reported_count -= 1;
-            ROUNDS.put(self.store, &round.round, &round)?;
+            ROUNDS.put_record(self.store, &round.round, &round)?;
         }
         Ok(())
     }

@@ -160,7 +160,7 @@ impl Ledger<'_> {
             Some(Baselines { previous_score: score, best_score: baselines.best_score.max(score), ..baselines });
         run.published_count += 1;
         run.step_scale = update_step_scale(run.step_scale, true);
-        RUNS.put(self.store, &run.run, &run)?;
+        RUNS.put_record(self.store, &run.run, &run)?;
         round.status = RoundStatus::Published;
         round.version = Some(number);
         round.candidate_score = Some(score);
@@ -203,20 +203,24 @@ impl Ledger<'_> {
             parent_version: self.state.latest_version,
             parent_hash: parent.map(|parent| parent.hash),
             upload_count: uploads.len() as u32,
-            upload_list_hash: Hash::compute(&upload_list),
+            upload_list_hash: Hash::digest_bytes(&upload_list),
             published_at_ms: now_ms,
             ..manifest
         };
         let bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
-        UPLOAD_LISTS.put(self.store, &manifest.version, &miniz_oxide::deflate::compress_to_vec(&upload_list, 2))?;
+        UPLOAD_LISTS.put_record(
+            self.store,
+            &manifest.version,
+            &miniz_oxide::deflate::compress_to_vec(&upload_list, 2),
+        )?;
         self.cache_score(&manifest.check_id, manifest.model_hash, manifest.score)?;
         self.save_manifest(&manifest, &bytes)?;
         self.state.last_allocated_at_ms = now_ms;
-        Ok(Version { hash: Hash::compute(&bytes), manifest })
+        Ok(Version { hash: Hash::digest_bytes(&bytes), manifest })
     }
 
     pub(super) fn save_manifest(&mut self, manifest: &Manifest, bytes: &Vec<u8>) -> Outcome<()> {
-        MANIFESTS.put(self.store, &manifest.version, bytes)?;
+        MANIFESTS.put_record(self.store, &manifest.version, bytes)?;
         self.state.latest_version = Some(manifest.version);
         self.state.next_version = manifest.version + 1;
         if manifest.kind != VersionKind::Merged {
@@ -227,17 +231,17 @@ impl Ledger<'_> {
 
     pub(super) fn replace_merge_state(&mut self, merge_state: Option<Blob>) -> Outcome<()> {
         if let Some(hash) = std::mem::replace(&mut self.state.merge_state, merge_state.as_ref().map(|blob| blob.hash)) {
-            get_blob_table(BlobKind::MergeState).delete(self.store, &hash)?;
+            get_blob_table(BlobKind::MergeState).delete_record(self.store, &hash)?;
         }
         merge_state.map_or(Ok(()), |blob| self.save_blob(BlobKind::MergeState, blob))
     }
 
     pub(super) fn cache_score(&mut self, check_id: &str, model_hash: Hash, score: f64) -> Outcome<()> {
-        Ok(SCORES.put(self.store, &(Hash::compute(check_id.as_bytes()), model_hash), &score)?)
+        Ok(SCORES.put_record(self.store, &(Hash::digest_bytes(check_id.as_bytes()), model_hash), &score)?)
     }
 
     pub(super) fn has_model(&self, version: u64) -> Outcome<bool> {
         let Some(version) = self.store.get_version(version)? else { return Ok(false) };
-        Ok(get_blob_table(BlobKind::Model).get(self.store, &version.manifest.model_hash)?.is_some())
+        Ok(get_blob_table(BlobKind::Model).get_record(self.store, &version.manifest.model_hash)?.is_some())
     }
 }

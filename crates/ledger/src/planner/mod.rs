@@ -1,7 +1,7 @@
 //! Decides the round driver's next action from the ledger, the sites' heartbeats and the time.
 //!
-//! The planner does no I/O, so the coordinator and the simulation run the same code. It affects only progress: `apply`
-//! checks every command again.
+//! The planner does no I/O, so the coordinator and the simulation run the same code. It affects only progress:
+//! `apply_command` checks every command again.
 
 mod stragglers;
 
@@ -170,12 +170,12 @@ fn refuse_without_quorum(round: &Round, now_ms: u64) -> Command {
 
 fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreResult<Action> {
     let Some(schedule) = store.get_schedule()? else { return Ok(Action::Wait { until_ms: None }) };
-    // A schedule that fails `Schedule::validate` has no starts.
+    // A schedule that fails `Schedule::validate_fields` has no starts.
     if let Ok(Some(start)) = schedule.find_last_start(now_ms)
         && start.is_due(now_ms)
     {
         let trigger = RunTrigger::Scheduled { local_time: start.local_time };
-        if RUNS_BY_TRIGGER.get(store, &trigger)?.is_none() {
+        if RUNS_BY_TRIGGER.get_record(store, &trigger)?.is_none() {
             let command = Command::StartRun { trigger, spec: schedule.spec, finish_by_ms: start.finish_by_ms, now_ms };
             return Ok(Action::Propose(command));
         }

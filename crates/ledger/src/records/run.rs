@@ -26,7 +26,7 @@ impl RunSpec {
     /// The limit on `model_signature` and on a check ID, which every manifest repeats.
     pub const MAX_LABEL_BYTES: usize = 4096;
 
-    pub fn validate(&self) -> Result<(), CommandError> {
+    pub fn validate_fields(&self) -> Result<(), CommandError> {
         let text_bytes = self.task_text.len() + self.learner_settings.len();
         let message = if self.round_count == 0 {
             "round_count must be at least 1".to_owned()

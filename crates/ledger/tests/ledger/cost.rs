@@ -14,27 +14,27 @@ struct CountingStore {
 }
 
 impl ReadStore for CountingStore {
-    fn get(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
         self.entry_count.update(|count| count + 1);
-        self.inner.get(key)
+        self.inner.get_value(key)
     }
 
-    fn scan(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
         self.inner
-            .scan(start, end, order, limit)
+            .scan_range(start, end, order, limit)
             .inspect(|entries| self.entry_count.update(|count| count + entries.len()))
     }
 }
 
 impl Store for CountingStore {
-    fn put(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
+    fn put_value(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
         self.entry_count.update(|count| count + 1);
-        self.inner.put(key, value)
+        self.inner.put_value(key, value)
     }
 
-    fn delete(&mut self, key: &[u8]) -> StoreResult<()> {
+    fn delete_key(&mut self, key: &[u8]) -> StoreResult<()> {
         self.entry_count.update(|count| count + 1);
-        self.inner.delete(key)
+        self.inner.delete_key(key)
     }
 }
 
@@ -70,7 +70,7 @@ fn round_costs_the_same_after_any_history() {
 #[test]
 fn history_takes_under_170_bytes_per_upload() {
     let ledger = create_history(120, 100);
-    let entries = ledger.store.scan(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+    let entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
     let bytes_per_upload = entries.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() / (120 * 100);
     println!("{bytes_per_upload} bytes per upload");
     assert!(bytes_per_upload < 170);

@@ -35,28 +35,28 @@ fn format_version_1_is_unchanged() {
         ledger.create_refusal(RefusalReason::BelowBest),
         finish,
     ];
-    let mut entries = ledger.store.scan(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+    let mut entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
     // Compressed upload lists may differ between library versions. The manifests cover their contents.
     entries.retain(|(key, _)| key[0] != 12);
     assert_eq!(
-        format!("{:?}", [encode(&commands), encode(&entries)].map(|bytes| Hash::compute(&bytes))),
+        format!("{:?}", [encode_value(&commands), encode_value(&entries)].map(|bytes| Hash::digest_bytes(&bytes))),
         "[000613d1e8ab, 7df01629258f]"
     );
 }
 
 #[test]
 fn newer_format_is_reported_and_not_misread() {
-    let mut bytes = encode(&Command::SetReleaseHold { held: true });
+    let mut bytes = encode_value(&Command::SetReleaseHold { held: true });
     bytes[0] += 1;
-    assert_eq!(decode::<Command>(&bytes), Err(StoreError::NewerFormat { found: 2, supported: 1 }));
+    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 2, supported: 1 }));
 }
 
 #[test]
 fn oversized_or_deeply_nested_manifest_is_refused() {
     let mut padded = create_sample().store.get_manifest_bytes(1).unwrap().unwrap();
     padded.resize(Manifest::MAX_BYTES + 1, b' ');
-    assert!(Manifest::parse(&padded).unwrap_err().to_string().contains("limit"));
-    assert!(Manifest::parse(format!("{{\"extra\":{}", "[".repeat(60_000)).as_bytes()).is_err());
+    assert!(Manifest::parse_json(&padded).unwrap_err().to_string().contains("limit"));
+    assert!(Manifest::parse_json(format!("{{\"extra\":{}", "[".repeat(60_000)).as_bytes()).is_err());
 }
 
 fn mutate_bytes(mut bytes: Vec<u8>, edits: &[(prop::sample::Index, u8, u8)]) -> Vec<u8> {
@@ -93,7 +93,7 @@ proptest! {
         let store = create_sample().store;
         let original = store.get_manifest_bytes(1).unwrap().unwrap();
         let bytes = mutate_bytes(original.clone(), &edits);
-        if let Ok(version) = Version::parse(&bytes) {
+        if let Ok(version) = Version::parse_manifest(&bytes) {
             let child = store.get_version(2).unwrap().unwrap();
             prop_assert_eq!(child.check_parent(Some(&version)).is_ok(), bytes == original);
         }
@@ -104,7 +104,7 @@ proptest! {
         let store = create_sample().store;
         let bytes = mutate_bytes(store.get_upload_list_bytes(2).unwrap().unwrap(), &edits);
         let mut version = store.get_version(2).unwrap().unwrap();
-        version.manifest.upload_list_hash = Hash::compute(&bytes);
+        version.manifest.upload_list_hash = Hash::digest_bytes(&bytes);
         if let Ok(uploads) = version.parse_upload_list(&bytes) {
             prop_assert!(uploads.len() == 2 && uploads[0].site < uploads[1].site);
             prop_assert!(uploads.iter().all(|upload| upload.base_version <= 1));
@@ -141,8 +141,8 @@ proptest! {
         ledger.record_uploads(0..2);
         ledger.seal_round();
         for command in [ledger.create_upload(ledger.create_header(2, 1)), Command::Publish(ledger.create_publication(101.0))] {
-            if let Ok(command) = decode::<Command>(&mutate_bytes(encode(&command), &edits)) {
-                prop_assert!(apply(&mut ledger.store, command).is_ok());
+            if let Ok(command) = decode_value::<Command>(&mutate_bytes(encode_value(&command), &edits)) {
+                prop_assert!(apply_command(&mut ledger.store, command).is_ok());
             }
         }
     }

@@ -19,7 +19,7 @@ pub fn get_site_id(index: usize) -> SiteId {
 }
 
 pub fn hash_text(text: &str) -> Hash {
-    Hash::compute(text.as_bytes())
+    Hash::digest_bytes(text.as_bytes())
 }
 
 pub fn create_blob(content: &str) -> Blob {
@@ -71,7 +71,7 @@ impl<S: Store> Harness<S> {
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<Response, CommandError> {
-        apply(&mut self.store, command).unwrap().into_result()
+        apply_command(&mut self.store, command).unwrap().into_result()
     }
 
     #[track_caller]

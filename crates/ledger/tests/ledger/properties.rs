@@ -136,7 +136,7 @@ proptest! {
         for (operation, is_withheld) in operations {
             ledger.now_ms += 1;
             let Some(command) = create_command(&ledger, operation, &history) else { continue };
-            prop_assert_eq!(&decode::<Command>(&encode(&command)).unwrap(), &command);
+            prop_assert_eq!(&decode_value::<Command>(&encode_value(&command)).unwrap(), &command);
             history.push(command.clone());
             if is_withheld {
                 continue;

@@ -26,7 +26,7 @@ fn create_report(site: usize) -> Command {
 
 fn create_adoption(lost: &Harness, version: u64, has_model: bool) -> Command {
     let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-    let model = lost.store.get_blob(Manifest::parse(&manifest).unwrap().model_hash).unwrap();
+    let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
     Command::AdoptVersion { manifest, model: model.filter(|_| has_model) }
 }
 

@@ -186,7 +186,7 @@ fn export_has_the_documented_fields_across_pages() {
         Value::from_iter(names.split(' ').map(|name| export[list][index].get(name).unwrap().clone()))
     };
     let [initial_hash, hash] =
-        [0, 1].map(|version| Hash::compute(&ledger.store.get_manifest_bytes(version).unwrap().unwrap()));
+        [0, 1].map(|version| Hash::digest_bytes(&ledger.store.get_manifest_bytes(version).unwrap().unwrap()));
     let names = "version round hash parent_hash score parent_score";
     assert_eq!(select_fields("versions", 0, names), json!([0, null, initial_hash, null, 100.0, null]));
     assert_eq!(select_fields("versions", 1, names), json!([1, 1, hash, initial_hash, 101.0, 100.0]));

@@ -96,13 +96,13 @@ fn deposed_leader_cannot_start_a_run_after_the_schedule_is_removed() {
 #[test]
 fn invalid_schedule_names_the_field() {
     let valid = create_schedule("22:00", "2027-01-07T20:00Z");
-    assert_eq!(valid.validate(), Ok(()));
+    assert_eq!(valid.validate_fields(), Ok(()));
     for (schedule, field) in [
         (Schedule { start_time: "25:00".into(), ..valid.clone() }, "start_time"),
         (Schedule { finish_by_time: Some("6 am".into()), ..valid.clone() }, "finish_by_time"),
         (Schedule { time_zone: "Helsinki".into(), ..valid.clone() }, "time_zone"),
         (Schedule { spec: create_spec("task", 0), ..valid }, "round_count"),
     ] {
-        assert!(schedule.validate().unwrap_err().to_string().starts_with(field), "{field}");
+        assert!(schedule.validate_fields().unwrap_err().to_string().starts_with(field), "{field}");
     }
 }

@@ -64,9 +64,9 @@ impl Trainer {
             critics: [TrainedNetwork::new(critic.clone(), &mut rng)?, TrainedNetwork::new(critic, &mut rng)?],
             actor_tape: Tape::new(precision),
             critic_tape: Tape::new(precision),
-            observations: Matrix::zeros(BATCH_SIZE, OBSERVATION_COUNT),
-            inputs: Matrix::zeros(BATCH_SIZE, INPUT_WIDTH),
-            policy_inputs: Matrix::zeros(BATCH_SIZE, INPUT_WIDTH),
+            observations: Matrix::create_zeros(BATCH_SIZE, OBSERVATION_COUNT),
+            inputs: Matrix::create_zeros(BATCH_SIZE, INPUT_WIDTH),
+            policy_inputs: Matrix::create_zeros(BATCH_SIZE, INPUT_WIDTH),
             input_gradient: Matrix::default(),
             rng,
         })

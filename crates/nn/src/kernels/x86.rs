@@ -107,7 +107,7 @@ impl<'a, const ROW_COUNT: usize> RowPrefixes<'a, ROW_COUNT> {
     }
 
     #[inline(always)]
-    fn load(&self, row: usize) -> __m128 {
+    fn load_row(&self, row: usize) -> __m128 {
         assert!(row < ROW_COUNT);
         // SAFETY: `new` checked the bounds of the last row.
         unsafe { _mm_loadu_ps(self.matrix.as_ptr().add(row * self.stride)) }
@@ -189,7 +189,7 @@ impl Vector for Avx2 {
         let prefixes = RowPrefixes::<8>::new(matrix, stride);
         let mut rows = [Self::zeroed(); 4];
         for (index, row) in rows.iter_mut().enumerate() {
-            row.0 = simd!(_mm256_set_m128(prefixes.load(index + 4), prefixes.load(index)));
+            row.0 = simd!(_mm256_set_m128(prefixes.load_row(index + 4), prefixes.load_row(index)));
         }
         Self::transpose_blocks(rows)
     }
@@ -252,10 +252,10 @@ impl<const BF16: bool> Vector for Avx512<BF16> {
         let prefixes = RowPrefixes::<16>::new(matrix, stride);
         let mut rows = [Self::zeroed(); 4];
         for (index, row) in rows.iter_mut().enumerate() {
-            row.0 = simd!(_mm512_broadcast_f32x4(prefixes.load(index)));
-            row.0 = simd!(_mm512_insertf32x4::<1>(row.0, prefixes.load(index + 4)));
-            row.0 = simd!(_mm512_insertf32x4::<2>(row.0, prefixes.load(index + 8)));
-            row.0 = simd!(_mm512_insertf32x4::<3>(row.0, prefixes.load(index + 12)));
+            row.0 = simd!(_mm512_broadcast_f32x4(prefixes.load_row(index)));
+            row.0 = simd!(_mm512_insertf32x4::<1>(row.0, prefixes.load_row(index + 4)));
+            row.0 = simd!(_mm512_insertf32x4::<2>(row.0, prefixes.load_row(index + 8)));
+            row.0 = simd!(_mm512_insertf32x4::<3>(row.0, prefixes.load_row(index + 12)));
         }
         Self::transpose_blocks(rows)
     }

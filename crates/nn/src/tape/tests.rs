@@ -79,7 +79,7 @@ impl Case {
     }
 
     /// Returns the output, the parameter gradient and the input gradient.
-    fn run(&self, tape: &mut Tape) -> [Vec<f32>; 3] {
+    fn run_passes(&self, tape: &mut Tape) -> [Vec<f32>; 3] {
         let output = self.network.run_forward(&self.input, tape).as_slice().to_vec();
         let (mut parameter_gradient, mut input_gradient) =
             (vec![f32::NAN; self.network.get_parameters().len()], Matrix::default());
@@ -131,7 +131,7 @@ fn passes_match_finite_differences() {
             let case = Case::new(&architecture, row_count);
             let expected = case.run_reference();
             for (set, tape) in &mut tapes {
-                for (index, (actual, expected)) in case.run(tape).iter().zip(&expected).enumerate() {
+                for (index, (actual, expected)) in case.run_passes(tape).iter().zip(&expected).enumerate() {
                     assert_close(
                         actual,
                         expected,
@@ -148,7 +148,7 @@ fn passes_match_finite_differences() {
 fn partial_passes_equal_the_full_pass() {
     let case = Case::new(&Architecture::new(6, &[70, 65], 2), 300);
     for (set, mut tape) in create_tapes(Precision::F32).chain(create_tapes(Precision::Bf16)) {
-        let [output, parameter_gradient, input_gradient] = case.run(&mut tape);
+        let [output, parameter_gradient, input_gradient] = case.run_passes(&mut tape);
         let (mut parameters_only, mut inputs_only) = (vec![0.0; parameter_gradient.len()], Matrix::default());
         case.network.run_backward(&mut tape, &case.output_gradient, Some(&mut parameters_only), None);
         case.network.run_backward(&mut tape, &case.output_gradient, None, Some(&mut inputs_only));
@@ -166,7 +166,7 @@ fn bf16_approximates_f32() {
         // Tanh, because rounding switches ReLU units near 0 on or off, which changes single gradients by a step.
         let case = Case::new(&Architecture::new(5, widths, 2).with_hidden_activation(Activation::Tanh), row_count);
         for ((set, mut tape), (_, mut f32_tape)) in create_tapes(Precision::Bf16).zip(create_tapes(Precision::F32)) {
-            let (actual, expected) = (case.run(&mut tape), case.run(&mut f32_tape));
+            let (actual, expected) = (case.run_passes(&mut tape), case.run_passes(&mut f32_tape));
             assert_eq!(actual != expected, set == InstructionSet::Avx512Bf16);
             for (actual, expected) in actual.iter().zip(expected) {
                 assert_close(actual, &convert_to_f64(&expected), 1e-2, &format!("{set:?}, {widths:?}"));

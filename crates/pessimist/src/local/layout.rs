@@ -39,7 +39,11 @@ pub struct Layout {
 
 impl Layout {
     /// Keeps the keys and data of earlier nights, and rewrites the certificates and configurations.
-    pub fn prepare(task_directory: &TaskDirectory, output_directory: &Path, replica_count: usize) -> Result<Self> {
+    pub fn prepare_directory(
+        task_directory: &TaskDirectory,
+        output_directory: &Path,
+        replica_count: usize,
+    ) -> Result<Self> {
         let output_directory = std::path::absolute(output_directory)?;
         let (state_directory, log_directory) = (output_directory.join("state"), output_directory.join("logs"));
         for directory in [&state_directory, &log_directory.join("sites")] {
@@ -128,14 +132,14 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
         );
         let is_free = |address: &String| TcpListener::bind(address).is_ok();
         if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
-            return Ok((Authority::load(&authority_directory)?, nodes));
+            return Ok((Authority::load_directory(&authority_directory)?, nodes));
         }
     } else {
-        Authority::generate()?.save_files(&authority_directory)?;
+        Authority::generate_self_signed()?.save_files(&authority_directory)?;
     }
     let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
     write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
-    Ok((Authority::load(&authority_directory)?, membership.nodes))
+    Ok((Authority::load_directory(&authority_directory)?, membership.nodes))
 }
 
 fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {

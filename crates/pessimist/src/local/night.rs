@@ -34,8 +34,9 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
         timing: RoundTiming { grace_percent: 300, ..RoundTiming::default() },
     };
-    let task_directory = TaskDirectory::load(&arguments.task_directory)?;
-    let layout = Layout::prepare(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
+    let task_directory = TaskDirectory::from_path(&arguments.task_directory)?;
+    let layout =
+        Layout::prepare_directory(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(layout.operator_credentials.clone(), options)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -61,7 +62,7 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
         cancel_active_run(&client).await?;
-        Outputs::fetch(&client, run_number).await
+        Outputs::fetch_from_cluster(&client, run_number).await
     });
     let outputs = tokio::select! {
         outputs = fetch_outputs => outputs,

@@ -25,8 +25,8 @@ pub struct Outputs {
 
 impl Outputs {
     /// `run_number` is this night's run. If it has not started, no earlier run is reported as this night's.
-    pub async fn fetch(client: &Client, run_number: Option<u64>) -> Result<Self> {
-        let (mut night, ledger) = (Night::fetch(client).await?, client.export_ledger().await?);
+    pub async fn fetch_from_cluster(client: &Client, run_number: Option<u64>) -> Result<Self> {
+        let (mut night, ledger) = (Night::fetch_from_cluster(client).await?, client.export_ledger().await?);
         if night.status.run.take_if(|run| Some(run.run) != run_number).is_some() {
             night.rounds.clear();
         }
@@ -115,7 +115,7 @@ impl Outputs {
 }
 
 fn evaluate_policy(fleet_directory: &Path, onnx: &[u8]) -> Result<(Evaluation, Benchmarks)> {
-    let fleet = Fleet::load(fleet_directory)?;
+    let fleet = Fleet::load_directory(fleet_directory)?;
     let evaluator = Evaluator::new(&fleet);
     let evaluation = evaluator.evaluate_policy(&Policy::from_onnx(onnx)?)?;
     let best_operator = &evaluator.get_best_site().operator;

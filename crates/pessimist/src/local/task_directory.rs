@@ -17,9 +17,9 @@ pub struct TaskDirectory {
 }
 
 impl TaskDirectory {
-    pub fn load(path: &Path) -> Result<Self> {
+    pub fn from_path(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let task = Task::load(path.join("task.toml"))?;
+        let task = Task::load_file(path.join("task.toml"))?;
         ReferenceCheck::from_task(&task, &path)?;
         Ok(Self { site_logs: list_site_logs(&path)?, path, task })
     }

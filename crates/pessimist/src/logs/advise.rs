@@ -67,7 +67,7 @@ fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task
             (policy_path, directory.join("released/task.toml"))
         }
     };
-    let task = Task::load(&task_path)?;
+    let task = Task::load_file(&task_path)?;
     let read_policy = || {
         let policy = Policy::from_onnx(&std::fs::read(&policy_path)?)?;
         ensure!(

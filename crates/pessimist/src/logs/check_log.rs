@@ -25,7 +25,7 @@ pub struct Arguments {
 
 /// A log without transitions gets both its report and an error.
 pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
-    let task = Task::load(&arguments.task)?;
+    let task = Task::load_file(&arguments.task)?;
     let site = load_site_config(arguments.config.as_deref())?;
     let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
     let result = import_log(&task, logs, &site.format).map(|(_, report)| report);

@@ -23,7 +23,7 @@ pub struct Arguments {
 pub async fn run_audit(Arguments { config, from, session }: Arguments) -> anyhow::Result<()> {
     let report = match config {
         Some(path) => {
-            let config = SiteConfig::load(&path)?;
+            let config = SiteConfig::load_file(&path)?;
             audit_site(&create_client(&config)?, &config.data_directory, from).await?
         }
         None => audit_cluster(&session.connection.create_client().await?, from).await?,

@@ -82,7 +82,7 @@ pub struct Connection {
 impl Connection {
     /// Also renews the operator's certificate if that is due.
     pub async fn create_client(&self) -> anyhow::Result<Client> {
-        let credentials = Credentials::load(&self.credentials)
+        let credentials = Credentials::load_directory(&self.credentials)
             .context("no operator credentials; set --credentials or PESSIMIST_CREDENTIALS")?;
         let client =
             Client::new(credentials, ClientOptions { proxy: self.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?;

@@ -75,14 +75,14 @@ struct ClusterDirectory {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
     let authority = match command {
-        Command::Create { .. } => Authority::generate()?,
-        _ => Authority::load(&path.join("authority")).context("no cluster directory; set --directory")?,
+        Command::Create { .. } => Authority::generate_self_signed()?,
+        _ => Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?,
     };
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
     let directories = match command {
         Command::Create { replicas, task } => cluster.create_cluster(&replicas, &task)?,
         Command::CreateNode { node, task, worker } => {
-            Task::load(task.join("task.toml"))?;
+            Task::load_file(task.join("task.toml"))?;
             let mut nodes = cluster.list_current_nodes()?;
             nodes.push(node.to_config(worker));
             check_distinct(&nodes)?;
@@ -101,7 +101,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 impl ClusterDirectory {
     fn create_cluster(&self, replicas: &[NodeAddress], task_directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
-        Task::load(task_directory.join("task.toml"))?;
+        Task::load_file(task_directory.join("task.toml"))?;
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
         check_distinct(&nodes)?;
         ensure!(
@@ -153,10 +153,10 @@ impl ClusterDirectory {
 
     /// The nodes under `nodes/` that are in the operator's address list, which `nodes add` and `nodes remove` maintain.
     fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeConfig>> {
-        let addresses = Credentials::load(&self.path.join("operator"))?.get_replica_addresses();
+        let addresses = Credentials::load_directory(&self.path.join("operator"))?.get_replica_addresses();
         let mut nodes = Vec::new();
         for entry in fs::read_dir(self.path.join("nodes"))? {
-            nodes.push(CoordinatorConfig::load(&entry?.path().join("coordinator.toml"))?.get_own_node()?.clone());
+            nodes.push(CoordinatorConfig::load_file(&entry?.path().join("coordinator.toml"))?.get_own_node()?.clone());
         }
         nodes.retain(|node| addresses.contains(&node.api_address));
         nodes.sort_by(|left, right| left.name.cmp(&right.name));

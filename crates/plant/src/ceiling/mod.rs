@@ -83,8 +83,12 @@ fn create_tapes() -> Vec<Tape> {
 fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
     let mut rng = create_rng(0, Purpose::CeilingTraining, batch_index);
     let sample_episode = |_| {
-        let plant = if plants.is_empty() { Plant::sample(&mut rng) } else { plants[rng.random_range(0..plants.len())] };
-        Episode::sample(plant, rng.random_range(0..STEPS_PER_YEAR), &mut rng)
+        let plant = if plants.is_empty() {
+            Plant::sample_parameters(&mut rng)
+        } else {
+            plants[rng.random_range(0..plants.len())]
+        };
+        Episode::sample_for_plant(plant, rng.random_range(0..STEPS_PER_YEAR), &mut rng)
     };
     (0..BATCH_EPISODE_COUNT).map(sample_episode).collect()
 }
@@ -95,7 +99,7 @@ fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
 /// learns to tell the time, stores heat while that is free and spends it before the end (journal/ceiling.md).
 fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: usize, tapes: &mut [Tape]) -> Vec<f32> {
     let mut states: Vec<State<f32>> = episodes.iter().map(|episode| episode.initial_state).collect();
-    let mut input = Matrix::zeros(episodes.len(), STANDARD_OBSERVATION_COUNT);
+    let mut input = Matrix::create_zeros(episodes.len(), STANDARD_OBSERVATION_COUNT);
     let mut history = Vec::with_capacity(tapes.len());
     for (step, tape) in tapes.iter_mut().enumerate() {
         let snapshots: Vec<_> = (episodes.iter().zip(&states))
@@ -113,7 +117,7 @@ fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: u
 
     let mut gradient = vec![0.0; network.get_parameters().len()];
     let (mut step_gradient, mut input_gradient) = (gradient.clone(), Matrix::default());
-    let mut output_gradient = Matrix::zeros(episodes.len(), ACTION_COUNT);
+    let mut output_gradient = Matrix::create_zeros(episodes.len(), ACTION_COUNT);
     // For each episode, the gradient of all later costs in the state.
     let mut adjoints = vec![[0.0; STATE_COUNT]; episodes.len()];
     let mut inputs = Vec::with_capacity(episodes.len());

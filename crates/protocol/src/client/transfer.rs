@@ -28,7 +28,7 @@ impl Client {
         mut is_retry: bool,
     ) -> Result<Upload, ClientError> {
         let path = &format!("/v1/sites/{site}/uploads/{round}");
-        let (hash, size_bytes, contents) = (Hash::compute(&contents), contents.len() as u64, &contents);
+        let (hash, size_bytes, contents) = (Hash::digest_bytes(&contents), contents.len() as u64, &contents);
         let result = self.run_with_failover(|address| {
             let is_retry = std::mem::replace(&mut is_retry, true);
             async move {
@@ -68,7 +68,7 @@ impl Client {
             let append_chunk = |chunk: Bytes| lock_received().extend_from_slice(&chunk);
             self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await?;
             let model = std::mem::take(&mut *lock_received());
-            if Hash::compute(&model) != manifest.model_hash {
+            if Hash::digest_bytes(&model) != manifest.model_hash {
                 return Err(Failure::Transient(format!("the model of version {} has a wrong hash", manifest.version)));
             }
             Ok(model)

@@ -43,7 +43,7 @@ pub struct Authority {
 
 impl Authority {
     /// Creates the authority of a new cluster.
-    pub fn generate() -> Result<Self, PkiError> {
+    pub fn generate_self_signed() -> Result<Self, PkiError> {
         let key = KeyPair::generate()?;
         let mut parameters = create_parameters(Vec::new(), AUTHORITY_LIFETIME)?;
         // A unique name makes another cluster's certificate fail as "unknown issuer" instead of "bad signature".
@@ -54,7 +54,7 @@ impl Authority {
     }
 
     /// Loads `ca.pem` and `ca-key.pem`.
-    pub fn load(directory: &Path) -> Result<Self, PkiError> {
+    pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
         let certificate_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
         let key_pem = read_text(directory.join(AUTHORITY_KEY_FILE))?;
         let issuer = KeyPair::from_pem(&key_pem)
@@ -95,7 +95,7 @@ impl Authority {
         let key = KeyPair::from_pem(&load_or_create_key(directory)?)?;
         let hosts = replica_addresses.iter().map(|address| get_host(address).to_owned()).collect();
         let certificate_pem = self.sign_key(identity, &key, hosts, lifetime)?;
-        Credentials::create(directory, &self.certificate_pem, &certificate_pem, replica_addresses)
+        Credentials::create_in_directory(directory, &self.certificate_pem, &certificate_pem, replica_addresses)
     }
 
     /// Returns a PEM certificate for the key of `request`.

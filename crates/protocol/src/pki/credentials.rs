@@ -55,7 +55,7 @@ pub fn store_key(directory: &Path, key_pem: &str) -> Result<(), PkiError> {
 
 impl Credentials {
     /// Completes a directory that already holds the key of `certificate_pem`.
-    pub fn create(
+    pub fn create_in_directory(
         directory: &Path,
         authority_pem: &str,
         certificate_pem: &str,
@@ -64,10 +64,10 @@ impl Credentials {
         write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), authority_pem.as_bytes(), PUBLIC_MODE)?;
         write_replica_list(directory, replica_addresses)?;
         write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
-        Self::load(directory)
+        Self::load_directory(directory)
     }
 
-    pub fn load(directory: &Path) -> Result<Self, PkiError> {
+    pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
         let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
         let authority_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
         let key_pem = read_text(directory.join(KEY_FILE))?;

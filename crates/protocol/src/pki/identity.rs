@@ -60,7 +60,7 @@ pub struct CertificateInfo {
     pub identity: Identity,
     /// BLAKE3 of the subject public key info. It stays the same across renewals.
     pub key_hash: [u8; 32],
-    /// The start of validity, which is [`CLOCK_SKEW_ALLOWANCE`] before the time of issue.
+    /// The start of validity, which is `CLOCK_SKEW_ALLOWANCE` before the time of issue.
     pub not_before: Timestamp,
     pub not_after: Timestamp,
     pub(super) hosts: Vec<String>,

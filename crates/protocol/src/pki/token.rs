@@ -22,7 +22,7 @@ pub struct EnrolmentToken {
 }
 
 impl EnrolmentToken {
-    pub fn issue(
+    pub fn issue_for_site(
         authority: &Authority,
         site: &str,
         replica_addresses: Vec<String>,
@@ -42,12 +42,12 @@ impl EnrolmentToken {
         CertificateInfo::from_pem(&self.certificate_pem)
     }
 
-    pub fn encode(&self) -> String {
+    pub fn encode_text(&self) -> String {
         TOKEN_PREFIX.to_owned() + &URL_SAFE_NO_PAD.encode(serde_json::to_vec(self).expect("strings serialize"))
     }
 
     /// Ignores white space, which mail programs insert into long lines.
-    pub fn decode(text: &str) -> Result<Self, PkiError> {
+    pub fn decode_text(text: &str) -> Result<Self, PkiError> {
         let text: String = text.split_whitespace().collect();
         let to_error = |cause: &str| PkiError::from_cause("enrolment token", cause);
         let payload =

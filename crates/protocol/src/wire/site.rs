@@ -67,7 +67,7 @@ impl SiteView {
     pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
         let restored_version = state.restore.as_ref().map(|_| state.latest_version);
         let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
-        format!("{:.16}", Hash::compute(format!("{fields:?}{site_status:?}").as_bytes()))
+        format!("{:.16}", Hash::digest_bytes(format!("{fields:?}{site_status:?}").as_bytes()))
     }
 }
 

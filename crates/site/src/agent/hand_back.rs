@@ -17,7 +17,7 @@ impl Agent<'_> {
         let mut manifests = Vec::new();
         read_history(&self.config.data_directory, self.client.get_credentials(), |record| {
             if let Record::Manifest(text) = record
-                && Some(Version::parse(text.as_bytes())?.manifest.version) > view.latest_version
+                && Some(Version::parse_manifest(text.as_bytes())?.manifest.version) > view.latest_version
             {
                 manifests.push(text);
             }

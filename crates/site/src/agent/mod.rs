@@ -31,9 +31,10 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let client = create_client(&config)?;
     let credentials = client.get_credentials();
-    let storage = Storage::open(&config.data_directory)?;
+    let storage = Storage::open_directory(&config.data_directory)?;
     let mut state = AgentState::default();
-    let history = HistoryWriter::open(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
+    let history =
+        HistoryWriter::open_file(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)? {
         state.fill_outbox(round);
     }
@@ -73,7 +74,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
 
 /// Returns a client with the site's credentials, proxy and addresses.
 pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
-    let credentials = Credentials::load(&config.credentials_directory)
+    let credentials = Credentials::load_directory(&config.credentials_directory)
         .context("the site has no usable credentials; run `pessimist enrol` with a token from the operator")?;
     let identity = credentials.get_identity();
     ensure!(identity.role == Role::Site, "credentials_directory holds the certificate of {identity}, not of a site");

@@ -12,7 +12,8 @@ use crate::storage::Slot;
 impl Agent<'_> {
     pub(super) async fn install_release(&mut self, release: Release, epoch: u64) -> anyhow::Result<()> {
         let manifests = self.client.list_manifests(PageQuery { from: Some(release.version), limit: Some(1) }).await?;
-        let version = Version::parse(manifests.first().context("the cluster returned no manifest")?.as_bytes())?;
+        let version =
+            Version::parse_manifest(manifests.first().context("the cluster returned no manifest")?.as_bytes())?;
         ensure!(version.hash == release.hash, "the manifest of version {} has another hash", release.version);
         let model = self.client.download_model(&version.manifest).await?;
         let onnx = GlobalModel::from_bytes(&model)?.get_policy().to_onnx();

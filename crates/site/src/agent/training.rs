@@ -66,7 +66,7 @@ impl Agent<'_> {
         self.storage.write_task(&spec.task_text)?;
         self.report.borrow_mut().timing = spec.timing;
         let (config, site, storage) = (self.config.clone(), self.site.clone(), self.storage.clone());
-        let result = run_in_background(move || Trainer::create(&config, site, storage, first_round, spec)).await;
+        let result = run_in_background(move || Trainer::new(&config, site, storage, first_round, spec)).await;
         let transition_count = result.as_ref().ok().map(|trainer| trainer.transition_count);
         self.report.borrow_mut().health.transition_count = transition_count;
         Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))

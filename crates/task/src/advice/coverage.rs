@@ -44,7 +44,7 @@ impl Coverage {
     }
 
     /// Returns the union, or `None` if there is nothing to merge.
-    pub fn merge<'a>(coverages: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+    pub fn compute_union<'a>(coverages: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
         let mut coverages = coverages.into_iter();
         let mut union = coverages.next()?.clone();
         for coverage in coverages {

@@ -25,11 +25,11 @@ pub(super) struct LiveAdvisor<'a> {
 }
 
 impl<'a> LiveAdvisor<'a> {
-    pub fn open(advisor: &'a Advisor, input: impl BufRead + 'a) -> Result<Self, ImportError> {
+    pub fn open_stream(advisor: &'a Advisor, input: impl BufRead + 'a) -> Result<Self, ImportError> {
         let is_required = advisor.settings.schema.mark_dependencies(|slot| advisor.is_needed(slot));
         Ok(Self {
             advisor,
-            reader: LiveReader::open(input, &advisor.settings, &is_required)?,
+            reader: LiveReader::open_stream(input, &advisor.settings, &is_required)?,
             histories: HashMap::new(),
             history_step_count: 1 + advisor.history_step_counts.iter().max().unwrap_or(&0),
         })

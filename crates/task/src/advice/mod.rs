@@ -100,7 +100,7 @@ impl<'a> Advisor<'a> {
 
     /// Returns the advice for each row of CSV or JSON Lines, without reading ahead. An unreadable row is declined.
     pub fn follow_stream<'b>(&'b self, input: impl BufRead + 'b) -> Result<impl Iterator<Item = Advice>, ImportError> {
-        live::LiveAdvisor::open(self, input)
+        live::LiveAdvisor::open_stream(self, input)
     }
 
     fn is_needed(&self, slot: Slot) -> bool {

@@ -33,7 +33,9 @@ impl Cells {
 
     pub fn is_number(&self, index: usize) -> bool {
         match self {
-            Self::Text(cells) => Readings::parse(get_cell(cells, index)).is_some_and(|number| number.suffix.is_empty()),
+            Self::Text(cells) => {
+                Readings::parse_cell(get_cell(cells, index)).is_some_and(|number| number.suffix.is_empty())
+            }
             Self::Numbers(numbers) => numbers.is_valid(index),
         }
     }
@@ -116,7 +118,7 @@ impl<'a> CellDecoder<'a> {
         if let Some(value) = parse_boolean(cell) {
             return Ok(value);
         }
-        if let Some(readings) = Readings::parse(cell) {
+        if let Some(readings) = Readings::parse_cell(cell) {
             self.check_unit(readings.suffix, line)?;
             if readings.suffix.is_empty() || is_expected_unit(readings.suffix, unit.as_deref()) {
                 let value = readings.select_value(cell, self.decimal_mark);

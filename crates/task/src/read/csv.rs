@@ -28,7 +28,7 @@ pub(crate) struct CsvSource {
 }
 
 impl CsvSource {
-    pub fn open(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
+    pub fn open_file(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
         let label = FileLabel { name: path.display().to_string(), position_noun: "line" };
         let mut text = open_text(file, settings);
         let (layout, delimiter, header_line) = find_header(&mut text, &label, settings)?;
@@ -148,7 +148,7 @@ pub(crate) fn find_header(
         for delimiter in DELIMITERS {
             let Some(record) = split_line(&bytes, delimiter) else { continue };
             let names: Vec<_> = record.iter().map(|name| trim_cell(name.trim_start_matches('#')).to_string()).collect();
-            let error = match Layout::find(&names, settings) {
+            let error = match Layout::from_header(&names, settings) {
                 Ok(layout) => return Ok((layout, delimiter, line)),
                 Err(error) => error,
             };

@@ -29,7 +29,7 @@ impl Dialect {
 
     /// Returns one dialect for each path.
     pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> Result<Vec<Self>, ImportError> {
-        let detect_dialect = |path: &PathBuf| Self::detect(Source::open(path, settings)?, settings);
+        let detect_dialect = |path: &PathBuf| Self::from_source(Source::open_file(path, settings)?, settings);
         let mut dialects = paths.iter().map(detect_dialect).collect::<Result<Vec<_>, _>>()?;
         // One day's export can be ambiguous by itself, so it follows the other files if they agree.
         let mut orders: Vec<_> = dialects.iter().filter_map(|dialect| dialect.date_order).collect();
@@ -40,7 +40,7 @@ impl Dialect {
         Ok(dialects)
     }
 
-    fn detect(source: Source, settings: &Settings) -> Result<Self, ImportError> {
+    fn from_source(source: Source, settings: &Settings) -> Result<Self, ImportError> {
         let Source { layout, label, batches, .. } = source;
         let mut dialect = Self::from_settings(settings);
         let value_columns = layout.list_value_columns();
@@ -80,7 +80,8 @@ fn find_decimal_mark(batch: &Batch, value_columns: &[usize]) -> Option<DecimalMa
     let (mut point_count, mut comma_count) = (0, 0);
     for &column in value_columns {
         let cells = list_text_cells(batch, column).filter(|cell| cell.contains(['.', ',']));
-        for mark in cells.filter_map(|cell| Readings::parse(cell)?.find_decimal_mark()).take(MAX_CELL_COUNT_PER_COLUMN)
+        for mark in
+            cells.filter_map(|cell| Readings::parse_cell(cell)?.find_decimal_mark()).take(MAX_CELL_COUNT_PER_COLUMN)
         {
             *if mark == DecimalMark::Point { &mut point_count } else { &mut comma_count } += 1;
         }

@@ -37,7 +37,7 @@ pub(crate) enum LayoutError {
 
 impl Layout {
     /// Needs the timestamp and at least one value, since another file may hold the other columns.
-    pub fn find(names: &[String], settings: &Settings) -> Result<Self, LayoutError> {
+    pub fn from_header(names: &[String], settings: &Settings) -> Result<Self, LayoutError> {
         let format = &settings.format;
         let tags: Vec<_> = settings.fields.iter().map(|field| field.tag.as_str()).collect();
         let columns: Vec<_> = names.iter().map(|name| ColumnName::new(name)).collect();

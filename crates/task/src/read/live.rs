@@ -39,7 +39,11 @@ pub(crate) struct LiveReader<'a> {
 }
 
 impl<'a> LiveReader<'a> {
-    pub fn open(input: impl Read + 'a, settings: &'a Settings, is_required: &[bool]) -> Result<Self, ImportError> {
+    pub fn open_stream(
+        input: impl Read + 'a,
+        settings: &'a Settings,
+        is_required: &[bool],
+    ) -> Result<Self, ImportError> {
         let label = FileLabel { name: "standard input".into(), position_noun: "line" };
         let mut text = Box::new(open_text(input, settings));
         if text.fill_buf().is_ok_and(|bytes| bytes.trim_ascii_start().starts_with(b"{")) {
@@ -82,7 +86,7 @@ impl<'a> LiveReader<'a> {
             object.insert(timestamp_tag.clone(), jiff::Timestamp::now().to_string().into());
         }
         let names: Vec<_> = object.keys().cloned().collect();
-        let layout = Layout::find(&names, self.settings)
+        let layout = Layout::from_header(&names, self.settings)
             .map_err(|error| explain_layout_error(error, &self.label.describe_line(self.line), &names))?;
         let cells = object.values().map(|value| match value {
             Value::Null => create_text(""),

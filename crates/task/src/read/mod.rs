@@ -106,7 +106,7 @@ pub(crate) fn read_files(paths: &[PathBuf], settings: &Settings, is_required: &[
     let mut rows = RawRows::new(settings);
     let mut last_file_columns = String::new();
     for (path, dialect) in paths.iter().zip(Dialect::detect_all(paths, settings)?) {
-        let Source { label, layout, header_line, batches } = Source::open(path, settings)?;
+        let Source { label, layout, header_line, batches } = Source::open_file(path, settings)?;
         let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
         let default_series = if settings.format.series_from_file_name { &file_stem } else { "" };
         let mut reader = FileReader::new(settings, dialect, label, layout, default_series, &mut rows);

@@ -27,7 +27,7 @@ pub(crate) struct Readings<'a> {
 
 impl<'a> Readings<'a> {
     /// Returns `None` for text that is not a number under either mark.
-    pub fn parse(cell: &'a str) -> Option<Self> {
+    pub fn parse_cell(cell: &'a str) -> Option<Self> {
         let parts = NUMBER.captures(cell)?;
         let sign = match (&parts["sign"], &parts["trailing_sign"]) {
             ("" | "+", "") => "",

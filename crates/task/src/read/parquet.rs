@@ -22,13 +22,13 @@ pub(crate) struct ParquetSource {
 }
 
 impl ParquetSource {
-    pub fn open(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
+    pub fn open_file(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
         let builder = call_decoder(path, || ParquetRecordBatchReaderBuilder::try_new(file))?;
         let label = FileLabel { name: path.display().to_string(), position_noun: "row" };
         label.check_row_count(builder.metadata().file_metadata().num_rows().unsigned_abs())?;
         let names: Vec<_> = builder.schema().fields().iter().map(|field| field.name().trim().to_string()).collect();
         let layout =
-            Layout::find(&names, settings).map_err(|error| explain_layout_error(error, &label.name, &names))?;
+            Layout::from_header(&names, settings).map_err(|error| explain_layout_error(error, &label.name, &names))?;
         let used_columns = layout.list_used_columns();
         let projection = ProjectionMask::roots(builder.parquet_schema(), used_columns.clone());
         let reader =

@@ -105,18 +105,18 @@ pub(crate) struct Source {
 
 impl Source {
     /// Tells the format by the file's content, since historians give text exports any extension.
-    pub fn open(path: &Path, settings: &Settings) -> Result<Self, ImportError> {
+    pub fn open_file(path: &Path, settings: &Settings) -> Result<Self, ImportError> {
         let create_error = |cause: &dyn std::fmt::Display| ImportError::from_unreadable_file(path, cause);
         let mut file = File::open(path).map_err(|cause| create_error(&cause))?;
         let mut magic = Vec::new();
         (&file).take(4).read_to_end(&mut magic).and_then(|_| file.rewind()).map_err(|cause| create_error(&cause))?;
         match magic[..] {
             [] => Err(create_error(&"the file is empty")),
-            [b'P', b'A', b'R', b'1'] => ParquetSource::open(file, path, settings),
+            [b'P', b'A', b'R', b'1'] => ParquetSource::open_file(file, path, settings),
             [b'P', b'K', 3, 4] | [0xd0, 0xcf, 0x11, 0xe0] | [0x1f, 0x8b, ..] => {
                 Err(create_error(&"it is a spreadsheet or an archive; save it as CSV or Parquet"))
             }
-            _ => CsvSource::open(file, path, settings),
+            _ => CsvSource::open_file(file, path, settings),
         }
     }
 }

@@ -14,7 +14,7 @@ fn select_actions<const OBSERVATION_COUNT: usize>(observations: &[f32]) -> Vec<f
 
 /// The fleet has seen outdoor temperatures from -10 to 10, and anything else from 0 to 2000.
 fn create_advisor(task: &str, format: &str, limits: &str) -> Advisor<'static> {
-    let task = Task::parse(task).unwrap();
+    let task = Task::parse_toml(task).unwrap();
     let count = task.observations.len();
     let coverage = Coverage::from_values(&[&[-10.0, 0.0, 0.0][..count], &[10.0, 2000.0, 2000.0][..count]].concat());
     let (format, limits) = (toml::from_str(format).unwrap(), toml::from_str(limits).unwrap());
@@ -138,7 +138,7 @@ fn coverage_ignores_spikes_and_copies_no_logged_value() {
         Coverage::from_log(&builder.build_log())
     };
     assert_eq!(summarize_site(0.0).to_values(), [-0.125, 511.875, 10.125, 512.125]);
-    let fleet = Coverage::merge(&[summarize_site(0.0), summarize_site(-8.0)]).unwrap();
+    let fleet = Coverage::compute_union(&[summarize_site(0.0), summarize_site(-8.0)]).unwrap();
     let fleet = Coverage::from_json(&fleet.to_json(), 2).unwrap();
     let find_index = |observation: [f32; 2]| fleet.find_unseen_value(&observation).map(|(index, ..)| index);
     assert_eq!(

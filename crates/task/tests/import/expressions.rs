@@ -85,7 +85,7 @@ fn invalid_expressions_are_refused() {
     ];
     let malformed = ["", "(load", "load +", "load load", "2 load", "max(1, 2, 3)", "max(load)", "load $ 2", "1,5"];
     for (expression, expected) in cases.into_iter().chain(malformed.map(|expression| (expression, "not a valid"))) {
-        let message = Task::parse(&add_observation(expression)).expect_err(expression).to_string();
+        let message = Task::parse_toml(&add_observation(expression)).expect_err(expression).to_string();
         assert!(message.contains("\"derived\"") && message.contains(expected), "{message}");
     }
 }

@@ -24,7 +24,7 @@ pub const ROWS: [[f32; 4]; 4] =
     [[-1.5, 1200.5, 80.0, -0.25], [-2.5, 1300.25, 81.5, -0.5], [0.75, 900.0, 79.0, -1.0], [3.0, 850.5, 78.5, -2.0]];
 
 pub fn parse_task() -> Task {
-    Task::parse(TASK).unwrap()
+    Task::parse_toml(TASK).unwrap()
 }
 
 /// Returns [`ROWS`] as one series without a name.
@@ -49,7 +49,7 @@ pub fn import_files(
 ) -> Result<(Log, ImportReport), ImportError> {
     let format: LogFormat = toml::from_str(format).unwrap();
     let (directory, _) = write_files(contents);
-    import_log(&Task::parse(task).unwrap(), &[directory.path()], &format)
+    import_log(&Task::parse_toml(task).unwrap(), &[directory.path()], &format)
 }
 
 pub fn import_file(content: impl AsRef<[u8]>, format: &str) -> Result<(Log, ImportReport), ImportError> {

@@ -6,7 +6,7 @@ use crate::expressions::add_observation;
 use crate::support::*;
 
 fn compute_hash(text: &str) -> String {
-    Task::parse(text).unwrap().compute_hash()
+    Task::parse_toml(text).unwrap().compute_hash()
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn files_saved_on_windows_are_read() {
     let text = format!("\u{feff}{}", TASK.replace('\n', "\r\n"));
     let (_directory, paths) =
         write_files(&[text.clone().into_bytes(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()]);
-    paths.iter().for_each(|path| assert_eq!(Task::load(path).unwrap(), parse_task()));
+    paths.iter().for_each(|path| assert_eq!(Task::load_file(path).unwrap(), parse_task()));
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn invalid_tasks_are_refused() {
         ("name = \"test\"", "name = 'x'\nreference = { command = ['x'], builtin = 'y' }", "not both"),
     ];
     for (old, new, expected) in cases {
-        let message = Task::parse(&TASK.replace(old, new)).unwrap_err().to_string();
+        let message = Task::parse_toml(&TASK.replace(old, new)).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
 }
@@ -72,7 +72,7 @@ fn invalid_tasks_are_refused() {
 fn oversized_and_binary_task_files_are_refused() {
     let (_directory, paths) = write_files(&[format!("{TASK}{}", "\n".repeat(1 << 20)).into_bytes(), vec![0x80; 8]]);
     for (path, expected) in paths.iter().zip(["larger than 1 MiB", "not UTF-8"]) {
-        let message = format!("{:?}", Task::load(path).unwrap_err());
+        let message = format!("{:?}", Task::load_file(path).unwrap_err());
         assert!(message.contains(expected), "{message}");
     }
 }
