@@ -117,9 +117,11 @@ impl Consensus {
         let prepare_voters = || self.hook.prepare_voters(self.clone(), members.clone());
         prepare_voters().await.map_err(Error::Unavailable)?;
         self.change_membership(MembershipChange::Remove { name: name.into() }, applied_index).await?;
-        // Uploads that were committed in between can name the node as a holder. If this fails, as it does on the
-        // removed node itself, the leader's periodic repair copies them.
-        if let Err(cause) = prepare_voters().await {
+        // Uploads that were committed in between can name the node as a holder. If this fails, the leader's periodic
+        // repair copies them. The removed node receives no more entries, so its own read barrier could only time out.
+        if name != self.node.config.node.name
+            && let Err(cause) = prepare_voters().await
+        {
             tracing::warn!(name, cause, "cannot confirm the copies after a removal");
         }
         Ok(())

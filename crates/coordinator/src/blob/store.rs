@@ -37,6 +37,8 @@ pub(super) struct StoreState {
     pub sync_slots: Semaphore,
     /// Held from the creation of a round's directory until that creation is durable.
     directory_lock: Mutex<()>,
+    /// Files that may be renamed but not durable yet. A failed installation stays counted.
+    unsynced_file_count: AtomicUsize,
     /// Version blobs that the sweep may delete. Counting a file as a copy removes it from the set.
     pub marked_hashes: Mutex<HashSet<Hash>>,
     corrupt_count: AtomicU64,
@@ -56,6 +58,7 @@ impl BlobStore {
             write_slots: Semaphore::new(MAX_WRITER_COUNT),
             sync_slots: Semaphore::new(MAX_WRITER_COUNT),
             directory_lock: Mutex::default(),
+            unsynced_file_count: AtomicUsize::new(0),
             marked_hashes: Mutex::default(),
             corrupt_count: AtomicU64::new(0),
         };
@@ -65,7 +68,8 @@ impl BlobStore {
         for entry in fs::read_dir(&state.staging_directory)? {
             fs::remove_file(entry?.path())?;
         }
-        // A killed process may have created directories without making them durable.
+        // A killed process may have created directories and renamed files without making them durable.
+        sync_directory(&state.versions_directory)?;
         for directory in state.uploads_directory.ancestors().take(4).filter(|path| path.is_dir()) {
             sync_directory(directory)?;
         }
@@ -128,12 +132,15 @@ impl BlobStore {
                 sync_directory(&self.0.uploads_directory)?;
             }
         }
+        self.0.unsynced_file_count.fetch_add(1, Ordering::SeqCst);
         {
             let mut marked_hashes = self.0.marked_hashes.lock();
             marked_hashes.remove(&key.hash);
             file.persist(self.get_path(key)).map_err(io::Error::from)?;
         }
-        Ok(sync_directory(&directory)?)
+        sync_directory(&directory)?;
+        self.0.unsynced_file_count.fetch_sub(1, Ordering::SeqCst);
+        Ok(())
     }
 
     /// Tells whether a file for `key` exists, without reading it.
@@ -167,8 +174,12 @@ impl BlobStore {
         run_blocking(move || {
             store.0.marked_hashes.lock().remove(&key.hash);
             store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
-            // The writer of the file may not have reached this step yet, or may have been killed before it.
-            Ok(sync_directory(&store.get_directory(key))?)
+            // The file's writer may not have reached this step yet, or may have been killed before it. `open` covers the
+            // latter for versions, since a scrub would otherwise flush the disk once for each.
+            if key.round.is_some() || store.0.unsynced_file_count.load(Ordering::SeqCst) > 0 {
+                sync_directory(&store.get_directory(key))?;
+            }
+            Ok(())
         })
         .await
     }
