@@ -136,11 +136,11 @@ pub(crate) fn find_header(
     let create_error = |cause: &dyn std::fmt::Display| {
         ImportError::new(ImportErrorKind::UnreadableFile, format!("cannot read {}: {cause}", label.name))
     };
-    let mut best_candidate = None;
+    let (mut best_candidate, mut has_ended) = (None, false);
     let mut text = text.take(MAX_RECORD_BYTES);
     for line in 1..=MAX_HEADER_LINE {
         let mut bytes = Vec::new();
-        text.read_until(b'\n', &mut bytes).map_err(|cause| create_error(&cause))?;
+        has_ended = text.read_until(b'\n', &mut bytes).map_err(|cause| create_error(&cause))? == 0;
         if text.limit() == 0 {
             best_candidate.get_or_insert(((0, 0), create_error(&"its first line is longer than 1 MiB")));
             break;
@@ -161,7 +161,17 @@ pub(crate) fn find_header(
             }
         }
     }
-    Err(best_candidate.map_or_else(|| create_error(&"it is empty"), |(_, error)| error))
+    let has_reached_line_limit = !has_ended && text.limit() > 0;
+    Err(match best_candidate {
+        Some(((0, _), error)) if has_reached_line_limit => {
+            ImportError::new(error.kind, format!("{error}. None of the first {MAX_HEADER_LINE} lines is a header"))
+        }
+        Some((_, error)) => error,
+        None if has_reached_line_limit => {
+            create_error(&format!("none of the first {MAX_HEADER_LINE} lines is a header"))
+        }
+        None => create_error(&"it is empty"),
+    })
 }
 
 /// Turns CRLF and CR into LF, because the CSV parser counts only LF as a line.

@@ -85,6 +85,15 @@ fn rows_that_are_not_data() {
 }
 
 #[test]
+fn header_after_the_line_limit_is_refused_with_the_limit() {
+    for preamble_line in ["title\n", "\n"] {
+        assert_clean(preamble_line.repeat(99) + CLEAN_CSV, "");
+        assert_refused(preamble_line.repeat(100) + CLEAN_CSV, "", &["first 100 lines"]);
+    }
+    assert!(!import_file("title\n", "").unwrap_err().to_string().contains("first 100 lines"));
+}
+
+#[test]
 fn malformed_rows_are_refused_with_their_line() {
     for line_end in ["\n", "\r\n", "\r"] {
         let text = format!("title\n\n{}", CLEAN_CSV.replace("-0.5\n", "-0.5\n\n\n").replace("0.75", "0,75"));
