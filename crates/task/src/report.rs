@@ -62,11 +62,13 @@ pub enum WarningKind {
     SkippedRow,
     StatusText,
     OutOfRange,
+    UnknownUnit,
     DaylightSaving,
     NoTimeZone,
     Resampled,
     FrozenSensor,
     OutageZeros,
+    RewardSpike,
     ConstantSetpoint,
 }
 

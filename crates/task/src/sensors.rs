@@ -13,6 +13,8 @@ use crate::{ColumnReport, ImportReport, WarningKind};
 const FROZEN_ROW_COUNT: usize = 72;
 /// A drop to zero is suspect when it is this many times the column's mean change per step.
 const OUTAGE_JUMP_FACTOR: f64 = 10.0;
+/// The reward has no range, so a change of this many times its mean change per step is the only sign of a meter reset.
+const REWARD_SPIKE_FACTOR: f64 = 200.0;
 /// A setpoint that changes on fewer of the steps says little about other settings.
 const RARE_CHANGE_SHARE: f64 = 0.001;
 /// All fields of this many rows stay in the cache while they are scanned one field at a time.
@@ -39,6 +41,8 @@ struct Statistics {
     /// Changes between values other than zero, and the sum of their sizes.
     smooth_change_count: usize,
     smooth_change_sum: f64,
+    /// The row and the size of the largest of them.
+    largest_change: (usize, f64),
     current_run: Run,
     /// The longest run that is not at zero or a bound, where a process can rest.
     longest_run: Run,
@@ -76,6 +80,9 @@ pub(crate) fn inspect_columns(rows: &mut AlignedRows, settings: &Settings) {
             max: if_usable(statistics.max),
             ..statistics.counts
         });
+        if field.slot == Slot::Reward {
+            statistics.check_reward(field, describe_row, report);
+        }
         match field.slot {
             Slot::Action(_) => statistics.check_setpoint(field, report),
             Slot::Terminal => {}
@@ -113,8 +120,12 @@ impl Statistics {
             if row_count > 0 && value == 0.0 {
                 self.zero_drops.push((row as u32, previous.abs() as f32));
             } else if row_count > 0 && previous != 0.0 {
+                let size = (value - previous).abs();
                 self.smooth_change_count += 1;
-                self.smooth_change_sum += (value - previous).abs();
+                self.smooth_change_sum += size;
+                if size > self.largest_change.1 {
+                    self.largest_change = (row, size);
+                }
             }
         }
     }
@@ -143,6 +154,24 @@ impl Statistics {
         }
     }
 
+    fn compute_mean_change(&self) -> f64 {
+        self.smooth_change_sum / self.smooth_change_count as f64
+    }
+
+    fn check_reward(&self, field: &Field, describe_row: impl Fn(usize) -> String, report: &mut ImportReport) {
+        let (row, size) = self.largest_change;
+        if size > REWARD_SPIKE_FACTOR * self.compute_mean_change() {
+            report.add_warning(WarningKind::RewardSpike, Some(&field.name), || {
+                format!(
+                    "{} jumps by {} at {}; if a meter was reset or misread there, leave out that row",
+                    field.name,
+                    size as f32,
+                    describe_row(row)
+                )
+            });
+        }
+    }
+
     fn check_sensor(&self, field: &Field, describe_row: impl Fn(usize) -> String, report: &mut ImportReport) {
         let name = &field.name;
         // A flag or a tariff rests most of the time. A measurement, even a coarse one, changes often.
@@ -158,7 +187,7 @@ impl Statistics {
             });
         }
 
-        let threshold = OUTAGE_JUMP_FACTOR * self.smooth_change_sum / self.smooth_change_count as f64;
+        let threshold = OUTAGE_JUMP_FACTOR * self.compute_mean_change();
         let mut jumps = self.zero_drops.iter().filter(|&&(_, size)| f64::from(size) > threshold);
         if let Some(&(row, size)) = jumps.next().filter(|_| is_measurement) {
             report.add_warning(WarningKind::OutageZeros, Some(name), || {

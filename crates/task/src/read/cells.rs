@@ -143,6 +143,26 @@ impl<'a> CellDecoder<'a> {
         }
     }
 
+    /// Text in brackets that is no known unit may be a remark, so it is only a warning.
+    pub fn check_header_unit(&self, header: &str, line: u64, report: &mut ImportReport) -> Result<(), ImportError> {
+        let Some((_, symbol)) = split_unit(header) else { return Ok(()) };
+        self.check_unit(header, line)?;
+        if let Some(expected) = &self.field_settings.unit
+            && !symbol.eq_ignore_ascii_case(expected)
+            && !is_expected_unit(symbol, Some(expected))
+        {
+            let (name, location) = (&self.field.name, self.label.describe_line(line));
+            report.add_warning(WarningKind::UnknownUnit, Some(name), || {
+                format!(
+                    "{location}: the column {} is read as {expected}; if it has another unit, set \
+                     format.columns.{name}.scale",
+                    quote_cell(header)
+                )
+            });
+        }
+        Ok(())
+    }
+
     fn create_error(&self, line: u64, cause: &str) -> ImportError {
         self.label.create_error(line, format!("{} {cause}", self.field.name)).with_task_column(&self.field.name)
     }

@@ -16,7 +16,7 @@ use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
 use crate::settings::Settings;
 use crate::table::INVALID;
-use crate::{ImportError, WarningKind};
+use crate::{ImportError, ImportReport, WarningKind};
 
 /// A batch row that holds data.
 struct Record {
@@ -75,12 +75,10 @@ impl<'a> FileReader<'a> {
         }
     }
 
-    pub fn check_header_units(&self, header_line: u64) -> Result<(), ImportError> {
+    pub fn check_header_units(&self, header_line: u64, report: &mut ImportReport) -> Result<(), ImportError> {
         let ValueColumns::Wide(columns) = &self.layout.values else { return Ok(()) };
-        let mut labelled_columns =
-            columns.iter().filter(|&&(_, column)| self.layout.names[column].ends_with([']', ')']));
-        labelled_columns.try_for_each(|&(field_index, column)| {
-            self.create_decoder(field_index).check_unit(&self.layout.names[column], header_line)
+        columns.iter().try_for_each(|&(field_index, column)| {
+            self.create_decoder(field_index).check_header_unit(&self.layout.names[column], header_line, report)
         })
     }
 

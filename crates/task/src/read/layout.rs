@@ -31,6 +31,8 @@ pub(crate) enum LayoutError {
     NotHeader {
         match_count: usize,
         missing_tag: String,
+        /// The key under `[format]` that names the missing column.
+        setting: String,
     },
     Ambiguous(String),
 }
@@ -47,29 +49,35 @@ impl Layout {
             wide_columns.extend(find_tag(tags[index])?.map(|column| (index, column)));
         }
         let match_count = wide_columns.len() + usize::from(find_tag(&settings.timestamp_tag)?.is_some());
-        let create_error = |tag: &str| LayoutError::NotHeader { match_count, missing_tag: tag.into() };
-        let require_tag = |tag: &str| find_tag(tag)?.ok_or_else(|| create_error(tag));
+        let create_error = |tag: &str, setting: &str| LayoutError::NotHeader {
+            match_count,
+            missing_tag: tag.into(),
+            setting: setting.into(),
+        };
+        let require_tag = |tag: &str, setting: &str| find_tag(tag)?.ok_or_else(|| create_error(tag, setting));
 
-        let timestamp = require_tag(&settings.timestamp_tag)?;
+        let timestamp = require_tag(&settings.timestamp_tag, &format!("columns.{}", settings.task.columns.timestamp))?;
         let [tag_name, value_name] = [(&format.tag_column, "tag"), (&format.value_column, "value")]
             .map(|(name, default_name)| name.as_deref().unwrap_or(default_name));
         let values = match (find_tag(tag_name)?, find_tag(value_name)?) {
             _ if !wide_columns.is_empty() => ValueColumns::Wide(wide_columns),
             (Some(tag), Some(value)) => ValueColumns::Long { tag, value },
-            (Some(_), None) => return Err(create_error(value_name)),
-            (None, value) if value.is_some() || format.tag_column.is_some() => return Err(create_error(tag_name)),
+            (Some(_), None) => return Err(create_error(value_name, "value_column")),
+            (None, value) if value.is_some() || format.tag_column.is_some() => {
+                return Err(create_error(tag_name, "tag_column"));
+            }
             _ => {
-                return Err(create_error(
-                    settings.schema.get_logged_fields().next().map_or("", |(index, _)| tags[index]),
-                ));
+                let first_field = settings.schema.get_logged_fields().next();
+                let (tag, name) = first_field.map_or(("", ""), |(index, field)| (tags[index], &field.name));
+                return Err(create_error(tag, &format!("columns.{name}")));
             }
         };
         Ok(Self {
             names: names.to_vec(),
             timestamp,
-            date: format.date_column.as_deref().map(require_tag).transpose()?,
+            date: format.date_column.as_deref().map(|tag| require_tag(tag, "date_column")).transpose()?,
             series: settings.series_tag.as_deref().map(find_tag).transpose()?.flatten(),
-            quality: format.quality_column.as_deref().map(require_tag).transpose()?,
+            quality: format.quality_column.as_deref().map(|tag| require_tag(tag, "quality_column")).transpose()?,
             values,
         })
     }

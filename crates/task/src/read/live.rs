@@ -64,7 +64,7 @@ impl<'a> LiveReader<'a> {
         }
         let (mut rows, dialect) = (RawRows::new(self.settings), Dialect::from_settings(self.settings));
         let reader = FileReader::new(self.settings, dialect, self.label.clone(), layout, "", &mut rows);
-        reader.check_header_units(self.line)?;
+        reader.check_header_units(self.line, &mut rows.report)?;
         Ok((reader, rows))
     }
 

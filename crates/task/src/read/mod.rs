@@ -110,7 +110,7 @@ pub(crate) fn read_files(paths: &[PathBuf], settings: &Settings, is_required: &[
         let file_stem = path.file_stem().unwrap_or_default().to_string_lossy();
         let default_series = if settings.format.series_from_file_name { &file_stem } else { "" };
         let mut reader = FileReader::new(settings, dialect, label, layout, default_series, &mut rows);
-        reader.check_header_units(header_line)?;
+        reader.check_header_units(header_line, &mut rows.report)?;
         for batch in batches {
             reader.read_batch(&batch?, &mut rows)?;
         }

@@ -127,11 +127,11 @@ pub(crate) fn explain_layout_error(error: LayoutError, location: &str, names: &[
         LayoutError::Ambiguous(cause) => {
             ImportError::new(ImportErrorKind::InvalidValue, format!("{location}: {cause}"))
         }
-        LayoutError::NotHeader { missing_tag, .. } => ImportError::new(
+        LayoutError::NotHeader { missing_tag, setting, .. } => ImportError::new(
             ImportErrorKind::MissingColumn,
             format!(
-                "{location}: the column {missing_tag:?} is missing; if it has another name, give that under \
-                 [format.columns]. The columns are {}",
+                "{location}: the column {missing_tag:?} is missing; if it has another name, give that as \
+                 format.{setting}. The columns are {}",
                 describe_names(names)
             ),
         ),

@@ -107,3 +107,19 @@ fn suspect_signals_get_a_warning() {
     assert!(find_warning(&scripted, WarningKind::ConstantSetpoint).unwrap().contains("setpoint never varies"));
     assert!([frozen, dead, outages, scripted].iter().all(|report| report.warnings.len() == 1));
 }
+
+#[test]
+fn a_meter_reset_in_the_reward_gets_a_warning() {
+    let task = format!("{TASK}reward.expression = 'load - next(load)'");
+    let import_meter = |reset_step: usize| {
+        let lines = (0..2000).map(|step| {
+            let reading = if step < reset_step { 4000.0 } else { 0.0 } + 0.1 * step as f64 + 0.01 * (step % 2) as f64;
+            format!("{},1,{reading},80,0\n", 300 * step)
+        });
+        import_files(&task, &[format!("{HEADER}\n{}", lines.collect::<String>())], "").unwrap().1
+    };
+    assert_eq!(find_warning(&import_meter(2000), WarningKind::RewardSpike), None);
+    let report = import_meter(1000);
+    let message = find_warning(&report, WarningKind::RewardSpike).unwrap();
+    assert!(message.starts_with("reward jumps by 4000") && message.contains("1970-01-04T11:"), "{message}");
+}

@@ -6,6 +6,7 @@ use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, 
 use arrow_schema::{DataType, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use pessimist_task::{LogBuilder, LogFormat, import_log, write_csv, write_parquet};
 
@@ -13,13 +14,16 @@ use crate::support::*;
 
 /// Returns the clean log as Parquet, with `replacements` added or put in place of the columns of the same name.
 fn encode_parquet(replacements: &[(&str, ArrayRef)], compression: Compression) -> Vec<u8> {
+    encode_with_properties(replacements, WriterProperties::builder().set_compression(compression).build())
+}
+
+fn encode_with_properties(replacements: &[(&str, ArrayRef)], properties: WriterProperties) -> Vec<u8> {
     let mut columns: Vec<(&str, ArrayRef)> = vec![("timestamp", Arc::new(create_seconds(1)))];
     for (index, name) in ["outdoor_temperature", "load", "setpoint", "reward"].into_iter().enumerate() {
         columns.push((name, create_values(index)));
     }
     columns.retain(|(name, _)| replacements.iter().all(|(replaced_name, _)| name != replaced_name));
     let batch = RecordBatch::try_from_iter([&columns, replacements].concat()).unwrap();
-    let properties = WriterProperties::builder().set_compression(compression).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
     writer.write(&batch).unwrap();
     writer.into_inner().unwrap()
@@ -96,6 +100,22 @@ fn every_timestamp_encoding_is_read() {
     for data_type in [DataType::Utf8, DataType::LargeUtf8, DataType::Utf8View] {
         assert_clean(encode_column("timestamp", arrow_cast::cast(&seconds, &data_type).unwrap()), "");
     }
+}
+
+#[test]
+fn spark_timestamps_without_a_zone_are_utc() {
+    let nanosecond_type = DataType::Timestamp(TimeUnit::Nanosecond, None);
+    let timestamps = arrow_cast::cast(&create_seconds(1_000_000_000), &nanosecond_type).unwrap();
+    let metadata = vec![KeyValue::new("org.apache.spark.version".into(), "3.5.1".to_string())];
+    let properties = WriterProperties::builder().set_key_value_metadata(Some(metadata)).build();
+    assert_clean(encode_with_properties(&[("timestamp", timestamps)], properties), "time_zone = 'Asia/Tokyo'");
+}
+
+#[test]
+fn a_null_timestamp_in_a_named_zone_skips_its_row() {
+    let seconds = TimestampSecondArray::from(vec![Some(0), Some(300), Some(600), None]);
+    let (_, report) = import_file(encode_column("timestamp", Arc::new(seconds.with_timezone("UTC"))), "").unwrap();
+    assert_eq!((report.transition_count, report.skipped_rows.not_data), (2, 1));
 }
 
 #[test]

@@ -127,6 +127,22 @@ fn undeclared_units_are_refused() {
     assert_refused(CLEAN_CSV.replace(",900,", ",0.9 MW,"), "", &expected_parts);
 }
 
+#[test]
+fn an_unknown_unit_in_a_header_gets_a_warning() {
+    let report = assert_clean(CLEAN_CSV.replace("load", "load (hp)"), "");
+    let message = find_warning(&report, WarningKind::UnknownUnit).unwrap();
+    assert!(message.contains("\"load (hp)\" is read as kW") && message.ends_with("format.columns.load.scale"));
+    let report = assert_clean(CLEAN_CSV.replace("load", "load [KW]").replace("setpoint", "setpoint [°C]"), "");
+    assert_eq!(find_warning(&report, WarningKind::UnknownUnit), None);
+}
+
+#[test]
+fn a_missing_column_names_its_setting() {
+    assert_refused(CLEAN_CSV.replace("timestamp", "time"), "", &["format.columns.timestamp."]);
+    assert_refused(CLEAN_CSV, "date_column = 'day'", &["format.date_column."]);
+    assert_refused(format!("name;timestamp;value\n{}", list_long_lines().join("\n")), "", &["format.tag_column."]);
+}
+
 /// Returns the clean log as `(tag, time, value)` lines, ordered by time.
 fn list_long_lines() -> Vec<String> {
     let lines = CLEAN_CSV.lines().skip(1).flat_map(|line| {
