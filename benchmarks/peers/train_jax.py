@@ -41,7 +41,7 @@ def create_network(seed: int, widths: list[int]) -> Network:
     return Network(layers, layers, zeros, zeros, jnp.zeros(()))
 
 
-def predict(layers: Layers, values: jax.Array) -> jax.Array:
+def predict_output(layers: Layers, values: jax.Array) -> jax.Array:
     for index, (weights, biases) in enumerate(layers):
         values = (jax.nn.relu(values) if index else values) @ weights + biases
     return values
@@ -75,18 +75,18 @@ def update_critics(state: State, log: jax.Array, key: jax.Array) -> tuple[State,
     rows, next_observations = log[indices], log[indices + 1, :OBSERVATION_COUNT]
     inputs, rewards = rows[:, :INPUT_WIDTH], rows[:, INPUT_WIDTH:]
     noise = jnp.clip(0.2 * jax.random.normal(noise_key, (BATCH_SIZE, ACTION_COUNT)), -0.5, 0.5)
-    next_actions = jnp.clip(jnp.tanh(predict(actor.target, next_observations)) + noise, -1, 1)
+    next_actions = jnp.clip(jnp.tanh(predict_output(actor.target, next_observations)) + noise, -1, 1)
     next_inputs = jnp.hstack([next_observations, next_actions])
-    targets = rewards + 0.99 * jnp.minimum(*(predict(critic.target, next_inputs) for critic in critics))
-    differentiate = jax.value_and_grad(lambda layers: jnp.mean((predict(layers, inputs) - targets) ** 2))
+    targets = rewards + 0.99 * jnp.minimum(*(predict_output(critic.target, next_inputs) for critic in critics))
+    differentiate = jax.value_and_grad(lambda layers: jnp.mean((predict_output(layers, inputs) - targets) ** 2))
     losses, gradients = zip(*(differentiate(critic.online) for critic in critics), strict=True)
     return (actor, list(map(apply_gradient, critics, gradients))), inputs, losses[0] + losses[1]
 
 
 def compute_actor_loss(actor: Layers, critic: Layers, inputs: jax.Array) -> jax.Array:
     observations = inputs[:, :OBSERVATION_COUNT]
-    actions = jnp.tanh(predict(actor, observations))
-    values = predict(critic, jnp.hstack([observations, actions]))
+    actions = jnp.tanh(predict_output(actor, observations))
+    values = predict_output(critic, jnp.hstack([observations, actions]))
     value_term = 2.5 * values.sum() / jax.lax.stop_gradient(jnp.abs(values).sum())
     return jnp.mean((actions - inputs[:, OBSERVATION_COUNT:]) ** 2) - value_term
 

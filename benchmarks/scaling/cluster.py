@@ -80,12 +80,12 @@ class Cluster:
             time.sleep(0.05)
         return round_record
 
-    def send_request(self, role: str, method: str, path: str, body: object = None) -> Reply:
+    def send_request(self, role: str, method: str, path: str, body: object = None, port: int = FIRST_PORT) -> Reply:
         """`body` is bytes or a JSON value. The time excludes the TLS handshake."""
         credentials = self.runner.directory / "cluster" / role
         context = ssl.create_default_context(cafile=credentials / "ca.pem")
         context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
-        connection = http.client.HTTPSConnection("127.0.0.1", FIRST_PORT, context=context)
+        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
         connection.connect()
         encoded = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         started_at = time.monotonic()

@@ -1,6 +1,6 @@
 """Gives each stated limit an input beyond it under a memory cap, and prints how long the refusal took.
 
-It fails unless every input is refused with a message that names the limit.
+It fails unless every input is refused with a message that names the limit, or is clamped to the limit.
 """
 
 import argparse
@@ -36,6 +36,7 @@ def write_oversized_files(directory: Path) -> None:
         with (directory / name).open("wb") as file:
             file.write(prefix)
             file.truncate(10 * MEMORY_CAP_BYTES)
+    (directory / "title.csv").write_bytes(b"title\n" * 100 + header)
     task = (directory / "task/task.toml").read_text()
     for name, expression in ("lag.toml", "lag(load, 10081)"), ("expression.toml", "load" + " + 1" * 1000):
         (directory / name).write_text(f'{task}\n[reward]\nexpression = "{expression}"\n')
@@ -47,6 +48,7 @@ def check_commands(runner: Runner) -> Results:
     for command, expected in [
         ("check-log task/task.toml columns.csv", "longer than 1 MiB"),
         ("check-log task/task.toml row.csv", "longer than 1 MiB"),
+        ("check-log task/task.toml title.csv", "first 100 lines"),
         ("check-log task/task.toml rows.parquet", "over 2000000000 rows"),
         ("check-log task/task.toml compressed.parquet", "the memory is full"),
         ("check-log task/task.toml task/sites --config hold.toml", "100000 steps"),
@@ -90,6 +92,16 @@ def check_endpoints(cluster: Cluster) -> Results:
         yield label, expected, reply.seconds, reply.body.decode()
 
 
+def check_clamped_parameters(cluster: Cluster) -> Results:
+    sites = {"sites": [f"site-{index}" for index in range(10_000)]}
+    assert cluster.send_request("operator", "POST", "/v1/sites", sites).status in (200, 204)
+    reply = cluster.send_request("operator", "GET", f"/v1/sites?limit={10**12}")
+    yield "a page of 10^12 items", "returns 1000 items", reply.seconds, f"returns {len(reply.parse_json())} items"
+    reply = cluster.send_request("operator", "GET", f"/v1/status?after_index={10**12}&wait_ms={10**12}")
+    assert reply.status == 200, reply.body
+    yield "a long poll of 10^12 ms", "returns after 30 s", reply.seconds, f"returns after {int(reply.seconds)} s"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
@@ -99,7 +111,8 @@ def main() -> None:
         results = list(check_commands(runner))
         with cluster.run_replicas():
             results += check_endpoints(cluster)
-    print("| Input | Refusal | Milliseconds |\n|---|---|---:|")
+            results += check_clamped_parameters(cluster)
+    print("| Input | Outcome | Milliseconds |\n|---|---|---:|")
     for label, expected, seconds, message in results:
         outcome = expected if expected in message else f"UNEXPECTED: {message[:200]!r}"
         print(f"| `{label}` | {outcome} | {1000 * seconds:,.0f} |")

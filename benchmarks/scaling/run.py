@@ -3,7 +3,7 @@
     cargo build --release --bin pessimist --example load
     python3 benchmarks/scaling/run.py
 
-Each figure is one run. `demo` and `site` are not listed, since `local` runs both.
+Each figure is one run. `site` is timed within `local`, and `demo` is `generate` and `local` at a fixed size.
 """
 
 import argparse
@@ -186,6 +186,17 @@ def time_operator_commands(cluster: Cluster) -> Timings:
     yield from time_commands(runner, f"nodes add | {node}", "nodes remove | d")
 
 
+def time_own_removal(cluster: Cluster) -> Timings:
+    """A client may send a removal to the node that it removes, which then receives no more entries."""
+    port = FIRST_PORT + 8
+    cluster.runner.run_command(f"cluster create-node e=127.0.0.1:{port} --task task")
+    cluster.start_node("e")
+    cluster.runner.run_command(f"nodes add e=127.0.0.1:{port}")
+    reply = cluster.send_request("operator", "DELETE", "/v1/nodes/e", port=port)
+    assert reply.status == 204, reply.body
+    yield "DELETE /v1/nodes/{name}, on that node", reply.seconds
+
+
 def time_cluster(runner: Runner, size: Size) -> Timings:
     cluster = Cluster(runner)
     endpoints, config = EndpointTimer(cluster), "--config cluster/nodes/a/coordinator.toml"
@@ -203,6 +214,7 @@ def time_cluster(runner: Runner, size: Size) -> Timings:
         endpoints.call_site_cycle()
         endpoints.call_remaining_reads()
         yield from time_operator_commands(cluster)
+        yield from time_own_removal(cluster)
         yield from time_commands(runner, f"backup | backup {config}")
     yield from time_commands(runner, f"restore | backup {config}", f"override-quorum | {config}")
     with cluster.run_replicas():
