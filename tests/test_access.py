@@ -53,8 +53,8 @@ class Cluster:
     """A blocking interface to a deployment. The clients' event loop has its own thread."""
 
     def __init__(self, binary, directory):
-        self.deployment = Deployment(binary, directory)
         self._recorder = Recorder(directory / "history.jsonl.gz")
+        self.deployment = Deployment(binary, directory, self._recorder)
         self._clients = []
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()

@@ -24,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--jobs", type=int, default=4, help="concurrent campaigns; each needs about 1.5 cores")
     run.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="FAULT")
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
+    run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
     load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
     load.add_argument("--seconds", type=float, default=0, help="start further runs until this time has passed")
@@ -57,6 +58,7 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
             site_count=arguments.sites,
             fault_names=draw_faults(seed, arguments.only, arguments.faults),
             critic_width=arguments.critic_width,
+            certificate_lifetime_seconds=arguments.certificate_lifetime,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
     ]

@@ -49,6 +49,9 @@ class Client:
         """`addresses` maps node names to API addresses. Its owner updates it when the membership changes."""
         self.name = name
         self.addresses = addresses
+        # The number of the site's enrolments before the one that gave this client its key.
+        self.key_index = 0
+        self.tls_context = tls_context
         self._recorder = recorder
         self._random = random.Random(name)
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
@@ -96,6 +99,7 @@ class Client:
             self._recorder.record_event(
                 "call",
                 client=self.name,
+                key_index=self.key_index,
                 node=node,
                 method=method,
                 path=path,

@@ -9,17 +9,25 @@ from pathlib import Path
 
 from .checker import Verdict, check_history
 from .deployment import Deployment, enrol_sites
+from .disasters import DISASTER_SCENARIOS
 from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
-from .operations import OPERATION_SCENARIOS
+from .membership import MEMBERSHIP_SCENARIOS
+from .operations import OPERATION_SCENARIOS, count_upload_copies
 from .processes import run_command
-from .scenarios import RECOVERY_SCENARIOS, find_missing_requirement
+from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
 from .workload import Workload, list_site_names
 
 AGENT_NAMES = ["agent-0", "agent-1"]
 HISTORY_NAME = "history.jsonl.gz"
-SCENARIOS = RECOVERY_SCENARIOS | OPERATION_SCENARIOS
+# New faults go into a new group at the end, so that a seed keeps the faults before them.
+SCENARIO_GROUPS: list[dict[str, Scenario]] = [
+    RECOVERY_SCENARIOS,
+    OPERATION_SCENARIOS,
+    MEMBERSHIP_SCENARIOS | DISASTER_SCENARIOS | {"count_upload_copies": count_upload_copies},
+]
+SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 
 
 @dataclass
@@ -32,13 +40,14 @@ class Campaign:
     site_count: int
     fault_names: list[str]
     critic_width: int = 8
+    certificate_lifetime_seconds: int | None = None
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
-    """Returns shuffled passes over `names`, so that each fault occurs equally often. Operations come last."""
+    """Returns shuffled passes over `names`, so that each fault occurs equally often. Groups stay in order."""
     generator, faults = random.Random(seed), list[str]()
     while len(faults) < fault_count:
-        for scenarios in (RECOVERY_SCENARIOS, OPERATION_SCENARIOS):
+        for scenarios in SCENARIO_GROUPS:
             group = [name for name in names if name in scenarios]
             faults += generator.sample(group, len(group))
     return faults[:fault_count]
@@ -57,7 +66,7 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
     counts: Counter[str] = Counter()
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(campaign.directory / HISTORY_NAME)))
-        deployment = Deployment(campaign.binary, campaign.directory)
+        deployment = Deployment(campaign.binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
         stack.callback(deployment.stop_processes)
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
@@ -65,7 +74,9 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         await asyncio.wait_for(workload.wait_until_ready(), 60)
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
         await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
-        workload.start_sites(campaign.seed, campaign.score_sign)
+        workload.start_sites(campaign.seed, campaign.score_sign, list(deployment.replicas))
+        if lifetime_seconds := campaign.certificate_lifetime_seconds:
+            stack.callback(asyncio.create_task(workload.renew_certificates(lifetime_seconds)).cancel)
         for name in AGENT_NAMES:
             deployment.start_agent(name)
         injector = Injector(deployment, workload, campaign.seed)
@@ -101,6 +112,8 @@ async def audit_cluster(injector: Injector) -> None:
     # A scenario that ended with an unmet expectation may have left its partition in force.
     deployment.network.heal_partition(drops_held_bytes=True)
     deployment.network.set_delay(0)
+    for name in list(deployment.excluded_nodes):
+        deployment.discard_node(name)
     async with injector.expect_completion("liveness", "the end of the last run"):
         # The cancelled request of `repeat_runs` can still start a run.
         await asyncio.sleep(1)

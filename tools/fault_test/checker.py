@@ -12,6 +12,7 @@ from typing import Any
 from .api import compute_hash
 from .history import FORMAT_VERSION, Json
 from .operator_checker import OperatorChecker
+from .restore_checker import RestoreChecker
 from .task import compute_default_score
 from .uploads import DEFECTS
 
@@ -25,7 +26,7 @@ UploadKey = tuple[str, int]
 
 @dataclass
 class Verdict:
-    # The first messages for each of P1 to P5, `liveness`, `operator` and `api`.
+    # The first messages for each of P1 to P5, `liveness`, `operator`, `membership`, `access`, `restore` and `api`.
     violations: dict[str, list[str]] = field(default_factory=dict)
     counts: Counter[str] = field(default_factory=Counter)
     faults_by_name: Counter[str] = field(default_factory=Counter)
@@ -54,6 +55,8 @@ class Checker:
         self._event: Json = {}
         # Facts that must never change, by kind and key.
         self._facts: dict[str, dict[Any, Any]] = defaultdict(dict)
+        self._fact_times: dict[tuple[str, Any], float] = {}
+        self._restores = RestoreChecker(self._require)
         # Element v is the time at which a reply first announced version v or a later one.
         self._announcement_times: list[float] = []
         self._files: dict[str, Json] = {}
@@ -71,6 +74,7 @@ class Checker:
 
     def _require_constant(self, promise: str, kind: str, key: Any, value: Any) -> None:
         first_value = self._facts[kind].setdefault(key, value)
+        self._fact_times.setdefault((kind, key), self._event["time"])
         if first_value != value:
             self._require(False, promise, f"{kind} of {key} changed from {first_value!s:.300} to {value!s:.300}")
 
@@ -81,10 +85,24 @@ class Checker:
                 if event["format_version"] != FORMAT_VERSION:
                     raise ValueError(f"format_version is {event['format_version']}, expected {FORMAT_VERSION}")
                 self._setup = event
+                if event["replicas"]:
+                    self._operator_checker.set_first_replicas(event["replicas"])
             case "file":
                 self._files[event["hash"]] = event
             case "call":
                 self._process_call(event)
+            case "command":
+                self._operator_checker.process_command(event)
+            case "copies":
+                self.verdict.counts["uploads whose copies were counted"] += 1
+                message = f"pending upload {event['hash']} has {event['count']} intact copies"
+                self._require(2 * event["count"] > event["replica_count"], "P3", message)
+            case "restore":
+                self._process_restore(event["saved_at"])
+            case "force":
+                self.verdict.counts["restores forced"] += 1
+                self._restores.process_force()
+                self._operator_checker.process_force()
             case "fault":
                 self.verdict.faults_by_name[event["name"]] += 1
                 self.verdict.faults_by_phase[event["phase"]] += 1
@@ -99,12 +117,32 @@ class Checker:
             case "policy":
                 self._require_constant("P1", "policy digest", event["version"], event["digest"])
 
+    def _process_restore(self, saved_at: float) -> None:
+        """Forgets what was first seen after `saved_at`, except for the versions and round numbers that sites hold."""
+        self.verdict.counts["restores"] += 1
+        self._operator_checker.process_restore(saved_at)
+        del self._announcement_times[bisect.bisect_left(self._announcement_times, saved_at) :]
+        self._restores.process_restore(first_unsaved_version=len(self._announcement_times))
+        for (kind, key), seen_at in list(self._fact_times.items()):
+            is_held = kind in ("version hash", "model hash") and key <= self._restores.held_version
+            if seen_at >= saved_at and not is_held and kind != "opening time of round":
+                del self._fact_times[kind, key], self._facts[kind][key]
+                if kind == "base version of round":
+                    self._restores.lost_rounds.add(key)
+        for times in (self._acknowledgement_times, self._resolution_times):
+            for key in [key for key, seen_at in times.items() if seen_at >= saved_at]:
+                del times[key]
+
     def _process_call(self, call: Json) -> None:
         self.verdict.counts["requests"] += 1
         self._operator_checker.process_call(call)
         path, status, body = call["path"], call["status"], call["body"]
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
+        elif status == 403 and body["code"] == "site_revoked":
+            self.verdict.counts["requests with a revoked key"] += 1
+        elif self._restores.is_expected_error(call):
+            self.verdict.counts["requests for what a restore lost"] += 1
         elif match := re.fullmatch(r"/v1/sites/([^/]+)/uploads/(\d+)", path):
             self._process_upload_call(call, (match[1], int(match[2])))
         elif match := re.fullmatch(r"/v1/versions/(\d+)/(.+)", path):
@@ -114,10 +152,14 @@ class Checker:
         elif status == 200 and body is None:
             self._require(False, "api", "the reply is not valid JSON")
         elif path == "/v1/poll":
+            self._restores.observe_view(body["epoch"], body["is_restoring"], body)
             self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
+            if record := body.get("round"):
+                self._require_constant("restore", "opening time of round", record["round"], record["opened_at_ms"])
             if body.get("last_upload"):
                 self._observe_upload(body["last_upload"])
         elif path == "/v1/status":
+            self._restores.observe_view(body["state"]["epoch"], bool(body["state"].get("restore")), body["state"])
             self._observe_view(
                 body["state"].get("latest_version"), (body.get("latest_version") or {}).get("hash"), body
             )
@@ -128,6 +170,17 @@ class Checker:
                 self._observe_round(record)
         elif path == "/v1/ledger":
             self._process_ledger(call)
+        elif path == "/v1/renew":
+            self.verdict.counts["renewals"] += 1
+        elif self._audit and path == "/v1/health":
+            self._require_valid_certificate(body["name"], body["certificate_expires_at_ms"])
+        elif self._audit and path == "/v1/sites":
+            for site in body:
+                self._require_valid_certificate(site["id"], site["certificate"]["expires_at_ms"])
+
+    def _require_valid_certificate(self, name: str, expires_at_ms: int) -> None:
+        assert self._audit
+        self._require(expires_at_ms / 1000 > self._audit["wall_time"], "access", f"the certificate of {name} expired")
 
     def _get_announced_version(self) -> int:
         """Returns the highest version that any client had received before the current call began, or -1."""
@@ -165,13 +218,19 @@ class Checker:
         texts, first_version = call["body"]["manifests"], call["query"]["from"]
         is_announced = first_version <= self._get_announced_version()
         self._require(texts or not is_announced, "P1", f"the manifest of announced version {first_version} is missing")
-        for version, text in enumerate(texts, first_version):
+        version = first_version - 1
+        for text in texts:
+            version = self._restores.get_next_version(version, json.loads(text))
             self._observe_version(version, compute_hash(text.encode()))
-            self._facts["manifest"].setdefault(version, text)
+            self._facts["manifest"][version] = text
+            if call["client"] != "operator":
+                self._restores.held_version = max(self._restores.held_version, version)
 
     def _process_download(self, call: Json, version: int, name: str) -> None:
         if call["status"] != 200:
-            self._require(version > self._get_announced_version(), "P1", f"an announced version got {call['status']}")
+            is_lost = call["status"] == 404 and self._restores.may_be_incomplete(version)
+            is_expected = is_lost or version > self._get_announced_version()
+            self._require(is_expected, "P1", f"an announced version got {call['status']}")
             return
         self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", version, call["body_hash"])
         if name == "uploads":
@@ -199,6 +258,9 @@ class Checker:
         elif body.get("code") == "upload_conflict":
             self._require(body["upload"]["receipt"]["hash"] != sent_hash, "P3", "a retry got upload_conflict")
             self._observe_upload(body["upload"])
+        elif body.get("code") == "conflict" and key[1] in self._restores.lost_rounds:
+            was_acknowledged = self._acknowledgement_times.get(key, math.inf) < call["started"]
+            self._require(not was_acknowledged, "P3", f"acknowledged upload {key} got {status}")
         else:
             self._require(body.get("code") == "transfer_failed", "api", f"an upload got {status}: {body}")
 
@@ -220,7 +282,8 @@ class Checker:
 
     def _process_ledger(self, call: Json) -> None:
         ledger = call["body"]
-        self._require(len(ledger["versions"]) > self._get_announced_version(), "P1", "an announced version is missing")
+        latest = max((version["version"] for version in ledger["versions"]), default=-1)
+        self._require(latest >= self._get_announced_version(), "P1", "an announced version is missing")
         for version in ledger["versions"]:
             self._observe_version(version["version"], version["hash"])
         hashes = {}
@@ -237,6 +300,7 @@ class Checker:
 
     def check_final_state(self) -> None:
         self._event = {}
+        self._operator_checker.check_reads()
         for heal in self._open_heals:
             self._require(False, "liveness", f"nothing was published after {heal['name']}")
         if not self._audit or set(self._ledgers) != set(self._audit["nodes"]):
@@ -248,7 +312,10 @@ class Checker:
                 self._require(other[name] == ledger[name], promise, f"{node} has different {name}")
         manifests = {version: json.loads(text) for version, text in self._facts["manifest"].items()}
         numbers = [version["version"] for version in ledger["versions"]]
-        if numbers != list(range(len(self._announcement_times))) or sorted(manifests) != numbers:
+        skipped = self._restores.find_skipped_versions(manifests)
+        manifests = {version: manifest for version, manifest in sorted(manifests.items()) if version not in skipped}
+        expected_numbers = [version for version in range(len(self._announcement_times)) if version not in skipped]
+        if numbers != expected_numbers or list(manifests) != numbers:
             self._require(False, "P1", f"{len(self._announcement_times)} versions were announced, but {numbers} exist")
             return
         self._check_chain(manifests)
@@ -258,10 +325,15 @@ class Checker:
         self._operator_checker.check_final_state(ledger)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
 
+    def _was_lost(self, kind: str, version: int) -> bool:
+        return version not in self._facts[kind] and self._restores.may_be_incomplete(version)
+
     def _check_chain(self, manifests: dict[int, Json]) -> None:
-        for version, manifest in manifests.items():
-            is_linked = manifest.get("parent_hash") == self._facts["version hash"].get(version - 1)
+        for parent, (version, manifest) in zip([None, *manifests], manifests.items(), strict=False):
+            is_linked = manifest.get("parent_hash") == self._facts["version hash"].get(parent)
             self._require(is_linked and manifest["version"] == version, "P1", f"version {version} breaks the chain")
+            if self._was_lost("policy digest", version):
+                continue
             is_intact = self._facts["model hash"].get(version) == manifest["model_hash"]
             self._require(is_intact, "P1", f"the model of version {version} does not match its hash")
             for node in self._ledgers:
@@ -273,16 +345,20 @@ class Checker:
             return upload["site"], upload["round"], upload["hash"]
 
         merged_versions: dict[tuple[str, int, str], int] = {}
-        for version, manifest in manifests.items():
+        for (version, manifest), exported_version in zip(manifests.items(), ledger["versions"], strict=True):
+            if self._was_lost("upload list", version):
+                continue
             entries = self._facts["upload list"].get(version, [])
             is_intact = self._facts["uploads hash"].get(version) == manifest["upload_list_hash"]
             self._require(is_intact, "P2", f"the upload list of version {version} does not match its hash")
-            exported = sorted(map(identify_upload, ledger["versions"][version]["uploads"]))
+            exported = sorted(map(identify_upload, exported_version["uploads"]))
             self._require(exported == sorted(map(identify_upload, entries)), "P2", f"version {version} has two lists")
             site_count = len({entry["site"] for entry in entries})
             is_counted = site_count == len(entries) == manifest["upload_count"]
             self._require(is_counted, "P2", f"version {version} has {len(entries)} uploads of {site_count} sites")
-            has_quorum = version == 0 or 5 * site_count >= 3 * self._setup["site_count"]
+            has_quorum = (
+                version == 0 or manifest["kind"] == "restored" or 5 * site_count >= 3 * self._setup["site_count"]
+            )
             self._require(has_quorum, "P5", f"version {version} used only {site_count} sites")
             for entry in entries:
                 identity, age = identify_upload(entry), version - 1 - entry["base_version"]
@@ -308,9 +384,10 @@ class Checker:
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
-            if reason == "site_suspended":
-                lifetime = self._files[upload["hash"]]["time"], self._resolution_times[key]
-                is_justified = self._operator_checker.was_suspended(upload["site"], *lifetime)
+            if reason in ("site_suspended", "site_revoked"):
+                # The files of the real agents are not recorded.
+                lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
+                is_justified = self._operator_checker.can_have_status(key[0], reason.removeprefix("site_"), *lifetime)
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
             elif defect in DEFECTS:
                 self._require(reason in (defect, "run_finished", "stale"), "P3", f"{defect} upload {key} got {reason}")
@@ -319,8 +396,13 @@ class Checker:
 
     def _check_gate(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> None:
         """Uses the score of the policy that each version serves, not the score that its manifest claims."""
-        best_scores: list[float] = []
-        for version, manifest in sorted(manifests.items()):
+        # The best score up to each version. A version whose model a restore has lost does not count.
+        best_scores: dict[int, float] = {}
+        best = math.nan
+        for version, manifest in manifests.items():
+            best_scores[version] = best
+            if self._was_lost("policy digest", version):
+                continue
             digest = self._facts["policy digest"][version]
             text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
             score = math.nan if text == "hang" else float(text)
@@ -328,10 +410,15 @@ class Checker:
                 score == manifest["score"], "P5", f"version {version} scores {score}, not {manifest['score']}"
             )
             # The best score is at least the previous one, so its threshold implies the previous version's.
-            best = best_scores[-1] if best_scores else score
+            best = best if version else score
             self._require(passes_gate(score, best), "P5", f"version {version} scores {score} after the best {best}")
-            best_scores.append(max(best, score))
-        publishing_rounds = {manifest.get("round"): version for version, manifest in manifests.items()}
+            best = best_scores[version] = max(best, score)
+        # A round that was open in a backup is refused, even if the sites hand back the version that it published.
+        publishing_rounds = {
+            manifest.get("round"): version
+            for version, manifest in manifests.items()
+            if not self._was_lost("upload list", version)
+        }
         for number, record in self._facts["closed round"].items():
             reason = record.get("reason")
             self.verdict.counts[f"rounds {reason or 'published'}"] += 1

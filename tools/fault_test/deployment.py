@@ -5,8 +5,12 @@ import itertools
 import multiprocessing
 import os
 import re
+import time
+from collections import Counter
+from collections.abc import Awaitable
 from pathlib import Path
 
+from .history import Json, Recorder
 from .processes import Process, Replica, run_command
 from .relay import NetworkManager
 from .task import write_site_log, write_task
@@ -24,6 +28,11 @@ def allocate_host() -> str:
     return f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}.{1 + next(_host_indices) % 254}"
 
 
+async def enrol_with_new_token(binary: Path, directory: Path, name: str) -> None:
+    token = await run_command(binary, directory, "sites", "invite", name)
+    await run_command(binary, directory / "sites" / name, "enrol", "--config", "site.toml", input_text=token)
+
+
 async def enrol_sites(binary: Path, directory: Path, names: list[str]) -> None:
     """Writes `sites/NAME/credentials` under `directory`, which holds the directory `cluster`."""
     semaphore = asyncio.Semaphore(8)
@@ -34,21 +43,29 @@ async def enrol_sites(binary: Path, directory: Path, names: list[str]) -> None:
         config = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["log.csv"]\n'
         (site_directory / "site.toml").write_text(config)
         async with semaphore:
-            token = await run_command(binary, directory, "sites", "invite", name)
-            await run_command(binary, site_directory, "enrol", "--config", "site.toml", input_text=token)
+            await enrol_with_new_token(binary, directory, name)
 
     await asyncio.gather(*map(enrol_site, names))
 
 
 class Deployment:
-    def __init__(self, binary: Path, directory: Path) -> None:
+    def __init__(
+        self, binary: Path, directory: Path, recorder: Recorder, certificate_lifetime_seconds: int | None = None
+    ) -> None:
         self.binary = binary
         self.directory = directory
         self.control_directory = directory / "control"
+        self.certificate_lifetime_seconds = certificate_lifetime_seconds
         self.replicas: dict[str, Replica] = {}
+        # Nodes that run, but that the operator has not added or has removed.
+        self.excluded_nodes: dict[str, Replica] = {}
+        # The number of each site's enrolments after its first.
+        self.key_indices: Counter[str] = Counter()
         self.agents: dict[str, Process] = {}
         # The recording clients bypass the relays, so that they still reach a replica that is cut off from its peers.
         self.addresses: dict[str, str] = {}
+        self._hosts: dict[str, str] = {}
+        self._recorder = recorder
         self._network_manager = NetworkManager(ctx=multiprocessing.get_context("spawn"))
         self._network_manager.start()
         self.network = self._network_manager.Network()
@@ -60,25 +77,73 @@ class Deployment:
         write_task(self.directory / "task", self.control_directory, score_sign)
         hosts = {next(self._names): allocate_host() for _ in range(replica_count)}
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
-        await self.run_operator_command("cluster", "create", "--task", "task", *nodes)
+        await self.run_operator_command("cluster", "create", *self._list_creation_options(), *nodes)
         for name, host in hosts.items():
-            self._install_replica(name, host).start("--bootstrap")
-            self.addresses[name] = f"{host}:{LISTEN_PORT}"
+            self.replicas[name] = self._install_replica(name, host)
+            self.replicas[name].start("--bootstrap")
+            self.announce_node(name)
+
+    def _list_creation_options(self) -> list[str]:
+        seconds = self.certificate_lifetime_seconds
+        return ["--task", "task", *(["--certificate-lifetime", f"{seconds}s"] if seconds else [])]
+
+    async def _record_command(self, command: Awaitable[object], changes: Json) -> None:
+        started, is_acknowledged = time.monotonic(), False
+        try:
+            await command
+            is_acknowledged = True
+        finally:
+            self._recorder.record_event("command", changes=changes, started=started, is_acknowledged=is_acknowledged)
+
+    async def start_node(self, *options: str) -> Replica:
+        name, host = next(self._names), allocate_host()
+        arguments = f"{name}={host}:{RELAY_PORT}", *self._list_creation_options(), *options
+        await self.run_operator_command("cluster", "create-node", *arguments)
+        self.excluded_nodes[name] = self._install_replica(name, host)
+        self.excluded_nodes[name].start()
+        return self.excluded_nodes[name]
+
+    def announce_node(self, name: str) -> None:
+        """Makes the recording clients call the node."""
+        self.addresses[name] = f"{self._hosts[name]}:{LISTEN_PORT}"
+
+    async def admit_node(self, name: str, *options: str) -> None:
+        self.replicas[name] = self.excluded_nodes.pop(name)
+        command = self.run_operator_command("nodes", "add", f"{name}={self._hosts[name]}:{RELAY_PORT}", *options)
+        await self._record_command(command, {f"/v1/nodes/{name}": "worker" if options else "replica"})
+        self.announce_node(name)
 
     async def add_node(self, *options: str) -> Replica:
         """With the option `--worker`, the caller must remove the node before the next fault."""
-        name, host = next(self._names), allocate_host()
-        node = f"{name}={host}:{RELAY_PORT}"
-        await self.run_operator_command("cluster", "create-node", node, "--task", "task", *options)
-        self._install_replica(name, host).start()
-        await self.run_operator_command("nodes", "add", node, *options)
-        self.addresses[name] = f"{host}:{LISTEN_PORT}"
-        return self.replicas[name]
+        node = await self.start_node(*options)
+        await self.admit_node(node.name, *options)
+        return node
 
-    async def remove_node(self, name: str) -> None:
-        await self.run_operator_command("nodes", "remove", name)
-        del self.addresses[name]
-        self.replicas.pop(name).remove()
+    async def remove_node(self, name: str, keeps_running: bool = False) -> None:
+        await self._record_command(self.run_operator_command("nodes", "remove", name), {f"/v1/nodes/{name}": None})
+        self.excluded_nodes[name] = self.replicas.pop(name)
+        if not keeps_running:
+            self.discard_node(name)
+
+    def discard_node(self, name: str) -> None:
+        self.addresses.pop(name, None)
+        self.excluded_nodes.pop(name).remove()
+
+    def update_node_lists(self) -> None:
+        """Makes `nodes` in each replica's configuration list exactly the current replicas."""
+        tables = "".join(
+            f'[[nodes]]\nname = "{name}"\napi_address = "{self._hosts[name]}:{RELAY_PORT}"\n'
+            f'raft_address = "{self._hosts[name]}:{RELAY_PORT + 1}"\n'
+            for name in self.replicas
+        )
+        for replica in self.replicas.values():
+            path = replica.directory / "coordinator.toml"
+            path.write_text(re.sub(r"\[\[nodes]]\n(\w.*\n)*", "", path.read_text()) + tables)
+
+    async def enrol_again(self, name: str) -> None:
+        self.key_indices[name] += 1
+        changes = {f"/v1/sites/{name}/key": self.key_indices[name], f"/v1/sites/{name}/status": "active"}
+        await self._record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
 
     def _install_replica(self, name: str, host: str) -> Replica:
         directory = self.directory / "cluster/nodes" / name
@@ -93,8 +158,8 @@ class Deployment:
         (directory / "coordinator.toml").write_text(config)
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
-        self.replicas[name] = Replica(name, directory, self.binary, self.directory / "logs" / f"{name}.log")
-        return self.replicas[name]
+        self._hosts[name] = host
+        return Replica(name, directory, self.binary, self.directory / "logs" / f"{name}.log")
 
     def start_agent(self, name: str) -> None:
         directory = self.directory / "sites" / name
@@ -106,9 +171,12 @@ class Deployment:
     async def run_operator_command(self, *arguments: str) -> str:
         return await run_command(self.binary, self.directory, *arguments)
 
+    async def run_node_command(self, replica: Replica, *arguments: str) -> str:
+        return await self.run_operator_command(*arguments, "--config", str(replica.directory / "coordinator.toml"))
+
     def stop_processes(self) -> None:
         for agent in self.agents.values():
             agent.kill()
-        for replica in self.replicas.values():
+        for replica in (self.replicas | self.excluded_nodes).values():
             replica.remove()
         self._network_manager.shutdown()

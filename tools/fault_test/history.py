@@ -4,14 +4,18 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 
 | Type | Fields |
 |---|---|
-| `setup` | `format_version`, `site_count`, `agents`, `score_sign` |
+| `setup` | `format_version`, `site_count`, `agents`, `score_sign`, `replicas` (absent on other machines) |
 | `file` | `site`, `round`, `hash`, `base_version`, `defect`: a file that a site is about to send |
-| `call` | `client`, `node`, `method`, `path`, `query`, `request`, `started`, `status`, `body`, `body_hash`, `error` |
+| `call` | `client`, `key_index`, `node`, `method`, `path`, `query`, `request`, `started`, `status`, `body`, ... |
+| `command` | `changes`, `started`, `is_acknowledged`: a command of the CLI, and the value that it gives each setting |
+| `copies` | `hash`, `count`, `replica_count`: the intact files of an upload, at a time when it was pending |
+| `restore` | `saved_at`: a new epoch begins, which must have everything that was acknowledged before that time |
+| `force` | none: the operator is about to force the end of that restore |
 | `fault` | `name`, `phase`, `targets` |
 | `heal` | `name` |
 | `unmet` | `promise`, `message`: a scenario did not get the result that it requires |
 | `lag` | `seconds`: the clients' own event loop was this late, so their timeouts say little about the cluster |
-| `audit` | `nodes`, `scores`: the load has stopped, and each of `nodes` is now asked for everything |
+| `audit` | `nodes`, `scores`, `wall_time`: the load has stopped, and each of `nodes` is now asked for everything |
 | `policy` | `version`, `digest`: identifies the version's ONNX file to the reference command |
 """
 
@@ -24,7 +28,7 @@ from typing import Any
 
 Json = dict[str, Any]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Recorder:

@@ -4,12 +4,11 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from .api import compute_hash
 from .checker import RECOVERY_TIMEOUT_SECONDS
 from .deployment import Deployment
-from .history import Json
 from .processes import Replica
 from .workload import Workload
 
@@ -91,29 +90,43 @@ class Injector:
     async def hold_fault(self, min_seconds: float = 0.0, max_seconds: float = 3.0) -> None:
         await asyncio.sleep(self.random.uniform(min_seconds, max_seconds))
 
+    async def repeat_command(self, command: Callable[[], Awaitable[None]], faults: asyncio.Task[None]) -> None:
+        """Repeats `command` while it fails during `faults`, and waits for their end. A later attempt must succeed."""
+        while not faults.done():
+            with contextlib.suppress(RuntimeError):
+                await command()
+                return await faults
+            await asyncio.sleep(0.2)
+        await faults
+        await self.workload.wait_until_ready()
+        await command()
+
     async def confirm_recovery(self) -> None:
         self.workload.recorder.record_event("heal", name=self.fault_name)
         async with self.expect_completion("liveness", "a publication, and every replica ready"):
             await self.workload.wait_for_publication()
             await self.workload.wait_until_ready()
 
-    async def wait_for_repair(self) -> None:
-        """Waits until no earlier disk fault is outstanding, so that the next one stays within the fault model."""
+    async def wait_for_repair(self) -> list[tuple[int, str]]:
+        """Waits until no earlier disk fault is outstanding, so that the next one stays within the fault model.
+
+        Returns the models that every replica holds.
+        """
         async with self.expect_completion("liveness", "a publication"):
             await self.workload.wait_for_publication()
-        model_hashes = {model_hash for _, model_hash in await self.list_models()}
+        models = await self.list_models()
+        model_hashes = {model_hash for _, model_hash in models}
         for replica in self.replicas:
             async with self.expect_completion("P1", f"an intact copy of every version on {replica.name}"):
                 while model_hashes - await asyncio.to_thread(find_intact_files, replica, model_hashes):
                     await asyncio.sleep(0.2)
+        return models
 
     async def list_models(self) -> list[tuple[int, str]]:
         """Returns the last version and the hash of each model, in order. Versions can share a model, and its file."""
-        manifests: list[Json] = []
         async with self.expect_completion("liveness", "the list of versions"):
-            operator = self.workload.operator
-            while page := (await operator.call_cluster("GET", "/v1/versions", {"from": len(manifests)})).body:
-                manifests += [item["manifest"] for item in page]
+            manifests = await self.workload.list_manifests()
+        manifests = [manifest for manifest in manifests if manifest["version"] not in self.workload.lost_versions]
         last_versions = {manifest["model_hash"]: manifest["version"] for manifest in manifests}
         return sorted((version, model_hash) for model_hash, version in last_versions.items())
 
@@ -124,8 +137,8 @@ class Injector:
             await asyncio.sleep(0.5)
             if (lag_seconds := time.monotonic() - deadline) > 1:
                 self.workload.recorder.record_event("lag", seconds=lag_seconds)
-            for process in [*self.replicas, *self.deployment.agents.values()]:
-                if process.child and process.has_exited():
+            for process in [*self.replicas, *self.deployment.excluded_nodes.values(), *self.deployment.agents.values()]:
+                if process.is_supervised and process.child and process.has_exited():
                     message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
                     self.workload.recorder.record_event("unmet", promise="liveness", message=message)
                     process.start()

@@ -1,12 +1,15 @@
 """Scenarios in which work must succeed while the fault is still in force."""
 
 import asyncio
+import contextlib
 import datetime
 import signal
 import time
 
+from .api import compute_hash
 from .history import Json
 from .injector import Injector
+from .processes import Replica
 from .relay import list_all_flows, list_flows
 from .scenarios import (
     Scenario,
@@ -20,6 +23,7 @@ from .scenarios import (
 
 LINK_DELAY_SECONDS = 0.1
 SHORT_RUN_ROUND_COUNT = 3
+COUNTED_UPLOAD_COUNT = 30
 
 
 async def expect_new_round_published(injector: Injector, condition: str) -> None:
@@ -121,7 +125,8 @@ async def release_versions(injector: Injector) -> None:
 
     async def release_version() -> None:
         state = (await workload.get_status())["state"]
-        request = {"release": state["last_release"] + 1, "version": generator.randrange(state["next_version"])}
+        versions = [version for version in range(state["next_version"]) if version not in workload.lost_versions]
+        request = {"release": state["last_release"] + 1, "version": generator.choice(versions)}
         await workload.operator.call_cluster("POST", "/v1/releases", request=request)
 
     generator = injector.fork_random()
@@ -212,6 +217,46 @@ async def delay_operator_requests(injector: Injector) -> None:
                 await asyncio.sleep(0.1)
     network.heal_partition(drops_held_bytes=False)
     await injector.hold_fault(1, 2)
+
+
+def count_intact_copies(replicas: list[Replica], receipt: Json) -> int:
+    count = 0
+    for replica in replicas:
+        with contextlib.suppress(FileNotFoundError):
+            data = (replica.data_directory / f"blobs/uploads/{receipt['round']}/{receipt['hash']}").read_bytes()
+            count += compute_hash(data) == receipt["hash"]
+    return count
+
+
+async def count_upload_copies(injector: Injector) -> None:
+    """Reads the files of pending uploads from the disks, while a minority is killed and restarted in the burst."""
+    workload, counted_hashes = injector.workload, set[str]()
+    await injector.wait_for_repair()
+    targets = await injector.choose_minority()
+    await injector.begin_fault(list_names(targets))
+    kill_processes(targets)
+
+    async def list_pending_receipts(round_number: int) -> list[Json]:
+        uploads = (await workload.operator.call_cluster("GET", f"/v1/rounds/{round_number}/uploads")).body
+        return [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
+
+    for step in (1, 2):
+        async with injector.expect_completion("liveness", f"{COUNTED_UPLOAD_COUNT} pending uploads", 60):
+            while len(counted_hashes) < step * COUNTED_UPLOAD_COUNT:
+                round_number, counts = (await workload.get_status())["state"]["last_round"], {}
+                for receipt in await list_pending_receipts(round_number):
+                    if receipt["hash"] not in counted_hashes:
+                        counts[receipt["hash"]] = await asyncio.to_thread(
+                            count_intact_copies, injector.replicas, receipt
+                        )
+                # The files of a resolved upload may have been deleted before they were read.
+                for receipt in await list_pending_receipts(round_number):
+                    if (count := counts.get(receipt["hash"])) is not None:
+                        counted_hashes.add(receipt["hash"])
+                        fields = {"hash": receipt["hash"], "count": count, "replica_count": len(injector.replicas)}
+                        workload.recorder.record_event("copies", **fields)
+                await asyncio.sleep(0.05)
+        start_processes(targets)
 
 
 OPERATION_SCENARIOS: dict[str, Scenario] = {

@@ -22,16 +22,27 @@ async def run_command(binary: Path, directory: Path, *arguments: str, input_text
     return output.decode()
 
 
+def kill_child(child: subprocess.Popen[bytes]) -> None:
+    child.kill()
+    child.wait()
+    # libfaketime removes these only at a normal exit.
+    for prefix in ("faketime_shm", "sem.faketime_sem"):
+        Path(f"/dev/shm/{prefix}_{child.pid}").unlink(missing_ok=True)
+
+
 class Process:
     def __init__(self, name: str, directory: Path, command: list[str], log_path: Path) -> None:
         self.name = name
         self.directory = directory
         self.environment = dict(os.environ)
         self.child: subprocess.Popen[bytes] | None = None
+        # If true, an exit is a violation.
+        self.is_supervised = True
         self._command = command
         self._log_path = log_path
 
     def start(self, *extra_arguments: str) -> None:
+        self.kill()
         with self._log_path.open("ab") as log:
             command = [*self._command, *extra_arguments]
             self.child = subprocess.Popen(command, cwd=self.directory, env=self.environment, stdout=log, stderr=log)
@@ -42,8 +53,7 @@ class Process:
 
     def kill(self) -> None:
         if self.child:
-            self.child.kill()
-            self.child.wait()
+            kill_child(self.child)
             self.child = None
 
     async def stop_with_signal(self, signal_number: signal.Signals) -> None:
@@ -55,7 +65,7 @@ class Process:
             if exit_code := await asyncio.to_thread(child.wait):
                 raise RuntimeError(f"{self.name} exited with {exit_code}")
         finally:
-            child.kill()
+            kill_child(child)
 
     def has_exited(self) -> bool:
         """Returns true if the process ended without a call of `kill`."""

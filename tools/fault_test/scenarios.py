@@ -348,22 +348,27 @@ async def kill_sites(injector: Injector) -> None:
         site.start()
 
 
+async def wait_for_merged_uploads(injector: Injector, names: list[str]) -> None:
+    """Requires that each site has a merged upload of a round that opens after this call begins."""
+    async with injector.expect_completion("liveness", f"a merged upload of each of {names}"):
+        last_round = (await injector.workload.get_status())["state"]["last_round"]
+        for name in names:
+            path, query = f"/v1/sites/{name}/uploads", {"limit": 5}
+            while not any(
+                upload["status"] == "merged" and upload["receipt"]["round"] > last_round
+                for upload in (await injector.workload.operator.call_cluster("GET", path, query)).body
+            ):
+                await asyncio.sleep(0.2)
+
+
 async def kill_agents(injector: Injector) -> None:
     """Kills the real agents and wipes one. Each must then be merged again."""
     agents = list(injector.deployment.agents.values())
     await injector.begin_fault(list_names(agents))
     kill_processes(agents)
     shutil.rmtree(injector.random.choice(agents).directory / "data")
-    async with injector.expect_completion("liveness", "a merged upload of each restarted agent"):
-        last_round = (await injector.workload.get_status())["state"]["last_round"]
-        start_processes(agents)
-        for agent in agents:
-            path, query = f"/v1/sites/{agent.name}/uploads", {"limit": 5}
-            while not any(
-                upload["status"] == "merged" and upload["receipt"]["round"] > last_round
-                for upload in (await injector.workload.operator.call_cluster("GET", path, query)).body
-            ):
-                await asyncio.sleep(0.2)
+    start_processes(agents)
+    await wait_for_merged_uploads(injector, list_names(agents))
 
 
 async def cancel_run(injector: Injector) -> None:
@@ -455,4 +460,6 @@ def find_missing_requirement(name: str, injector: Injector) -> str | None:
         return "the permission to mount a tmpfs"
     if name in ("skew_clocks", "start_scheduled_run") and not FAKETIME_LIBRARY:
         return "libfaketime"
+    if name in ("skew_clocks", "start_scheduled_run") and injector.deployment.certificate_lifetime_seconds:
+        return "certificates that outlast the clocks' offsets"
     return None

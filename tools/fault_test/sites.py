@@ -1,11 +1,13 @@
 """A simulated site. It follows the API's cycle, and injects the client-side faults at random."""
 
 import asyncio
+import json
 import random
 from collections import Counter
 from collections.abc import AsyncIterator
 
 from .api import Client, compute_hash
+from .hand_back import SiteHistory
 from .history import Json, Recorder
 from .uploads import DEFECTS, create_upload, get_upload_path
 
@@ -17,18 +19,19 @@ async def stream_with_delay(data: bytes, offset: int, delay_seconds: float) -> A
 
 
 class Site:
-    def __init__(self, client: Client, recorder: Recorder, seed: int, is_reliable: bool) -> None:
+    def __init__(self, client: Client, recorder: Recorder, history: SiteHistory, seed: int, is_reliable: bool) -> None:
         """A site with `is_reliable` sends a valid upload in every round, so that such sites make a quorum."""
         self.client = client
         self.fault_counts: Counter[str] = Counter()
         self._recorder = recorder
+        self._history = history
         self._random = random.Random(f"{seed}/{client.name}")
         self._is_reliable = is_reliable
         self._task: asyncio.Task[None] | None = None
         self.wipe_state()
 
     def wipe_state(self) -> None:
-        self._highest_version: int | None = None
+        self._highest_seen: Json | None = None
         self._trained_round = 0
         self._description: Json = {}
         self._outbox: tuple[int, bytes] | None = None
@@ -61,14 +64,20 @@ class Site:
                 await self._revisit_upload(*self._random.choice(self._sent_files))
             request: Json = {"revision": revision, "wait_ms": 2000}
             # Without `highest_seen`, P4 depends on the replica's linearizable read alone.
-            if self._highest_version is not None and self._random.random() < 0.5:
-                request["highest_seen"] = {"epoch": 0, "version": self._highest_version}
+            if self._highest_seen and self._random.random() < 0.5:
+                request["highest_seen"] = self._highest_seen
             reply = await self.client.call_cluster("POST", "/v1/poll", request=request)
             if reply.status != 200:
                 await asyncio.sleep(0.5)
                 continue
             view = reply.body
-            revision, self._highest_version = view["revision"], view.get("latest_version")
+            revision = view["revision"]
+            self._history.record_view(view)
+            if view["is_restoring"]:
+                await self._history.hand_back(self.client, view)
+                continue
+            if view.get("latest_version") is not None:
+                self._highest_seen = {"epoch": view["epoch"], "version": view["latest_version"]}
             round_record = view.get("round")
             if round_record and round_record["status"] == "open" and round_record["round"] > self._trained_round:
                 await self._train_round(round_record)
@@ -80,8 +89,11 @@ class Site:
             if reply.status != 200:
                 return
             self._description = reply.body
-        await self.client.call_cluster("GET", "/v1/manifests", {"from": version, "limit": 1})
-        await self.client.call_cluster("GET", f"/v1/versions/{version}/model")
+        reply = await self.client.call_cluster("GET", "/v1/manifests", {"from": version, "limit": 1})
+        for text in (reply.body or {}).get("manifests", []):
+            self._history.manifests[json.loads(text)["version"]] = text
+        if (reply := await self.client.call_cluster("GET", f"/v1/versions/{version}/model")).status == 200:
+            self._history.record_model(version, reply.data)
         is_late = not self._is_reliable and self._draw_fault("late_upload")
         await asyncio.sleep(self._random.uniform(0, 6.0 if is_late else 0.3))
         defect = self._random.choice(DEFECTS) if not self._is_reliable and self._draw_fault("invalid_upload") else None

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import json
 import math
+import time
 import uuid
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from .api import Client, create_tls_context
+from .hand_back import SiteHistory
 from .history import FORMAT_VERSION, Json, Recorder
 from .sites import Site
 from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest
@@ -30,21 +32,57 @@ class Workload:
         self.recorder = recorder
         self.operator = Client("operator", create_tls_context(directory / "cluster/operator"), addresses, recorder)
         self.sites: list[Site] = []
+        # Sites whose key was replaced. They continue to use it.
+        self.replaced_sites: list[Site] = []
+        self.site_history = SiteHistory()
+        # Versions that a restore has skipped, or whose models it has lost.
+        self.lost_versions: set[int] = set()
+        # Its holder keeps `repeat_runs` from starting a run.
+        self.run_lock = asyncio.Lock()
         self.quorum_size = math.ceil(site_count * 3 / 5)
         self.learner_settings: Json = dict(LEARNER_SETTINGS)
         self._directory = directory
         self._site_count = site_count
         self._agents = agents
-        self._run_lock = asyncio.Lock()
 
-    def start_sites(self, seed: int, score_sign: int) -> None:
+    def start_sites(self, seed: int, score_sign: int, replicas: list[str] | None = None) -> None:
+        """Without the names of the first `replicas`, the membership is not checked."""
         setup = {"site_count": self._site_count, "agents": self._agents, "score_sign": score_sign}
-        self.recorder.record_event("setup", format_version=FORMAT_VERSION, **setup)
+        self.recorder.record_event("setup", format_version=FORMAT_VERSION, replicas=replicas, **setup)
         for index, name in enumerate(list_site_names(self._site_count - len(self._agents))):
-            tls_context = create_tls_context(self._directory / "sites" / name / "credentials")
-            client = Client(name, tls_context, self.operator.addresses, self.recorder)
-            self.sites.append(Site(client, self.recorder, seed, is_reliable=index < self.quorum_size))
-            self.sites[-1].start()
+            self._start_site(name, seed, is_reliable=index < self.quorum_size)
+
+    def _get_credentials_directory(self, name: str) -> Path:
+        return self._directory / ("cluster/operator" if name == "operator" else f"sites/{name}/credentials")
+
+    def _start_site(self, name: str, seed: int, is_reliable: bool) -> None:
+        tls_context = create_tls_context(self._get_credentials_directory(name))
+        client = Client(name, tls_context, self.operator.addresses, self.recorder)
+        self.sites.append(Site(client, self.recorder, self.site_history, seed, is_reliable))
+        self.sites[-1].start()
+
+    def replace_last_site(self, key_index: int) -> None:
+        """Starts the last site a second time, with the key of its new enrolment."""
+        self.replaced_sites.append(self.sites.pop())
+        self._start_site(self.replaced_sites[-1].client.name, seed=-key_index, is_reliable=False)
+        self.sites[-1].client.key_index = key_index
+
+    async def renew_certificates(self, lifetime_seconds: int) -> None:
+        """Renews each recording client's certificate three times in a lifetime, as the agents and nodes do."""
+
+        async def renew_certificate(client: Client) -> None:
+            directory = self._get_credentials_directory(client.name)
+            key = (directory / "key.pem").read_bytes()
+            reply = await client.call_cluster("POST", "/v1/renew")
+            # An enrolment may have replaced the files meanwhile.
+            if reply.status == 200 and key == (directory / "key.pem").read_bytes():
+                (directory / "renewed.pem").write_text(reply.body["certificate"])
+                client.tls_context.load_cert_chain(directory / "renewed.pem", directory / "key.pem")
+                (directory / "renewed.pem").replace(directory / "certificate.pem")
+
+        while True:
+            await asyncio.sleep(lifetime_seconds / 3)
+            await asyncio.gather(*map(renew_certificate, [self.operator, *(site.client for site in self.sites)]))
 
     async def get_status(self) -> Json:
         while (reply := await self.operator.call_cluster("GET", "/v1/status")).status != 200:
@@ -61,6 +99,22 @@ class Workload:
         next_version = max((await self.get_status())["state"]["next_version"], 1)
         status = await self.wait_for_status(lambda status: status["state"]["next_version"] > next_version)
         return dict(status["latest_version"]["manifest"])
+
+    async def list_manifests(self) -> list[Json]:
+        manifests: list[Json] = []
+        query = {"from": 0}
+        while page := (await self.operator.call_cluster("GET", "/v1/versions", query)).body:
+            manifests += [item["manifest"] for item in page]
+            query = {"from": manifests[-1]["version"] + 1}
+        return manifests
+
+    async def find_lost_versions(self) -> None:
+        """The checker decides whether a restore was entitled to lose them."""
+        versions = [manifest["version"] for manifest in await self.list_manifests()]
+        self.lost_versions = set(range(versions[-1])) - set(versions)
+        for version in versions:
+            if (await self.operator.call_cluster("GET", f"/v1/versions/{version}/model")).status == 404:
+                self.lost_versions.add(version)
 
     async def wait_until_ready(self) -> None:
         for node in list(self.operator.addresses):
@@ -82,14 +136,14 @@ class Workload:
 
     async def repeat_runs(self) -> None:
         while True:
-            async with self._run_lock:
+            async with self.run_lock:
                 await self.start_run()
             await self.wait_for_run_end()
 
     @contextlib.asynccontextmanager
     async def pause_runs(self) -> AsyncIterator[None]:
         """Cancels the active run, and keeps `repeat_runs` from starting one. The caller must leave none active."""
-        async with self._run_lock:
+        async with self.run_lock:
             await self.cancel_run()
             yield
 
@@ -99,13 +153,13 @@ class Workload:
 
     async def stop_sites(self) -> Counter[str]:
         """Returns the counts of the client-side faults."""
-        await asyncio.gather(*(site.kill() for site in self.sites))
+        await asyncio.gather(*(site.kill() for site in self.sites + self.replaced_sites))
         return sum((site.fault_counts for site in self.sites), Counter())
 
     async def record_audit(self, scores: dict[str, str]) -> None:
         """Asks each node for the ledger, and for every version's manifest, model, upload list and policy."""
-        self.recorder.record_event("audit", nodes=list(self.operator.addresses), scores=scores)
-        version_count = (await self.get_status())["state"]["next_version"]
+        self.recorder.record_event("audit", nodes=list(self.operator.addresses), scores=scores, wall_time=time.time())
+        versions = [manifest["version"] for manifest in await self.list_manifests()]
 
         async def download_file(node: str, path: str, query: Json | None = None) -> bytes:
             async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
@@ -119,15 +173,18 @@ class Workload:
             for first_number in range(0, (await self.get_status())["state"]["last_round"] + 1, 1000):
                 await download_file(node, "/v1/manifests", {"from": first_number})
                 await download_file(node, "/v1/rounds", {"from": first_number})
-            for version in range(version_count):
+            for version in versions:
                 await download_file(node, f"/v1/versions/{version}/model")
                 await download_file(node, f"/v1/versions/{version}/uploads")
                 policy = await download_file(node, f"/v1/versions/{version}/policy.onnx")
-                self.recorder.record_event("policy", version=version, digest=compute_policy_digest(policy))
+                if version not in self.lost_versions:
+                    self.recorder.record_event("policy", version=version, digest=compute_policy_digest(policy))
+            await download_file(node, "/v1/health")
+            await download_file(node, "/v1/sites")
             await download_file(node, "/v1/runs", {"limit": 1000})
             await download_file(node, "/v1/ledger")
 
     async def close(self) -> None:
         await self.stop_sites()
-        for client in [self.operator, *(site.client for site in self.sites)]:
+        for client in [self.operator, *(site.client for site in self.sites + self.replaced_sites)]:
             await client.close()

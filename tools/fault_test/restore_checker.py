@@ -1,0 +1,79 @@
+"""Checks the promises of docs/guarantees.md about restores, and knows what each restore may have lost."""
+
+import math
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .history import Json
+
+
+@dataclass
+class Restore:
+    # The versions before this one were in the backup, or on the survivor.
+    first_unsaved_version: int
+    # The highest version whose manifest a recording site had downloaded.
+    held_version: int
+    previous_epoch: int
+    is_forced: bool = False
+    # The latest version at the end of the restore.
+    last_version: float = math.inf
+
+
+class RestoreChecker:
+    def __init__(self, require: Callable[[object, str, str], None]) -> None:
+        self.held_version = -1
+        self.lost_rounds: set[int] = set()
+        self._require = require
+        self._epoch = 0
+        self._restores: list[Restore] = []
+
+    def process_restore(self, first_unsaved_version: int) -> None:
+        self._restores.append(Restore(first_unsaved_version, self.held_version, self._epoch))
+
+    def process_force(self) -> None:
+        self._restores[-1].is_forced = True
+
+    def observe_view(self, epoch: int, is_restoring: bool, view: Json) -> None:
+        if not self._restores:
+            self._require(epoch == 0 and not is_restoring, "restore", f"epoch {epoch} began without a restore")
+            return
+        restore, self._epoch = self._restores[-1], max(self._epoch, epoch)
+        self._require(epoch > restore.previous_epoch, "restore", f"got the earlier epoch {epoch} after a restore")
+        if is_restoring:
+            self._require(view.get("active_run") is None, "restore", "a run is active during a restore")
+        else:
+            version = view["latest_version"]
+            message = f"the restore ended at version {version}, but a site holds version {restore.held_version}"
+            self._require(version >= restore.held_version, "restore", message)
+            restore.last_version = min(restore.last_version, version)
+
+    def may_be_incomplete(self, version: int) -> bool:
+        """Returns true if a restore may have lost the version's model or upload list, or skipped its number."""
+        return any(restore.first_unsaved_version <= version <= restore.last_version for restore in self._restores)
+
+    def is_expected_error(self, call: Json) -> bool:
+        """A site may ask for a lost run, and hand back a version after a gap or after the restore's end."""
+        is_affected = re.fullmatch(r"/v1/(restore/manifests|restore/models/\d+|runs/\d+/description)", call["path"])
+        return bool(self._restores and is_affected and call["status"] in (404, 409))
+
+    @staticmethod
+    def get_next_version(previous_version: int, manifest: Json) -> int:
+        """Returns the number that `manifest` must have in a list. Only a forced restore skips numbers."""
+        return int(manifest["version"]) if manifest["kind"] == "restored" else previous_version + 1
+
+    def find_skipped_versions(self, manifests: dict[int, Json]) -> set[int]:
+        skipped: set[int] = set()
+        for version, manifest in manifests.items():
+            if manifest["kind"] == "restored":
+                first_skipped = manifest["parent_version"] + 1
+                is_justified = any(
+                    restore.is_forced
+                    and restore.first_unsaved_version <= first_skipped <= version == restore.last_version
+                    for restore in self._restores
+                )
+                self._require(
+                    is_justified, "restore", f"no forced restore skipped versions {first_skipped} to {version}"
+                )
+                skipped.update(range(first_skipped, version))
+        return skipped
