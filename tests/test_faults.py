@@ -15,10 +15,12 @@ from tools.fault_test.relay import find_socket_inode
 from tools.fault_test.scenarios import kill_processes, start_processes
 
 SITE_COUNT = 20
+EARLY_WRITEBACK_BYTES = 2 << 20
 
 
-def run_faults(binary, directory, replica_count, score_sign, fault_names):
-    verdict = run_campaign(Campaign(binary, directory, 1, replica_count, score_sign, SITE_COUNT, fault_names))
+def run_faults(binary, directory, replica_count, score_sign, fault_names, **options):
+    campaign = Campaign(binary, directory, 1, replica_count, score_sign, SITE_COUNT, fault_names, **options)
+    verdict = run_campaign(campaign)
     assert verdict.violations == {}
     if skipped := [name for name in verdict.counts if name.startswith("skipped")]:
         pytest.skip("; ".join(skipped))
@@ -37,6 +39,12 @@ def run_faults(binary, directory, replica_count, score_sign, fault_names):
 )
 def test_promises_hold_under_faults(binary, tmp_path, replica_count, score_sign, fault_names):
     run_faults(binary, tmp_path / "campaign", replica_count, score_sign, fault_names)
+
+
+def test_large_uploads_have_enough_intact_copies(binary, tmp_path):
+    run_faults(binary, tmp_path / "campaign", 3, 1, ["count_upload_copies"], critic_width=560)
+    acknowledgements = find_acknowledgements(read_history(tmp_path / "campaign" / HISTORY_NAME))
+    assert max(call["query"]["size_bytes"] for call in acknowledgements) > EARLY_WRITEBACK_BYTES
 
 
 def test_relay_finds_the_socket_that_opened_a_connection():
@@ -261,7 +269,153 @@ def fail_run(events):
     ],
 )
 def test_checker_reports_planted_violation(valid_history, plant_violation, promise, expected_message):
-    events = copy.deepcopy(valid_history)
+    assert_reported(valid_history, plant_violation, promise, expected_message)
+
+
+def assert_reported(history, plant_violation, promise, expected_message):
+    events = copy.deepcopy(history)
     plant_violation(events)
     violations = check_history(events).violations
     assert any(expected_message in message for message in violations.get(promise, [])), violations
+
+
+@pytest.fixture(scope="module")
+def operator_history(binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("operator-history") / "campaign"
+    fault_names = ["restart_removed_worker", "revoke_site", "override_without_model", "force_restore"]
+    run_faults(binary, directory, 3, 1, fault_names, certificate_lifetime_seconds=90)
+    return list(read_history(directory / HISTORY_NAME))
+
+
+def find_events(events, event_type):
+    return [event for event in events if event["type"] == event_type]
+
+
+def find_calls_after_restore(events, path_suffix, restore_index=0):
+    restore = find_events(events, "restore")[restore_index]
+    return [call for call in find_calls(events, path_suffix) if call["time"] > restore["time"]]
+
+
+def readmit_removed_worker(events):
+    statuses = [call["body"] for call in find_calls(events, "/v1/status")]
+    statuses[-1]["nodes"] = max((status["nodes"] for status in statuses), key=len)
+
+
+def drop_member(events):
+    find_calls(events, "/v1/status")[-1]["body"]["nodes"].pop()
+
+
+def accept_replaced_key(events):
+    next(call for call in reversed(find_calls(events, "/v1/poll")) if call["key_index"] == 2)["key_index"] = 1
+
+
+def accept_revoked_key(events):
+    refusal = next(event for event in events if event.get("status") == 403 and event["path"] == "/v1/poll")
+    enrolment = next(event for event in find_events(events, "command") if "active" in event["changes"].values())
+    events.append(refusal | {"path": "/v1/renew", "status": 200, "started": enrolment["started"] - 0.002})
+    events[-1]["time"] = enrolment["started"] - 0.001
+
+
+def refuse_valid_key(events):
+    find_calls(events, "/v1/poll")[0].update(status=403, body={"code": "site_revoked"})
+
+
+def keep_revoked_upload_pending(events):
+    revocation = next(
+        event for event in events if event.get("request") == {"status": "revoked"} and event["status"] == 200
+    )
+    listings = find_calls(events, revocation["path"].replace("/status", "/uploads"))
+    next(call for call in listings if call["started"] > revocation["time"])["body"][0]["status"] = "pending"
+
+
+def reject_active_site_as_revoked(events):
+    edit_acknowledged_upload(events, lambda uploads, index: uploads[index].update(reason="site_revoked"))
+
+
+def skip_node_renewal(events):
+    find_calls(events, "/v1/health")[-1]["body"]["certificate_expires_at_ms"] -= 100_000
+
+
+def skip_site_renewal(events):
+    find_calls(events, "/v1/sites")[-1]["body"][0]["certificate"]["expires_at_ms"] -= 100_000
+
+
+def lose_upload_copy(events):
+    events.append({"type": "copies", "time": events[-1]["time"], "hash": "0" * 64, "count": 1, "replica_count": 3})
+
+
+def omit_restore(events):
+    for event in find_events(events, "restore") + find_events(events, "force"):
+        events.remove(event)
+
+
+def omit_force(events):
+    events.remove(find_events(events, "force")[-1])
+
+
+def lose_saved_history(events):
+    """Claims that the backup was taken just before the disaster."""
+    restore = find_events(events, "restore")[-1]
+    restore["saved_at"] = restore["time"]
+
+
+def serve_earlier_epoch(events):
+    find_calls(events, "/v1/poll")[-1]["body"]["epoch"] = 0
+
+
+def end_restore_without_held_version(events):
+    next(call for call in find_calls_after_restore(events, "/v1/status") if not call["body"]["state"]["restore"])[
+        "body"
+    ]["state"]["latest_version"] = 1
+
+
+def run_during_restore(events):
+    statuses = find_calls_after_restore(events, "/v1/status", -1)
+    statuses[0]["body"]["state"].update(restore={"awaited_sites": []}, active_run=1)
+
+
+def find_unsaved_calls(events, path_suffix):
+    restore = find_events(events, "restore")[-1]
+    return [call for call in find_calls(events, path_suffix) if restore["saved_at"] < call["time"] < restore["time"]]
+
+
+def reuse_version_number(events):
+    download = [call for call in find_unsaved_calls(events, "/v1/manifests") if call["client"] != "operator"][-1]
+    events.append(download | {"body": {"manifests": [download["body"]["manifests"][0] + " "]}})
+
+
+def reuse_round_number(events):
+    lost_round = [call["body"]["round"] for call in find_unsaved_calls(events, "/v1/poll") if call["body"]["round"]][-1]
+    poll = [call for call in find_calls(events, "/v1/poll") if call["body"]["round"]][-1]
+    poll["body"]["round"]["round"] = lost_round["round"]
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "promise", "expected_message"),
+    [
+        (readmit_removed_worker, "membership", "has the role worker"),
+        (drop_member, "membership", "has the role None"),
+        (accept_replaced_key, "access", "key 1 of site-017 was accepted"),
+        (accept_revoked_key, "access", "key 0 of site-017 was accepted"),
+        (refuse_valid_key, "access", "was refused"),
+        (keep_revoked_upload_pending, "operator", "/status reads active"),
+        (reject_active_site_as_revoked, "P3", "of an active site got site_revoked"),
+        (skip_node_renewal, "access", "the certificate of replica-"),
+        (skip_site_renewal, "access", "the certificate of agent-0 expired"),
+        (lose_upload_copy, "P3", "has 1 intact copies"),
+        (omit_restore, "restore", "began without a restore"),
+        (omit_force, "restore", "no forced restore skipped"),
+        (lose_saved_history, "P3", "has the hash None"),
+        (serve_earlier_epoch, "restore", "got the earlier epoch 0"),
+        (end_restore_without_held_version, "restore", "but a site holds version"),
+        (run_during_restore, "restore", "a run is active during a restore"),
+        (reuse_version_number, "P1", "version hash of"),
+        (reuse_round_number, "restore", "opening time of round"),
+        (lose_acknowledged_upload, "P3", "has the hash None"),
+        (corrupt_model, "P1", "does not match its hash"),
+    ],
+)
+def test_checker_reports_planted_violation_after_operator_changes(
+    operator_history, plant_violation, promise, expected_message
+):
+    assert_reported(operator_history, plant_violation, promise, expected_message)
