@@ -283,7 +283,7 @@ def assert_reported(history, plant_violation, promise, expected_message):
 def operator_history(binary, tmp_path_factory):
     directory = tmp_path_factory.mktemp("operator-history") / "campaign"
     fault_names = ["restart_removed_worker", "revoke_site", "override_without_model", "force_restore"]
-    run_faults(binary, directory, 3, 1, fault_names, certificate_lifetime_seconds=90)
+    run_faults(binary, directory, 3, 1, fault_names, certificate_lifetime_seconds=60)
     return list(read_history(directory / HISTORY_NAME))
 
 
@@ -298,7 +298,7 @@ def find_calls_after_restore(events, path_suffix, restore_index=0):
 
 def readmit_removed_worker(events):
     statuses = [call["body"] for call in find_calls(events, "/v1/status")]
-    statuses[-1]["nodes"] = max((status["nodes"] for status in statuses), key=len)
+    statuses[-1]["nodes"].append(next(node for item in statuses for node in item["nodes"] if node["role"] == "worker"))
 
 
 def drop_member(events):
@@ -405,7 +405,7 @@ def reuse_round_number(events):
         (lose_upload_copy, "P3", "has 1 intact copies"),
         (omit_restore, "restore", "began without a restore"),
         (omit_force, "restore", "no forced restore skipped"),
-        (lose_saved_history, "P3", "has the hash None"),
+        (lose_saved_history, "P4", "after version"),
         (serve_earlier_epoch, "restore", "got the earlier epoch 0"),
         (end_restore_without_held_version, "restore", "but a site holds version"),
         (run_during_restore, "restore", "a run is active during a restore"),

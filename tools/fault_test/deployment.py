@@ -110,7 +110,7 @@ class Deployment:
     async def admit_node(self, name: str, *options: str) -> None:
         self.replicas[name] = self.excluded_nodes.pop(name)
         command = self.run_operator_command("nodes", "add", f"{name}={self._hosts[name]}:{RELAY_PORT}", *options)
-        await self._record_command(command, {f"/v1/nodes/{name}": "worker" if options else "replica"})
+        await self._record_command(command, {f"/v1/nodes/{name}": "worker" if options else "voter"})
         self.announce_node(name)
 
     async def add_node(self, *options: str) -> Replica:

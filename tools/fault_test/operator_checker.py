@@ -41,7 +41,7 @@ class OperatorChecker:
         self._runs: dict[int, Json] = {}
 
     def set_first_replicas(self, names: list[str]) -> None:
-        self._first_members = {f"/v1/nodes/{name}": "replica" for name in names}
+        self._first_members = {f"/v1/nodes/{name}": "voter" for name in names}
 
     def can_have_status(self, site: str, status: str, start: float, end: float) -> bool:
         """Returns true if the site can have had `status` at some time between `start` and `end`."""
@@ -111,10 +111,7 @@ class OperatorChecker:
             self._observe_view(call, {f"/v1/sites/{call['client']}/status": body["site_status"]})
             self._highest_site_release = max(self._highest_site_release, (body.get("release") or {}).get("release", 0))
         elif path == "/v1/status":
-            roles = {
-                f"/v1/nodes/{node['name']}": "worker" if node["role"] == "worker" else "replica"
-                for node in body["nodes"]
-            }
+            roles = {f"/v1/nodes/{node['name']}": node["role"] for node in body["nodes"]}
             self._memberships.append(Access(call["started"], call["time"], roles))
             start_time = (body.get("schedule") or {}).get("start_time")
             self._observe_view(call, {"/v1/release-hold": body["state"]["release_held"], "/v1/schedule": start_time})
@@ -152,7 +149,9 @@ class OperatorChecker:
             for path in sorted(paths.union(read.value)):
                 role, roles = read.value.get(path), self._find_possible_values(path, read.started, read.finished)
                 message = f"{path} has the role {role} at {read.started}, but the operator had set {roles}"
-                self._require(role in roles, "membership", message)
+                # A replica is a learner whenever it joins, and a worker only until its addition is acknowledged.
+                is_joining = role == "learner" and ("voter" in roles or {"worker", None} <= roles)
+                self._require(role in roles or is_joining, "membership", message)
 
     def _check_keys(self) -> None:
         for site, uses in self._key_uses.items():
