@@ -119,7 +119,7 @@ class Cluster:
         async def stop_in_loop():
             self.deployment.stop_processes()
             for client in self._clients:
-                await client.close()
+                await client.close_session()
 
         self.run_coroutine(stop_in_loop())
         self._recorder.close()
@@ -322,10 +322,10 @@ def test_fuzzed_manifests_do_not_change_the_history_during_a_restore(fuzz_cluste
     config, backup = str(replicas[0].directory / "coordinator.toml"), str(cluster.deployment.directory / "backup")
     cluster.run_coroutine(cluster.deployment.run_operator_command("backup", backup, "--config", config))
     for replica in replicas:
-        replica.kill()
+        replica.kill_process()
     cluster.run_coroutine(cluster.deployment.run_operator_command("restore", backup, "--config", config))
     for replica in replicas:
-        replica.start()
+        replica.start_process()
     cluster.wait_for_status(lambda status: status["state"]["restore"])
     site = cluster.sites[FUZZ_SITES[0]]
     [text] = cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"]

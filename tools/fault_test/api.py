@@ -56,7 +56,7 @@ class Client:
         self._random = random.Random(name)
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
 
-    async def close(self) -> None:
+    async def close_session(self) -> None:
         await self._session.close()
 
     def choose_node(self) -> str:

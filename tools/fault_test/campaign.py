@@ -70,7 +70,7 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         stack.callback(deployment.stop_processes)
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
-        stack.push_async_callback(workload.close)
+        stack.push_async_callback(workload.close_clients)
         await asyncio.wait_for(workload.wait_until_ready(), 60)
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
         await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)

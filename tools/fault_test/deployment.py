@@ -80,7 +80,7 @@ class Deployment:
         await self.run_operator_command("cluster", "create", *self._list_creation_options(), *nodes)
         for name, host in hosts.items():
             self.replicas[name] = self._install_replica(name, host)
-            self.replicas[name].start("--bootstrap")
+            self.replicas[name].start_process("--bootstrap")
             self.announce_node(name)
 
     def _list_creation_options(self) -> list[str]:
@@ -100,7 +100,7 @@ class Deployment:
         arguments = f"{name}={host}:{RELAY_PORT}", *self._list_creation_options(), *options
         await self.run_operator_command("cluster", "create-node", *arguments)
         self.excluded_nodes[name] = self._install_replica(name, host)
-        self.excluded_nodes[name].start()
+        self.excluded_nodes[name].start_process()
         return self.excluded_nodes[name]
 
     def announce_node(self, name: str) -> None:
@@ -127,7 +127,7 @@ class Deployment:
 
     def discard_node(self, name: str) -> None:
         self.addresses.pop(name, None)
-        self.excluded_nodes.pop(name).remove()
+        self.excluded_nodes.pop(name).kill_and_unmount()
 
     def update_node_lists(self) -> None:
         """Makes `nodes` in each replica's configuration list exactly the current replicas."""
@@ -166,7 +166,7 @@ class Deployment:
         write_site_log(directory / "log.csv")
         command = [str(self.binary), "site", "--config", "site.toml"]
         self.agents[name] = Process(name, directory, command, self.directory / "logs" / f"{name}.log")
-        self.agents[name].start()
+        self.agents[name].start_process()
 
     async def run_operator_command(self, *arguments: str) -> str:
         return await run_command(self.binary, self.directory, *arguments)
@@ -176,7 +176,7 @@ class Deployment:
 
     def stop_processes(self) -> None:
         for agent in self.agents.values():
-            agent.kill()
+            agent.kill_process()
         for replica in (self.replicas | self.excluded_nodes).values():
-            replica.remove()
+            replica.kill_and_unmount()
         self._network_manager.shutdown()

@@ -7,6 +7,7 @@ from .history import Json
 from .injector import Injector
 from .processes import Replica
 from .scenarios import Scenario, disturb_replicas, kill_processes, list_names, start_processes
+from .task import set_score_override
 
 # How long a restore may last after the last site's report.
 RESTORE_END_SECONDS = 10
@@ -90,8 +91,33 @@ async def resume_operation(injector: Injector) -> None:
         await workload.operator.call_cluster("POST", "/v1/releases", request=request)
 
 
+async def kill_all_sites(injector: Injector) -> None:
+    kill_processes(list(injector.deployment.agents.values()))
+    await asyncio.gather(*(site.abort_cycles() for site in injector.workload.sites))
+
+
+def start_all_sites(injector: Injector) -> None:
+    start_processes(list(injector.deployment.agents.values()))
+    for site in injector.workload.sites:
+        site.start_cycles()
+
+
+async def publish_unseen_best_version(injector: Injector) -> None:
+    """Kills the sites once a round has its quorum. Its candidate then gets a score above the best one."""
+    workload, control_directory = injector.workload, injector.deployment.control_directory
+    best_version = (await workload.get_status())["state"]["best_version"]
+    best = await workload.operator.call_cluster("GET", f"/v1/versions/{best_version}")
+    await workload.wait_for_status(
+        lambda status: status["state"]["active_round"] and status["round"]["reported_count"] >= workload.quorum_size
+    )
+    set_score_override(control_directory, str(best.body["manifest"]["score"] + 1))
+    await kill_all_sites(injector)
+    await injector.hold_fault(2, 3)
+    set_score_override(control_directory, None)
+
+
 async def restore_from_backup(injector: Injector, are_sites_silent: bool) -> None:
-    workload, agents = injector.workload, list(injector.deployment.agents.values())
+    workload = injector.workload
     await prepare_disaster(injector)
     saved_at = await create_backup(injector)
     replica = injector.random.choice(injector.replicas)
@@ -99,16 +125,13 @@ async def restore_from_backup(injector: Injector, are_sites_silent: bool) -> Non
     async with workload.run_lock:
         kill_processes(injector.replicas)
         if are_sites_silent:
-            kill_processes(agents)
-            await asyncio.gather(*(site.kill() for site in workload.sites))
+            await kill_all_sites(injector)
         replica.wipe_disk()
         await start_epoch(injector, replica, saved_at, "restore", str(injector.deployment.directory / "backup"))
         if are_sites_silent:
             async with injector.expect_completion("restore", "the forced end", 60):
                 await force_end(injector)
-            start_processes(agents)
-            for site in workload.sites:
-                site.start()
+            start_all_sites(injector)
         await complete_restore(injector)
         await resume_operation(injector)
 
@@ -121,7 +144,7 @@ async def force_restore(injector: Injector) -> None:
     await restore_from_backup(injector, are_sites_silent=True)
 
 
-async def override_from_survivor(injector: Injector, lacks_model: bool) -> None:
+async def override_from_survivor(injector: Injector, lacks_model: bool, is_model_unseen: bool = False) -> None:
     workload = injector.workload
     await prepare_disaster(injector)
     survivor, saved_at = injector.random.choice(injector.replicas), time.monotonic()
@@ -135,11 +158,16 @@ async def override_from_survivor(injector: Injector, lacks_model: bool) -> None:
     await injector.begin_fault(list_names(injector.replicas))
     async with workload.run_lock:
         async with injector.expect_completion("liveness", "the latest version"):
+            if is_model_unseen:
+                await publish_unseen_best_version(injector)
             model_hash = (await workload.get_status())["latest_version"]["manifest"]["model_hash"]
         kill_processes(injector.replicas)
         if lacks_model and model_hash not in old_hashes:
-            (survivor.data_directory / "blobs/versions" / model_hash).unlink(missing_ok=True)
+            for replica in injector.replicas:
+                (replica.data_directory / "blobs/versions" / model_hash).unlink(missing_ok=True)
         await start_epoch(injector, survivor, saved_at, "override-quorum")
+        if is_model_unseen:
+            start_all_sites(injector)
         await complete_restore(injector)
         await resume_operation(injector)
 
@@ -153,6 +181,12 @@ async def override_without_model(injector: Injector) -> None:
     await override_from_survivor(injector, lacks_model=True)
 
 
+async def override_with_lost_model(injector: Injector) -> None:
+    """No site has that model either, and it is the best one."""
+    await override_from_survivor(injector, lacks_model=True, is_model_unseen=True)
+
+
 DISASTER_SCENARIOS: dict[str, Scenario] = {
-    scenario.__name__: scenario for scenario in (restore_backup, force_restore, override_quorum, override_without_model)
+    scenario.__name__: scenario
+    for scenario in (restore_backup, force_restore, override_quorum, override_without_model, override_with_lost_model)
 }

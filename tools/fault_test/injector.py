@@ -141,7 +141,7 @@ class Injector:
                 if process.is_supervised and process.child and process.has_exited():
                     message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
                     self.workload.recorder.record_event("unmet", promise="liveness", message=message)
-                    process.start()
+                    process.start_process()
 
 
 def find_intact_files(replica: Replica, hashes: set[str]) -> set[str]:

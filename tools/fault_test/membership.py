@@ -31,12 +31,12 @@ async def restart_removed_node(injector: Injector, node: Replica) -> None:
         await injector.deployment.remove_node(node.name, keeps_running=True)
     await expect_exclusion(injector, node, "was removed")
     for disk in injector.random.sample(["its own", "an old", "an empty"], 3):
-        node.kill()
+        node.kill_process()
         if disk == "an old":
             await node.roll_back_disk()
         elif disk == "an empty":
             node.wipe_disk()
-        node.start()
+        node.start_process()
         await disturb_replicas(injector, 2)
         await expect_exclusion(injector, node, f"was removed and restarted with {disk} disk")
 
@@ -117,7 +117,7 @@ async def revoke_agent(injector: Injector) -> None:
         while not agent.has_exited():
             await asyncio.sleep(0.1)
     await enrol_during_faults(injector, agent.name)
-    agent.start()
+    agent.start_process()
     agent.is_supervised = True
     await wait_for_merged_uploads(injector, [agent.name])
 

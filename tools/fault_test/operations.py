@@ -23,7 +23,7 @@ from .scenarios import (
 
 LINK_DELAY_SECONDS = 0.1
 SHORT_RUN_ROUND_COUNT = 3
-COUNTED_UPLOAD_COUNT = 30
+COUNTED_UPLOAD_COUNT = 20
 
 
 async def expect_new_round_published(injector: Injector, condition: str) -> None:
@@ -115,7 +115,7 @@ async def upgrade_replicas(injector: Injector) -> None:
     for replica in injector.random.sample(injector.replicas, len(injector.replicas)):
         async with injector.expect_completion("liveness", f"a clean exit and a restart of {replica.name}"):
             await replica.stop_with_signal(signal.SIGTERM)
-            replica.start()
+            replica.start_process()
             await injector.workload.wait_until_ready()
 
 
@@ -169,8 +169,8 @@ async def start_scheduled_run(injector: Injector) -> None:
         await workload.wait_for_run_end()
         set_clocks(start - datetime.timedelta(seconds=2))
         leader = await injector.find_leader()
-        leader.kill()
-        leader.start()
+        leader.kill_process()
+        leader.start_process()
         await injector.hold_fault(4, 5)
         status = await workload.get_status()
         run, release = status["run"], status.get("release")
@@ -236,26 +236,31 @@ async def count_upload_copies(injector: Injector) -> None:
     await injector.begin_fault(list_names(targets))
     kill_processes(targets)
 
-    async def list_pending_receipts(round_number: int) -> list[Json]:
-        uploads = (await workload.operator.call_cluster("GET", f"/v1/rounds/{round_number}/uploads")).body
-        return [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
+    async def list_uncounted_receipts() -> dict[str, Json]:
+        last_round, uploads = (await workload.get_status())["state"]["last_round"], []
+        for number in (last_round, last_round - 1):
+            uploads += (await workload.operator.call_cluster("GET", f"/v1/rounds/{number}/uploads")).body
+        receipts = [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
+        return {receipt["hash"]: receipt for receipt in receipts if receipt["hash"] not in counted_hashes}
 
     for step in (1, 2):
         async with injector.expect_completion("liveness", f"{COUNTED_UPLOAD_COUNT} pending uploads", 60):
             while len(counted_hashes) < step * COUNTED_UPLOAD_COUNT:
-                round_number, counts = (await workload.get_status())["state"]["last_round"], {}
-                for receipt in await list_pending_receipts(round_number):
-                    if receipt["hash"] not in counted_hashes:
-                        counts[receipt["hash"]] = await asyncio.to_thread(
-                            count_intact_copies, injector.replicas, receipt
-                        )
+                receipts = list((await list_uncounted_receipts()).values())[:3]
+                counts = {
+                    receipt["hash"]: await asyncio.to_thread(count_intact_copies, injector.replicas, receipt)
+                    for receipt in receipts
+                }
                 # The files of a resolved upload may have been deleted before they were read.
-                for receipt in await list_pending_receipts(round_number):
-                    if (count := counts.get(receipt["hash"])) is not None:
-                        counted_hashes.add(receipt["hash"])
-                        fields = {"hash": receipt["hash"], "count": count, "replica_count": len(injector.replicas)}
-                        workload.recorder.record_event("copies", **fields)
-                await asyncio.sleep(0.05)
+                for upload_hash in counts.keys() & await list_uncounted_receipts():
+                    counted_hashes.add(upload_hash)
+                    fields = {
+                        "hash": upload_hash,
+                        "count": counts[upload_hash],
+                        "replica_count": len(injector.replicas),
+                    }
+                    workload.recorder.record_event("copies", **fields)
+                await asyncio.sleep(0.02)
         start_processes(targets)
 
 

@@ -41,8 +41,8 @@ class Process:
         self._command = command
         self._log_path = log_path
 
-    def start(self, *extra_arguments: str) -> None:
-        self.kill()
+    def start_process(self, *extra_arguments: str) -> None:
+        self.kill_process()
         with self._log_path.open("ab") as log:
             command = [*self._command, *extra_arguments]
             self.child = subprocess.Popen(command, cwd=self.directory, env=self.environment, stdout=log, stderr=log)
@@ -51,7 +51,7 @@ class Process:
         if self.child:
             self.child.send_signal(signal_number)
 
-    def kill(self) -> None:
+    def kill_process(self) -> None:
         if self.child:
             kill_child(self.child)
             self.child = None
@@ -68,7 +68,7 @@ class Process:
             kill_child(child)
 
     def has_exited(self) -> bool:
-        """Returns true if the process ended without a call of `kill`."""
+        """Returns true if the process ended without a call of `kill_process`."""
         return self.child is not None and self.child.poll() is not None
 
 
@@ -94,8 +94,8 @@ class Replica(Process):
     def _run_mount(self, *arguments: str) -> bool:
         return subprocess.run(["mount", *arguments, self.disk], capture_output=True).returncode == 0
 
-    def remove(self) -> None:
-        self.kill()
+    def kill_and_unmount(self) -> None:
+        self.kill_process()
         if self.has_own_disk:
             subprocess.run(["umount", "--lazy", self.disk], check=True)
 

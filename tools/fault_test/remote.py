@@ -51,4 +51,4 @@ async def record_remote_runs(binary: Path, directory: Path, site_count: int, see
         monitor.cancel()
         await workload.stop_sites()
         await workload.record_audit(scores={})
-        await workload.close()
+        await workload.close_clients()

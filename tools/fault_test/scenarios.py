@@ -27,12 +27,12 @@ def kill_processes(processes: Sequence[Process]) -> None:
     for process in processes:
         process.send_signal(signal.SIGKILL)
     for process in processes:
-        process.kill()
+        process.kill_process()
 
 
 def start_processes(processes: Sequence[Process]) -> None:
     for process in processes:
-        process.start()
+        process.start_process()
 
 
 async def restart_replicas(injector: Injector, targets: list[Replica]) -> None:
@@ -40,7 +40,7 @@ async def restart_replicas(injector: Injector, targets: list[Replica]) -> None:
     kill_processes(targets)
     for replica in injector.random.sample(targets, len(targets)):
         await injector.hold_fault(0, 3 / len(targets))
-        replica.start()
+        replica.start_process()
 
 
 async def kill_leader(injector: Injector) -> None:
@@ -75,10 +75,10 @@ async def kill_before_reply(injector: Injector) -> None:
     await injector.begin_fault([leader.name])
     injector.deployment.network.block_flows(list_flows(injector.deployment.replicas, [leader.name], "reply"))
     await injector.hold_fault(0.05, 0.5)
-    leader.kill()
+    leader.kill_process()
     injector.deployment.network.heal_partition(drops_held_bytes=True)
     await injector.hold_fault()
-    leader.start()
+    leader.start_process()
 
 
 async def pause_leader(injector: Injector) -> None:
@@ -153,8 +153,8 @@ async def disturb_replicas(injector: Injector, step_count: int) -> None:
         replica, peer = generator.sample(injector.replicas, 2)
         match generator.choice(["restart", "restart", "pause", "resume", "isolate", "block", "heal"]):
             case "restart":
-                replica.kill()
-                replica.start()
+                replica.kill_process()
+                replica.start_process()
             case "pause":
                 replica.send_signal(signal.SIGSTOP)
             case "resume":
@@ -203,7 +203,7 @@ async def lose_last_running_copy(injector: Injector, is_wipe: bool) -> None:
     start_processes(damaged)
     # The running replicas are a majority without the data, and have several election timeouts to misuse that.
     await injector.hold_fault(4, 6)
-    survivor.start()
+    survivor.start_process()
 
 
 async def roll_back_with_peer_down(injector: Injector) -> None:
@@ -262,10 +262,10 @@ async def corrupt_database(injector: Injector) -> None:
     await injector.wait_for_repair()
     replica = (await injector.choose_minority())[0]
     await injector.begin_fault([replica.name])
-    replica.kill()
+    replica.kill_process()
     path = injector.random.choice(sorted(replica.data_directory.glob("consensus/*.redb")))
     flip_bits(injector, path, injector.random.choice([3, 30, 300]))
-    replica.start()
+    replica.start_process()
 
 
 async def fill_disks(injector: Injector) -> None:
@@ -293,7 +293,7 @@ async def replace_replica(injector: Injector) -> None:
     replica = (await injector.choose_minority())[0]
     await injector.begin_fault([replica.name])
     if injector.random.random() < 0.5:
-        replica.kill()
+        replica.kill_process()
     async with injector.expect_completion("liveness", f"the replacement of {replica.name}", 60):
         await injector.deployment.add_node()
         await injector.deployment.remove_node(replica.name)
@@ -307,8 +307,8 @@ async def disturb_replacement(injector: Injector) -> None:
             await injector.hold_fault(0, 1.5)
             node = injector.random.choice(injector.replicas)
             if node.child:
-                node.kill()
-                node.start()
+                node.kill_process()
+                node.start_process()
 
     await injector.wait_for_repair()
     replica = (await injector.choose_minority())[0]
@@ -327,10 +327,10 @@ async def wipe_worker(injector: Injector) -> None:
         worker = await injector.deployment.add_node("--worker")
         await injector.workload.wait_for_publication()
     await injector.begin_fault([worker.name])
-    worker.kill()
+    worker.kill_process()
     worker.wipe_disk()
     if injector.random.random() < 0.5:
-        worker.start()
+        worker.start_process()
         await injector.hold_fault()
     async with injector.expect_completion("liveness", "the removal of the worker", 60):
         await injector.deployment.remove_node(worker.name)
@@ -340,12 +340,12 @@ async def kill_sites(injector: Injector) -> None:
     """Kills half of the recording sites, and wipes the state of half of those."""
     sites = injector.random.sample(injector.workload.sites, len(injector.workload.sites) // 2)
     await injector.begin_fault([site.client.name for site in sites])
-    await asyncio.gather(*(site.kill() for site in sites))
+    await asyncio.gather(*(site.abort_cycles() for site in sites))
     await injector.hold_fault(0, 1)
     for site in sites[::2]:
         site.wipe_state()
     for site in sites:
-        site.start()
+        site.start_cycles()
 
 
 async def wait_for_merged_uploads(injector: Injector, names: list[str]) -> None:
@@ -391,13 +391,13 @@ async def cross_quorum_boundary(injector: Injector) -> None:
     agents = list(injector.deployment.agents.values())
     await injector.begin_fault([])
     kill_processes(agents)
-    await asyncio.gather(*(site.kill() for site in sites[quorum_size:]))
+    await asyncio.gather(*(site.abort_cycles() for site in sites[quorum_size:]))
     await wait_for_round(
         injector,
         f"a publication with {quorum_size} sites",
         lambda record: record["status"] == "published" and record["reported_count"] == quorum_size,
     )
-    await sites[quorum_size - 1].kill()
+    await sites[quorum_size - 1].abort_cycles()
     await wait_for_round(
         injector,
         f"a refusal with {quorum_size - 1} sites",
@@ -405,7 +405,7 @@ async def cross_quorum_boundary(injector: Injector) -> None:
     )
     start_processes(agents)
     for site in sites:
-        site.start()
+        site.start_cycles()
 
 
 async def cross_gate_boundary(injector: Injector) -> None:

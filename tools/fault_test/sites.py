@@ -37,10 +37,10 @@ class Site:
         self._outbox: tuple[int, bytes] | None = None
         self._sent_files: list[tuple[int, bytes]] = []
 
-    def start(self) -> None:
+    def start_cycles(self) -> None:
         self._task = self._task or asyncio.create_task(self._run_cycles())
 
-    async def kill(self) -> None:
+    async def abort_cycles(self) -> None:
         """Aborts the request in progress. Raises the exception of a cycle that failed."""
         task, self._task = self._task, None
         if task:

@@ -59,7 +59,7 @@ class Workload:
         tls_context = create_tls_context(self._get_credentials_directory(name))
         client = Client(name, tls_context, self.operator.addresses, self.recorder)
         self.sites.append(Site(client, self.recorder, self.site_history, seed, is_reliable))
-        self.sites[-1].start()
+        self.sites[-1].start_cycles()
 
     def replace_last_site(self, key_index: int) -> None:
         """Starts the last site a second time, with the key of its new enrolment."""
@@ -153,7 +153,7 @@ class Workload:
 
     async def stop_sites(self) -> Counter[str]:
         """Returns the counts of the client-side faults."""
-        await asyncio.gather(*(site.kill() for site in self.sites + self.replaced_sites))
+        await asyncio.gather(*(site.abort_cycles() for site in self.sites + self.replaced_sites))
         return sum((site.fault_counts for site in self.sites), Counter())
 
     async def record_audit(self, scores: dict[str, str]) -> None:
@@ -184,7 +184,7 @@ class Workload:
             await download_file(node, "/v1/runs", {"limit": 1000})
             await download_file(node, "/v1/ledger")
 
-    async def close(self) -> None:
+    async def close_clients(self) -> None:
         await self.stop_sites()
         for client in [self.operator, *(site.client for site in self.sites + self.replaced_sites)]:
-            await client.close()
+            await client.close_session()
