@@ -334,6 +334,7 @@ class Checker:
             self._require(is_linked and manifest["version"] == version, "P1", f"version {version} breaks the chain")
             if self._was_lost("policy digest", version):
                 continue
+            self._require(version in self._facts["policy digest"], "P1", f"version {version} has no policy")
             is_intact = self._facts["model hash"].get(version) == manifest["model_hash"]
             self._require(is_intact, "P1", f"the model of version {version} does not match its hash")
             for node in self._ledgers:
@@ -401,9 +402,9 @@ class Checker:
         best = math.nan
         for version, manifest in manifests.items():
             best_scores[version] = best
-            if self._was_lost("policy digest", version):
+            # `_check_chain` reports a version that has no policy although no restore can have lost it.
+            if not (digest := self._facts["policy digest"].get(version)):
                 continue
-            digest = self._facts["policy digest"][version]
             text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
             score = math.nan if text == "hang" else float(text)
             self._require(

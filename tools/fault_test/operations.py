@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import signal
 import time
+from typing import Any
 
 from .api import compute_hash
 from .history import Json
@@ -236,10 +237,17 @@ async def count_upload_copies(injector: Injector) -> None:
     await injector.begin_fault(list_names(targets))
     kill_processes(targets)
 
+    async def read_from_survivor(path: str) -> Any:
+        """The backoff after a call to a dead replica can outlast the time for which an upload is pending."""
+        node = injector.list_others(targets)[0].name
+        while (reply := await workload.operator.call_node(node, "GET", path)).status != 200:
+            await asyncio.sleep(0.05)
+        return reply.body
+
     async def list_uncounted_receipts() -> dict[str, Json]:
-        last_round, uploads = (await workload.get_status())["state"]["last_round"], []
+        last_round, uploads = (await read_from_survivor("/v1/status"))["state"]["last_round"], []
         for number in (last_round, last_round - 1):
-            uploads += (await workload.operator.call_cluster("GET", f"/v1/rounds/{number}/uploads")).body
+            uploads += await read_from_survivor(f"/v1/rounds/{number}/uploads")
         receipts = [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
         return {receipt["hash"]: receipt for receipt in receipts if receipt["hash"] not in counted_hashes}
 
