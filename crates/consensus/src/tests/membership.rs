@@ -53,7 +53,7 @@ async fn leader_is_removed_and_stays_out() {
 
 #[tokio::test]
 async fn copies_are_confirmed_again_after_a_removal_unless_the_removed_node_handles_it() {
-    let cluster = TestCluster::start(3).await;
+    let cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
     for (caller, removed, expected_call_count) in [(order[2], order[2], 1), (order[0], order[1], 2)] {
         cluster.get_node(caller).remove_node(&cluster.configs[removed].node.name).await.unwrap();
