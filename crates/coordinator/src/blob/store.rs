@@ -174,8 +174,8 @@ impl BlobStore {
         run_blocking(move || {
             store.0.marked_hashes.lock().remove(&key.hash);
             store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
-            // The file's writer may not have reached this step yet, or may have been killed before it. `open` covers the
-            // latter for versions, since a scrub would otherwise flush the disk once for each.
+            // The file's writer may not have reached this step yet, or may have been killed before it. For versions
+            // `open_directory` covers the latter, since a scrub would otherwise flush the disk once for each.
             if key.round.is_some() || store.0.unsynced_file_count.load(Ordering::SeqCst) > 0 {
                 sync_directory(&store.get_directory(key))?;
             }
