@@ -222,6 +222,12 @@ gains by being nearer. Its night refused nothing and was at -119.9 after 5 round
 of the first policy. Declaring the true roles gave 21 refusals, and weights from 0 to 6 gave 18 to 21, so neither is the
 whole cause. A limit on the excess was removed because it did nothing in tuning; it was not tried here.
 
+### With the final learner
+
+The same check on bases from the learner of 9e4af86 refuses 156 of 186 at 20%, against 164 of 185. Of ten nights that it gated,
+three ended below the best operator, against one (`battery` fell from 1,198 to 1,106 and Pendulum from -150.6 to -155.7, while hard
+seed 8 rose from -119.9 to -111.9). Each is one run, and the check's code did not change, so the earlier figures were partly luck.
+
 ### What remains
 
 No weight refuses all, and no penalty on distance can. The ceiling runs well beyond the logged margins without harm. A
