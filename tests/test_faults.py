@@ -359,6 +359,13 @@ def lose_saved_history(events):
     restore["saved_at"] = restore["time"]
 
 
+def lose_last_saved_upload(events):
+    saved_at = find_events(events, "restore")[-1]["saved_at"]
+    upload_hash = [call for call in find_acknowledgements(events) if call["time"] < saved_at][-1]["query"]["hash"]
+    for ledger in list_ledgers(events):
+        ledger["uploads"] = [upload for upload in ledger["uploads"] if upload["hash"] != upload_hash]
+
+
 def serve_earlier_epoch(events):
     find_calls(events, "/v1/poll")[-1]["body"]["epoch"] = 0
 
@@ -411,7 +418,7 @@ def reuse_round_number(events):
         (run_during_restore, "restore", "a run is active during a restore"),
         (reuse_version_number, "P1", "version hash of"),
         (reuse_round_number, "restore", "opening time of round"),
-        (lose_acknowledged_upload, "P3", "has the hash None"),
+        (lose_last_saved_upload, "P3", "has the hash None"),
         (corrupt_model, "P1", "does not match its hash"),
     ],
 )

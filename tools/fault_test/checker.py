@@ -139,7 +139,7 @@ class Checker:
         path, status, body = call["path"], call["status"], call["body"]
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
-        elif status == 403 and body["code"] == "site_revoked":
+        elif status == 403 and call["client"] != "operator" and body["code"] == "site_revoked":
             self.verdict.counts["requests with a revoked key"] += 1
         elif self._restores.is_expected_error(call):
             self.verdict.counts["requests for what a restore lost"] += 1
