@@ -6,7 +6,8 @@ The promises rest on how openraft, redb, rustls, Parquet and ONNX behave, and a 
 author thought of. Each assumption below was taken from our code and read against the library's source, at the version
 in `Cargo.lock`. Paths are inside the library's `src/`. Repeat the reading when one of them is upgraded.
 
-Six assumptions were wrong.
+The first reading found six wrong assumptions. A second one, marked (2), covered the code that was added since, up to
+`8ba2ba1`, and found four more. It also imported 20 Parquet encodings of one log and compared their times and rewards.
 
 ## openraft 0.10.2
 
@@ -23,6 +24,13 @@ Six assumptions were wrong.
 | `limited_get_log_entries` may return a prefix | `replication/stream_state.rs` | Holds. It must not be empty, and ours always takes the first entry |
 | `ReadIndex` never relies on the lease, so skipping the lease is safe | `raft/linearizable_read/` | Holds. The permitted age of an acknowledgement is zero |
 | `allow_log_reversion` adds no safety of its own | `config/config.rs` | Holds. The fence provides it |
+| Raft can be shut down and started again in one process, to change its timeouts (2) | `raft/mod.rs`, `try_shutdown` | Holds, but not through `shutdown`, which joins only the core task. The other tasks keep the storage open, and redb's file lock makes the new instance wait for them |
+| The lease is `election_timeout_max`, and the scaled probe interval stays valid (2) | `engine/engine_config.rs`, `config/config.rs` | Holds, with no margin: the interval must be at least twice that timeout |
+| A restart for new timeouts costs no safety (2) | `engine/engine_impl.rs`, `startup` | Holds. It costs time: a restarted follower grants its old leader a full new lease |
+| The log is not purged before a received snapshot is durable (2) | `engine/command.rs`, `condition` | Holds. `PurgeLog` waits for the snapshot, and `install_snapshot` returns after the directory's fsync |
+| `SetNodes` is safe for a change of address (2) | `docs/cluster_control/dynamic-membership.md` | Holds for us. The documented split brain needs another node to answer at the new address, and every call names its target's ID |
+| `change_membership_if` guards both entries of a joint change (2) | `raft/api/management.rs` | Holds. The second has the first's log ID as its precondition. The caller's future sends it, so a cancelled call leaves the joint state, which `watch_membership` completes |
+| A transfer request that a follower makes up skips the other voters' leases (2) | `engine/engine_impl.rs`, `authorized_transfer` | Holds for voters that still have the stopped leader's vote |
 
 ## redb 5.0.1
 
@@ -33,8 +41,11 @@ Six assumptions were wrong.
 | The integrity check reports damage as an error, not a panic | `db.rs`, `set_check_integrity_on_open` | Holds. It reads the whole file, so a start takes time in proportion to the history |
 | A bad header is `InvalidData`, and a short file `UnexpectedEof` | `error.rs`, `file_backend/optimized.rs` | Holds |
 | Non-durable commits do not grow the file without bound | `CHANGELOG.md`, 3.0.0 | Holds. They free pages of earlier non-durable commits |
+| Every damaged header is `Corrupted`, and nothing else is (2) | `tree_store/page_store/header.rs`, `from_bytes` | **Wrong both ways**, since the format byte is read before the checksum. Flipped from 3 to 1 or 2 it is `UpgradeRequired`, and the node stays failed until its Raft state is deleted. A newer format is `Corrupted`, so a downgrade across a format change would move each replica's state aside. Not fixed: the two cannot be told apart, and the version is pinned |
+| What a killed process wrote but did not sync is durable once it is read back (2) | `db.rs`, `Database::new` | Holds. An open with the integrity check ends with a durable commit |
+| A read transaction needs its `Database` (2) | `db.rs`, "Close semantics" | Holds, and `LedgerView` keeps it. A backup in progress therefore delays a restart of Raft |
 
-## rustls 0.23.49, rcgen 0.14.12 and axum 0.8.9
+## rustls 0.23.49, rcgen 0.14.12 and the HTTP stack
 
 | Our code assumes | Source | Verdict |
 |---|---|---|
@@ -44,7 +55,9 @@ Six assumptions were wrong.
 | A certificate is checked against its key when loaded | `crypto/signer.rs`, `from_der` | Holds |
 | A signing request's signature is verified | rcgen `csr.rs` | Holds |
 | Loading an issuer checks its key against its certificate | rcgen `Issuer::from_ca_cert_pem` | **Wrong.** With another key, a replica would renew its good certificate into one that nobody accepts. `Authority::load` now compares them (`c93159f`) |
-| An idle connection is eventually closed | axum `serve/` | **Wrong.** No timer is installed, so a holder of any certificate can keep connections open. TCP keepalive closes only those of dead peers. Not fixed |
+| An idle connection is eventually closed | axum `serve/` | **Wrong.** No timer is installed, so a holder of any certificate can keep connections open. TCP keepalive closes only those of dead peers. The API now uses hyper directly, with timers |
+| `header_read_timeout` also closes an idle connection, and clients close theirs first (2) | hyper `proto/h1/conn.rs`, reqwest `async_impl/client.rs` | Holds. The timer starts when hyper begins to wait for a request, and reqwest's default is 90 s against our 120 s |
+| `RequestBodyTimeout` bounds a stall, not the whole upload (2) | tower-http `timeout/body.rs` | Holds. Each frame resets it. It is checked before the data, so a replica that was paused for 60 s fails its uploads, which resume |
 
 ## parquet 60.3.0
 
@@ -54,6 +67,9 @@ Six assumptions were wrong.
 | The footer cannot force a large allocation | `parquet_thrift.rs` | Holds. List lengths are checked against the remaining bytes |
 | A page cannot force a large allocation | `file/serialized_reader.rs` | A page may declare 2 GiB, which is reserved but not touched. The real risk was ours: a 2 MB file of 30 million rows aborted the process under a memory cap. The table now grows with `try_reserve` |
 | The default features read common files | `Cargo.toml` | Holds. Files from PyArrow with gzip, Brotli, LZ4, Zstandard, version 2 pages, INT96 and a named time zone gave the same transition count |
+| A timestamp column without a zone holds local times (2) | `arrow/schema/primitive.rs` | **Wrong for Spark.** It writes UTC as INT96, which never has a zone. With `time_zone = "Europe/Berlin"` every row of such a file moved by an hour, with the same transition count, so the first reading missed it. Files with Spark's metadata are now read as UTC (`4623e85`). Hive also writes UTC, and is not recognized |
+| Arrow can format any timestamp (2) | arrow-array `timezone.rs` | **Wrong.** It refuses a named zone, even `UTC`, in our build without `chrono-tz`. One null timestamp refused the file as "0 (out of range)". Zones are now replaced by `+00:00` on reading (`4623e85`) |
+| A projection gives columns in file order, and casts keep values (2) | by experiment | Holds for reversed and nested columns, decimals, half floats, byte-stream split, durations, and separate dates and times |
 
 ## ONNX 1.24 and safetensors 0.8.0
 
@@ -62,6 +78,8 @@ Six assumptions were wrong.
 | The field numbers in `onnx/schema.rs` | `onnx.proto` | All match |
 | Opset 17 goes with IR version 8 | `helper.VERSION_TABLE` | Holds |
 | `Gemm` defaults to no transposition and factors of 1 | operator schema | Holds |
+| The final `Max` and `Min` keep every action within its limits (2) | ONNX Runtime 1.32, by experiment | **Wrong for a NaN or infinite observation**, which gives NaN. That is better than a plausible setpoint, so only the documentation changed. An input of 1e30 stays within the limits |
+| A policy of a new task passes `onnx.checker` with `full_check`, and takes an empty batch (2) | by experiment | Holds |
 | Deserializing a safetensors header checks its offsets without overflow | `tensor.rs`, `validate` | Holds |
 
 ## Found on the way
@@ -75,6 +93,10 @@ Six assumptions were wrong.
 - The search for a CSV header normalized every name once for each tag, on up to 100 lines of 1 MiB. A file without line
   ends had not been refused after 20 s. The search now reads 1 MiB in total, and `benchmarks/scaling/limits.py` times it.
 - A log that was given in place of the task file was read whole, and aborted the process under a memory cap.
+- A meter reset in a `next(meter) - meter` reward was imported without a warning. On a simulated aeration task with 8
+  sites, resets in the logs of three good operators and one other cut the gain over the best operator from 4.3% to 1.8%
+  (one night of 15 rounds each, scored on three new seeds). Import now warns (`4623e85`), and `docs/tasks.md` shows how a
+  range on the difference drops the step, as it did in the 4.3% run.
 
 ## Wrong guesses
 
