@@ -51,3 +51,7 @@ its ledger to be readable, and the restore handles the case:
   one, so the gate could have allowed 4%. It now takes the best.
 - A replica checks all versions again until the restore has ended. Before, a model that arrived after its manifest stayed
   on f+1 replicas until the daily scrub, in 1 of 6 campaigns.
+
+A site's audit also told uploads from before a restore by comparing a receipt's time with the epoch. With one replica's clock
+11 minutes ahead, it reported a violation for good. It now uses the epoch of the upload's base version, which needs no clock, but
+also excuses the uploads that precede the new epoch's first version.

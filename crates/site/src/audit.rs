@@ -104,8 +104,10 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
     let recorded_uploads = list_site_uploads(client, &site).await?;
     let epoch = client.poll_cluster(&PollRequest::default()).await?.epoch;
     let mut audit = Audit::load_chain(client, epoch).await?;
-    // A restore's epoch is its time in Unix seconds.
-    let precedes_restore = |time_ms: u64| time_ms / 1000 <= epoch;
+    // A receipt has no epoch, and its time comes from any replica's clock, so its base version dates it.
+    let versions = audit.versions.values().chain(&own_versions);
+    let epochs: BTreeMap<_, _> = versions.map(|version| (version.manifest.version, version.manifest.epoch)).collect();
+    let precedes_restore = |upload: &Upload| epochs.get(&upload.receipt.base_version).is_some_and(|&base| base < epoch);
 
     for own in &own_versions {
         let number = own.manifest.version;
@@ -119,13 +121,11 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         match recorded_uploads.get(round) {
             Some(upload) if upload == own || (upload.receipt == own.receipt && own.status == UploadStatus::Pending) => {
             }
-            Some(upload) if upload.receipt == own.receipt && precedes_restore(own.receipt.received_at_ms) => {
+            Some(upload) if upload.receipt == own.receipt && precedes_restore(own) => {
                 audit.record_loss(true, format!("the outcome of the upload of round {round}"));
             }
             Some(_) => audit.report.violations.push(format!("the receipt or outcome of round {round} has changed")),
-            None => {
-                audit.record_loss(precedes_restore(own.receipt.received_at_ms), format!("the upload of round {round}"))
-            }
+            None => audit.record_loss(precedes_restore(own), format!("the upload of round {round}")),
         }
     }
     audit.report.upload_count = own_uploads.len();
