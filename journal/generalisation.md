@@ -25,13 +25,67 @@ The **best operator** is the best site's rule, run without noise on 512 held-out
 correction to the rule, trained on the simulator by evolution strategies (`calibrate.py`). It is a strong controller, not
 an upper bound. **Headroom** is the distance between them. The best single-site learner is not measured here.
 
-## Results with the frozen defaults
+## Results with the final learner
 
 ```sh
 pip install numpy onnxruntime pyarrow
 cargo build --release
 python benchmarks/tasks/run.py --seeds 1    # every case; or name some, such as: greenhouse crane --seeds 1 2 3
 ```
+
+Each row is one `pessimist local` run with default settings, at `a640660` or later. 31 of the 38 runs beat the best operator by
+two standard errors, and 4 end that far below it.
+
+| Case | Seed | Policy | Best operator | Ceiling | Gain (standard error) | Headroom closed | Rounds refused |
+|---|---|---|---|---|---|---|---|
+| battery | 1 | 1282.3 | 1098.3 | 1337.2 | +184.02 (3.10) | 77% | 0 of 40 |
+| battery-3-rounds | 1 | 1152.1 | 1098.3 | 1337.2 | +53.83 (1.42) | 23% | 0 of 3 |
+| battery-discount-0.9 | 1 | 1217.5 | 1098.3 | 1337.2 | +119.23 (2.50) | 50% | 0 of 40 |
+| battery-scale-1e6 | 1 | 1290.1 | 1098.3 | 1337.2 | +191.81 (3.22) | 80% | 0 of 40 |
+| battery-small | 1 | 1181.4 | 1097.9 | 1337.2 | +83.47 (3.22) | 35% | 0 of 40 |
+| building | 1 | -24.159 | -25.227 | -19.352 | +1.07 (0.03) | 18% | 0 of 40 |
+| building-5-rounds | 1 | -24.37 | -25.227 | -19.352 | +0.86 (0.03) | 15% | 0 of 5 |
+| building-5-rounds-twice | 1 | -24.028 | -25.227 | -19.352 | +1.20 (0.04) | 20% | 0 of 10 |
+| building-loose | 1 | -24.454 | -25.227 | -19.352 | +0.77 (0.04) | 13% | 0 of 40 |
+| building-no-noise | 1 | -25.333 | -25.227 | -19.352 | -0.11 (0.01) | -2% | 0 of 40 |
+| building-offset | 1 | -24.164 | -25.227 | -19.352 | +1.06 (0.03) | 18% | 0 of 40 |
+| building-quantised | 1 | -22.372 | -25.227 | -19.352 | +2.85 (0.06) | 49% | 0 of 40 |
+| crane | 1 | 80.204 | 77.097 | 81.529 | +3.11 (0.08) | 70% | 0 of 40 |
+| crane-small | 1 | 79.521 | 77.097 | 81.529 | +2.42 (0.08) | 55% | 0 of 10 |
+| district | 1 | -29482 | -29853 | -28539 | +370.90 (84.56) | 28% | 0 of 40 |
+| district | 2 | -29027 | -29872 | -28539 | +844.95 (18.54) | 63% | 0 of 40 |
+| district | 3 | -29052 | -29862 | -28539 | +809.74 (23.69) | 61% | 0 of 40 |
+| district | 4 | -29050 | -29832 | -28539 | +781.69 (32.38) | 60% | 0 of 40 |
+| district | 5 | -29190 | -29856 | -28539 | +665.89 (39.05) | 51% | 0 of 40 |
+| district-10-rounds | 1 | -29952 | -29853 | -28539 | -99.57 (134.62) | -8% | 0 of 10 |
+| district-discount-0.999 | 1 | -29244 | -29853 | -28539 | +608.27 (49.05) | 46% | 0 of 40 |
+| district-held | 1 | -30421 | -29853 | -28539 | -568.50 (136.48) | -43% | 0 of 40 |
+| district-large | 1 | -29117 | -29826 | -28539 | +709.07 (51.97) | 55% | 0 of 40 |
+| district-no-noise | 1 | -30339 | -29853 | -28539 | -486.09 (100.01) | -37% | 9 of 40 |
+| district-no-reference | 1 | -29394 | -29853 | -28539 | +458.79 (71.04) | 35% | 0 of 40 |
+| district-white-noise | 1 | -29720 | -29853 | -28539 | +132.91 (77.11) | 10% | 3 of 40 |
+| greenhouse | 1 | 80.547 | 72.119 | 86.711 | +8.43 (0.11) | 58% | 0 of 40 |
+| greenhouse-small | 1 | 76.166 | 72.119 | 86.711 | +4.05 (0.11) | 28% | 0 of 10 |
+| mill | 1 | -15.977 | -16.778 | -15.15 | +0.80 (0.02) | 49% | 0 of 40 |
+| mill-10-rounds | 1 | -15.971 | -16.778 | -15.15 | +0.81 (0.02) | 50% | 0 of 10 |
+| mill-small | 1 | -17.672 | -16.778 | -15.15 | -0.89 (0.03) | -55% | 2 of 40 |
+| reactor | 1 | 99.723 | 77.205 | 137.45 | +22.52 (1.72) | 37% | 9 of 40 |
+| reactor-10-rounds | 1 | 100.5 | 77.205 | 137.45 | +23.29 (1.81) | 39% | 1 of 10 |
+| reactor-scale-1e-4 | 1 | 99.09 | 77.205 | 137.45 | +21.89 (1.66) | 36% | 13 of 40 |
+| reactor-small | 1 | 95.093 | 70.631 | 137.45 | +24.46 (1.12) | 37% | 11 of 40 |
+| tank | 1 | -44.866 | -50.938 | -42.894 | +6.07 (0.22) | 75% | 8 of 40 |
+| tank-no-noise | 1 | -50.937 | -50.938 | -42.894 | +0.00 (0.00) | 0% | 23 of 40 |
+| tank-random | 1 | -44.66 | -50.938 | -42.894 | +6.28 (0.05) | 78% | 0 of 40 |
+
+Against the next section's learner, `crane`, `battery`, `tank`, `reactor` and `building` gained. **`district` on seed 1 regressed in
+every variant**, from 60% to 28% in the base case and from 61% to -8% in 10 rounds. Seeds 2 to 5 close 51% to 63%, so the loss is
+specific to that fleet. The large standard errors suggest a few held-out plants that go over the demand cliff, which the 32
+reference episodes may not contain. In 10 rounds, removing the margin trial gave 8% and removing the validation -7%, so neither is
+the cause. It was not found.
+
+Logs without exploration, actions held for two hours and `mill-small` still fail.
+
+## Results with the first frozen defaults
 
 Each row is one `pessimist local` run with default settings at `58e18c9`, on 8-core AMD EPYC virtual machines. Tuning used
 seed 0 only. The seed changes the logs and the learner; the held-out plants stay the same. The standard error is paired over
