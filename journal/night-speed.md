@@ -107,7 +107,18 @@ Wall times of alternating runs at `6da961a`, on an idle 32-core machine with AVX
 
 The changes above saved about a tenth, while the better learner raised a night's CPU time from 2,841 to 3,721 s and doubled
 its first round. Five rounds were expected to reach the baseline's quality and fell just short, so six were not timed.
-At `2fe0fec`, whose learner converges sooner, four rounds tie it and five exceed it: see [the manual](../docs/performance.md).
+At `2fe0fec`, whose learner converges sooner, four rounds tie it and five exceed it. These alternated too, and one version of
+`evaluate` scored every policy:
+
+| Night | Wall time | Avoidable cost | Speed-up, against a target of 3 |
+|---|---|---|---|
+| Baseline, 40 rounds | 98 s (84-98) | 109.57 | |
+| 4 rounds | 27 s (23-28) | 109.57 | 3.7 (3.5-3.7) |
+| 5 rounds | 30 s (26-31) | 109.24 | 3.2 (3.1-3.3) |
+| 40 rounds | 120 s (102-123) | 107.03 | |
+
+The later fixes did not change the default night: `ac5d08b` took 120, 140 and 122 s, alternating with 135, 128 and 112 s for
+`9e4af86`, all with a cost of 107.03.
 
 ## Tried and not kept
 

@@ -42,6 +42,7 @@ machines of 4 cores and uneven speed, on a tunnelled network that uses their cor
 | 3 replicas | 123.8, 293.0, 121.7, 215.5 |
 | 3 replicas and 9 workers | 25.4, 25.4, 203.2, 24.0 |
 
+A node peaked at 1.4 to 1.5 GB in the first case, and 0.5 to 0.8 GB in the second. The target was a round three times shorter.
 The fastest rounds differ by 5.1 times. That exceeds the 4 times more cores, partly because the machines differ, and
 because sites sent a tenth of their uploads again to the three overloaded replicas.
 

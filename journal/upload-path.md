@@ -98,6 +98,10 @@ for the scoring threads gave about 3.5 s there. It was not kept, since the sites
 Flower took 25.8, 14.7 and 14.9 s beside those runs. Nor did it on a third machine, with 3.37 s (2.79-3.55) for 9e4af86
 against 3.41 s (3.32-3.58). The gain is therefore smaller than the spread between runs, if there is one.
 
+On that third machine Flower took 15.9 s (14.9-24.9), so the ratio of 4.7 missed the target of 5. On a fourth, 9e4af86 took
+2.68 s (2.22-2.84), alternating with 2.36 s (2.34-2.63) for ac5d08b, and Flower 14.6 s. The target is met there because of
+the machine, and not because of a change.
+
 After the bodies have ended, scoring gets 40% of the cores, so that phase is bound by latency and the disk. Copying to the
 peer during the transfer would shorten it, at the costs listed under Design.
 
