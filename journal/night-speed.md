@@ -118,7 +118,8 @@ At `2fe0fec`, whose learner converges sooner, four rounds tie it and five exceed
 | 40 rounds | 120 s (102-123) | 107.03 | |
 
 The later fixes did not change the default night: `ac5d08b` took 120, 140 and 122 s, alternating with 135, 128 and 112 s for
-`9e4af86`, all with a cost of 107.03.
+`9e4af86`, all with a cost of 107.03. Its five rounds took 32 to 33 s in `night.py` on that machine. On another they took 29.6,
+26.0 and 25.3 s, alternating with 98.0, 86.1 and 82.7 s for the baseline.
 
 ## Tried and not kept
 

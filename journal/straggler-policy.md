@@ -73,3 +73,9 @@ The cost: a site that hangs in its first cycle sets the pace until that has last
 The first plan was a stateless planner that measured timeouts from the times in the ledger. Those come from whichever
 replica took the upload, so an hour of skew would have stalled a round for an hour. The planner now times each round from
 its own observations. A new leader restarts the timeouts and knows no heartbeats, so it may seal its first round early.
+
+## Real agents
+
+`benchmarks/scaling/stragglers.py` had one round above 1.25 in one night on 6 cores, at 1.27. Three nights at `ac5d08b`, on 4
+cores of a machine that was overloaded at times, had 3, 2 and 4 such rounds, with maxima of 1.40, 1.89 and 1.43. The simulated
+table did not change. Contention for the cores is the likely cause, but the benchmark has not run on an idle machine.
