@@ -18,10 +18,13 @@ and to diagnose failures.
 | What does P4 compare? | Each site with itself passes easily, since a site sends `highest_seen` | Every reply with all earlier replies to any client, and half of the polls omit the field |
 | When does a fault strike? | At a random time, nearly always while collecting | After polling the leader for a drawn `driver_phase`. The recorded phase is the last one seen, a few milliseconds before the fault, so a short phase such as `publishing` may just have ended |
 | When may the next disk fail? | At once would exceed the fault model, and report false losses | After one more publication, and once every replica's disk holds every model. That wait is itself a check of the repair |
+| Who holds an upload? | The API does not name holders, and reading the ledger's file would share code with the system | The disks. A node that is no member must store no upload of a new round, and a pending upload must have f+1 intact files. The upload is read as pending again afterwards, since the sweep may delete a resolved one |
+| What may a restore lose? | Checking each epoch alone would miss a lost backup and a reused number | One history. At a `restore` event the checker forgets the facts that it first saw after the backup began, except the versions and rounds that sites hold |
+| How to test renewal? | Moving the replicas' clocks by 130 days gives certificates that the clients' real clocks reject. One fault with short certificates overlaps with little | Certificates of 120 s for a whole campaign, so that renewals fall into every kind of fault |
 
 ## Runs
 
-All runs are listed. The machines were virtual, with 8 cores each, except for run 0.
+All runs are listed. The machines were virtual, with 8 cores each, except for run 0 and where noted. The campaigns of `tests/test_faults.py` are not listed.
 
 | Run | Commit | Campaigns and sites | Faults | Failed | Cause |
 |---|---|---|---|---|---|
@@ -48,11 +51,24 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 20 | ae95084 | the same, with a scheduling priority that secured about 13 cores. Run 10 had less CPU for each campaign | 1,044 | 0 of 36 | |
 | 21 | ae95084 | seeds 700 and 701, the nine new scenarios | 18 | 0 of 2 | |
 | 22 | 9e4af86 | 36 x 120, seeds 900 to 935, release build, 12 campaigns that used 15 of 18 shared cores | 1,032 | 2 of 36 | **System bug 5**. Their logs also showed **system bug 6** |
+| 23 | 6cf6f6e | seed 1000, 20 sites, each of nine new faults alone | 9 | 2 of 9 | **System bugs 6 and 7** |
+| 24 | 6cf6f6e | seeds 1002 to 1007, the seven that passed, certificates of 120 s; 1010 and 1011 with `wipe_worker` | 79 | 1 of 8 | **System bug 8**. `wipe_worker` kills the worker too soon to show bug 6 |
+| 25 | 10ffc7e | seeds 1000 to 1003, `restart_removed_worker` | 8 | 4 of 4 | Test error 8 |
+| 26 | 9bdab90 | seeds 1000 to 1003, then 1000 and 1001, the two overrides without a model | 36 | 0 of 12 | Test error 9 in the first eight |
+| 27 | 9bdab90 | seed 1001, 20 MB uploads, on 8 cores beside eight campaigns of run 26 | 0 | 1 of 1 | Open 1: no publication within 30 s, before the first fault |
+| 28 | f045959 | seeds 1002 to 1007, the ten new faults, certificates of 120 s | 60 | 0 of 6 | |
+| 29 | f045959 | seeds 1020 to 1023, two passes of all 48 faults; 1030 and 1031, one pass with 4 MB uploads | 480 | 3 of 6 | **System bug 9** in 1020. In 1022 and 1031 a replica got SIGHUP in the second in which the shell that had started the test exited, as in run 14. Later runs use `setsid` |
+| 30 | ac5d08b | run 22 again, on 16 cores | 1,044 | 0 of 36 | |
+| 31 | ac5d08b | 8 x 120, seeds 700 to 707, the 19 further faults | 152 | 0 of 8 | |
+| 32 | ac5d08b | seeds 1020 to 1023 as in run 29 | 384 | 0 of 4 | |
+| 33 | ac5d08b | 8 x 20, seeds 1100 to 1107, certificates of 120 s | 368 | 0 of 8 | |
+| 34 | ac5d08b | seeds 800 and 801 with 20 MB uploads, together on 16 cores, of which they used 6 | 58 | 0 of 2 | |
 | Machines 1 | 58ded23 | 3 and 5 replicas on five machines, 120 sites each | 34 | 1 | Test error 3 |
 | Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
 | Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
 
-No run found a violation of P1 to P5 in an answer, or lost data. System bugs 2, 5 and 6 were wrong answers to the operator.
+No run found a violation of P1 to P5 in an answer, or lost data within the fault model. System bugs 2, 5, 6 and 9 were wrong answers
+to the operator or to a plant's engineer. [membership.md](membership.md) has the fixes of bugs 5 to 8.
 
 ## Bugs in the system
 
@@ -91,29 +107,47 @@ two of five replicas cut off, the leader among them, 70ade73 published a new rou
 At 0.8 s the leadership changed five times in a minute. At 1.2 s one leader stayed, but its lease never held. Since 8a3d728 the nodes
 lengthen their timeouts on such links, and `stall_links` requires a commit at 1 s.
 
-### 5. A repeated removal gets a final error (seeds 926 and 928; open at 9e4af86)
+### 5. A repeated removal gets a final error (seeds 926 and 928)
 
 `nodes remove` exited with "the cluster has no node named", while the status replies show that the node had just left. That
 message is the server's, so the command's own check had still found the member. In both logs the removed replica restarts within about
 a second of the removal. The client repeats a request whose reply is lost, and `remove_replica` answers `conflict` for a name
 that is not a member, although `docs/api.md` says that every call may be repeated. The code is as old as 0c6c197; the kill must fall
-between the commit and the reply, which no earlier campaign hit. The proposed fix is an idempotent `DELETE`.
+between the commit and the reply, which no earlier campaign hit. Since 5401fa3 the `DELETE` is idempotent.
 
 The test still counted the removed replica as a member, so its audit timed out there, under the label P1. In seed 928 both other old
 voters had been audited by then, and the final checks find no violation in their ledgers. Seed 926 asked the removed replica first, so
-only the checks of single replies apply to it. Neither seed was run again.
+only the checks of single replies apply to it. Both seeds passed in run 30, although a seed does not repeat the timing.
 
-### 6. A removed worker joins again (open at 9e4af86)
+### 6. A removed worker joins again
 
 The logs of bug 5 showed replicas pinging a worker that `wipe_worker` had removed earlier. `is_admitted` accepts any worker
 whose name no voter has, so a removed worker that still runs discards its state and registers under a new ID. The worker was still a member
 at the end of 5 of the 18 campaigns that restart it before its removal (904, 911, 926, 927 and 928), and in none of the other 18. In the other 13
-the test presumably killed it first. No check failed, because none compares the membership with the operator's changes. The proposed fix admits
-a worker only after `nodes add`, as for a voter, and `wipe_worker` should then require that a running worker stays removed.
+the test presumably killed it first. No check failed, because none compared the membership with the operator's changes. On 6cf6f6e,
+`restart_removed_worker` shows the worker as a ready member that stores uploads in all five states: never added, removed, and restarted with
+each kind of disk. Since 2c964eb a worker joins only after `nodes add`.
+
+### 7. An override discarded the only copies of a model
+
+Reading the restore's code for the new faults showed that it trusts the ledger's record of a model, which the survivor may not have fetched yet.
+`override_without_model` deletes that file. The restore then ended as complete, and over 200 runs in a row failed. Fixed in a640660. Reading that
+fix showed that it continued from the newest surviving model instead of the best (2d39ab7); no campaign had hit the difference.
+
+### 8. A model that a site handed back missed some voters (seed 1003)
+
+The manifests arrived 0.3 s before the model, and all five replicas were voters by then. A replica that checked the new versions in between
+found no model to fetch and never looked again, so it still lacked one 38 s later. Fixed in 2d39ab7.
+
+### 9. A site's audit compared two clocks (seed 1020)
+
+A replica whose clock was 666 s ahead had stamped a receipt, and a restore reverted that upload's outcome. The audit excused only receipts from
+before the restore's time, so it reported a violation. It took `skew_clocks`, a restore and an agent that kept its history, so the new faults alone
+never showed it. Since ac5d08b the epoch of the base version dates a receipt.
 
 ## Errors in the test
 
-Each correction was checked by a model that had not written it. None changed a limit or a seed, and only the fifth changed the workload.
+Corrections 1 to 8 were checked by a model that had not written them. None of those changed a limit or a seed, and only the fifth changed the workload.
 
 1. **A download does not always find a corrupt model.** Recent models are served from memory, so the answers were right
    and the file stayed corrupt. The first correction (4f54524) restarted the replica, and that check found it weaker:
@@ -139,6 +173,18 @@ Each correction was checked by a model that had not written it. None changed a l
    stayed in term 1. Seed 533 itself failed there after `kill_all`, with the same lag. With the relays in their own process (5627735),
    the same seeds passed at the same load, while the sites' loop still lagged by up to 3 s. The check of that commit pointed out that the lag had
    been a useful fault, so `stall_links` now injects it on purpose.
+8. **An admitted worker is a learner until it joins.** The new membership check took every learner for a replica. It now accepts a learner
+   for a worker only until its addition is acknowledged. The check of that correction found two more things. A `site_revoked` sent to the
+   operator was no longer reported, and now is. And a planted violation, a backup claimed to be newer than it was, had been changed to expect P4,
+   because its P3 message was not among the ten that a verdict keeps; `lose_last_saved_upload` now plants the P3 case. That commit also
+   shortened the certificates in `tests/test_faults.py` from 90 s to 60 s, since its valid history took only 71 s and so outlived none.
+9. **Two new faults were too weak or too slow, although they passed.** The overrides deleted the model only on the survivor, so a replica that
+   returned with its disk supplied it: 1 of 12 `override_with_lost_model` needed force. They now delete it everywhere, and 6 of 6 did.
+   `count_upload_copies` spent most of its time in the backoff after calls to dead replicas. It now asks a live one, and counts 40 uploads
+   instead of 60, to shorten `tests/test_faults.py`.
+
+The test also left two files of libfaketime in `/dev/shm` for each process that it killed. It now removes them. Those of two processes were left after run 30,
+probably from a reference command that started as its replica was killed.
 
 ## Open
 
@@ -153,8 +199,8 @@ Each correction was checked by a model that had not written it. None changed a l
 
 ## What is not covered
 
-A failing `fsync`, a torn sector, and a restore under load. On loopback a kill keeps the page cache, so only the run on
+[docs/fault-testing.md](../docs/fault-testing.md#promises-and-their-checks) lists the gaps. On loopback a kill keeps the page cache, so only the run on
 separate machines tests that acknowledged writes are synced.
 
-That run and the campaigns with large uploads predate the early writeback of uploads, which was therefore only read. `install_file` still syncs the
+That run predates the early writeback of uploads. The campaigns with large uploads exercise it, but its durability was only read. `install_file` still syncs the
 file before its rename and the directory after it, and `sync_file_range` without a wait flag does not consume a write error.
