@@ -178,10 +178,12 @@ Corrections 1 to 8 were checked by a model that had not written them. None of th
    operator was no longer reported, and now is. And a planted violation, a backup claimed to be newer than it was, had been changed to expect P4,
    because its P3 message was not among the ten that a verdict keeps; `lose_last_saved_upload` now plants the P3 case. That commit also
    shortened the certificates in `tests/test_faults.py` from 90 s to 60 s, since its valid history took only 71 s and so outlived none.
-9. **Two new faults were too weak or too slow, although they passed.** The overrides deleted the model only on the survivor, so a replica that
+9. **Three new faults were too weak or too slow, although they passed.** The overrides deleted the model only on the survivor, so a replica that
    returned with its disk supplied it: 1 of 12 `override_with_lost_model` needed force. They now delete it everywhere, and 6 of 6 did.
-   `count_upload_copies` spent most of its time in the backoff after calls to dead replicas. It now asks a live one, and counts 40 uploads
-   instead of 60, to shorten `tests/test_faults.py`.
+   `count_upload_copies` spent most of its time in the backoff after calls to dead replicas. It now asks a live one, and samples three uploads a pass.
+   The 58 campaigns on ac5d08b counted 40 uploads instead of 60, to save time. A second reader found that weaker, since the time limit had stayed, so it is 60
+   again: 8 campaigns of two such faults passed on the same binary (seeds 700 to 703, and 1020 to 1023 with 20 sites). That reader also missed
+   the replica that returns with the model, which `tests/operations/test_recovery.py` now covers.
 
 The test also left two files of libfaketime in `/dev/shm` for each process that it killed. It now removes them. Those of two processes were left after run 30,
 probably from a reference command that started as its replica was killed.

@@ -113,17 +113,22 @@ def test_override_continues_from_the_last_replica(fleet):
     fleet.run_command("audit")
 
 
-@pytest.mark.parametrize("is_at_the_sites", [True, False])
-def test_override_continues_although_the_last_replica_lacks_the_latest_model(fleet, is_at_the_sites):
+@pytest.mark.parametrize("holder", ["sites", "returning replica", None])
+def test_override_continues_although_the_last_replica_lacks_the_latest_model(fleet, holder):
     hashes = complete_run_at_all_sites(fleet)
     model_hash = fleet.run_command("status")["latest_version"]["manifest"]["model_hash"]
+    model_path = f"data/blobs/versions/{model_hash}"
+    wait_until((fleet.root / "b" / model_path).exists, "the latest model on replica b")
     for name in SITES:
         fleet.stop_process(name)
-        if not is_at_the_sites:
+        if holder != "sites":
             shutil.rmtree(fleet.root / name / "data")
     fleet.stop_process("c")
-    destroy_replicas(fleet, "ab")
-    (fleet.root / "c/data/blobs/versions" / model_hash).unlink(missing_ok=True)
+    fleet.stop_process("b")
+    destroy_replicas(fleet, "a")
+    if holder != "returning replica":
+        shutil.rmtree(fleet.root / "b/data")
+    (fleet.root / "c" / model_path).unlink(missing_ok=True)
 
     fleet.run_command("override-quorum", *CONFIG, machine="c")
     for name in REPLICAS:
@@ -131,13 +136,13 @@ def test_override_continues_although_the_last_replica_lacks_the_latest_model(fle
     for name in SITES:
         fleet.start_agent(name)
     fleet.wait_for_nodes(3)
-    if not is_at_the_sites:
+    if holder is None:
         wait_until(lambda: "has not been recovered" in fleet.run_process("finish-restore").stderr, "the lost model")
         fleet.run_command("finish-restore", "--force")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
     fleet.complete_run()
     new_hashes = list_version_hashes(fleet)
-    assert hashes.items() <= new_hashes.items() and (sorted(new_hashes) == list(range(7))) == is_at_the_sites
+    assert hashes.items() <= new_hashes.items() and (sorted(new_hashes) == list(range(7))) == bool(holder)
 
 
 def test_backup_is_never_replaced_by_an_unrelated_history(fleet):

@@ -24,7 +24,7 @@ from .scenarios import (
 
 LINK_DELAY_SECONDS = 0.1
 SHORT_RUN_ROUND_COUNT = 3
-COUNTED_UPLOAD_COUNT = 20
+COUNTED_UPLOAD_COUNT = 30
 
 
 async def expect_new_round_published(injector: Injector, condition: str) -> None:
