@@ -1,5 +1,6 @@
 //! The `pessimist` command line.
 
+mod advice;
 mod agent;
 mod dashboard;
 mod fleet;
@@ -46,6 +47,8 @@ enum Command {
     #[command(flatten)]
     Logs(logs::Command),
     #[command(flatten)]
+    Advice(advice::Command),
+    #[command(flatten)]
     Agent(agent::Command),
     #[command(flatten)]
     Replica(replica::Command),
@@ -81,6 +84,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Local(command) => local::run_command(command),
         Command::Fleet(command) => fleet::run_command(command),
         Command::Logs(command) => logs::run_command(command),
+        Command::Advice(command) => advice::run_command(command),
         Command::Agent(command) => agent::run_command(command),
         Command::Replica(command) => replica::run_command(command),
         Command::Operator(command) => operator::run_command(command),

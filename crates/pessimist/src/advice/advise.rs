@@ -8,8 +8,8 @@ use pessimist_nn::{Matrix, Policy};
 use pessimist_site::SiteConfig;
 use pessimist_task::{Advisor, Coverage, Task};
 
-use super::advice_encoding::{EncodedBatch, Encoder};
-use super::load_site_config;
+use super::encoding::{EncodedBatch, Encoder};
+use crate::logs::load_site_config;
 use crate::output::ignore_broken_pipe;
 
 #[derive(clap::Args)]

@@ -1,0 +1,1 @@
+//! A plant's decisions, trials and measured savings.

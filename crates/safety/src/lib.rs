@@ -1,0 +1,1 @@
+//! Site policies, their estimated gain, and the fleet check.
