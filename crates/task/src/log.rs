@@ -31,7 +31,7 @@ impl Segment {
 }
 
 /// Rows grouped by series and sorted by time, in raw units and task order. The segments cover all rows, in order.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Log {
     pub observation_count: usize,
     pub action_count: usize,
@@ -76,6 +76,27 @@ impl Log {
     #[inline]
     pub fn get_action(&self, row: usize) -> &[f32] {
         &self.actions[row * self.action_count..][..self.action_count]
+    }
+
+    /// Copies the rows of `segments`, which index this log, into a new log in that order.
+    pub fn copy_segments(&self, segments: &[Segment]) -> Self {
+        let copy_rows = |values: &[f32], width: usize| {
+            let blocks = segments.iter().map(|segment| &values[segment.start_row * width..segment.end_row * width]);
+            blocks.collect::<Vec<_>>().concat()
+        };
+        let renumber_rows = |end_row: &mut usize, segment: &Segment| {
+            let start_row = std::mem::replace(end_row, *end_row + segment.get_rows().len());
+            Some(Segment { start_row, end_row: *end_row, ..*segment })
+        };
+        Self {
+            observation_count: self.observation_count,
+            action_count: self.action_count,
+            observations: copy_rows(&self.observations, self.observation_count),
+            actions: copy_rows(&self.actions, self.action_count),
+            rewards: copy_rows(&self.rewards, 1),
+            segments: segments.iter().scan(0, renumber_rows).collect(),
+            series_names: self.series_names.clone(),
+        }
     }
 
     /// Returns the segment that contains `row`, by binary search.
