@@ -3,12 +3,16 @@
 //! Receivers ignore unknown fields, so that replicas and agents can be upgraded one at a time.
 
 mod error;
+mod node_health;
 mod operator;
 mod site;
+mod site_health;
 
 pub use error::*;
+pub use node_health::*;
 pub use operator::*;
 pub use site::*;
+pub use site_health::*;
 
 /// The most items that one list request returns.
 pub const MAX_PAGE_SIZE: usize = 1000;

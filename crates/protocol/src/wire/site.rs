@@ -6,6 +6,8 @@ use pessimist_ledger::{Hash, LedgerState, Release, Round, RunSpec, SiteProgress,
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::SiteHealth;
+
 /// The body of `POST /v1/poll`, which is both a site's long poll and its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
@@ -26,19 +28,6 @@ pub struct VersionMark {
     /// The epoch in the version's manifest.
     pub epoch: u64,
     pub version: u64,
-}
-
-/// What the operator needs in order to decide which plant to call.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
-pub struct SiteHealth {
-    pub agent_version: String,
-    /// From the last import.
-    pub transition_count: Option<u64>,
-    /// Why the site cannot train. It never quotes the log.
-    pub problem: Option<String>,
-    /// The release whose policy file the site holds.
-    pub release: Option<u64>,
 }
 
 /// The reply to `POST /v1/poll`: a linearizable view, whose size does not depend on the number of sites.
