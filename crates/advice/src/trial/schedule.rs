@@ -1,0 +1,48 @@
+//! The randomisation, as a pure function of the site, the series and the time. A log therefore needs no extra column
+//! to show which of its rows are the plant's own operation.
+
+use serde::{Deserialize, Serialize};
+
+use super::TrialConfig;
+
+/// Consecutive blocks are ranked in groups of this size, and the policy gets the lowest ranks, never the highest.
+pub(crate) const GROUP_BLOCK_COUNT: i64 = 6;
+/// Ten hours of five-minute steps. It does not divide a day, so blocks start at every time of day.
+const DEFAULT_BLOCK_STEP_COUNT: f64 = 120.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    site_id: String,
+    block_microseconds: i64,
+}
+
+impl Schedule {
+    pub fn new(config: &TrialConfig, site_id: &str, step_seconds: f64) -> Self {
+        let block_seconds = config.block_hours.map_or(DEFAULT_BLOCK_STEP_COUNT * step_seconds, |hours| 3600.0 * hours);
+        Self { site_id: site_id.into(), block_microseconds: ((1e6 * block_seconds).round() as i64).max(1) }
+    }
+
+    /// Returns whether the plant's own controller acts at this Unix time whatever the policy's share is.
+    pub fn is_reserved_for_baseline(&self, series: &str, microseconds: i64) -> bool {
+        self.rank_block(series, self.find_block_index(microseconds)) == GROUP_BLOCK_COUNT - 1
+    }
+
+    pub(crate) fn find_block_index(&self, microseconds: i64) -> i64 {
+        microseconds.div_euclid(self.block_microseconds)
+    }
+
+    pub(crate) fn rank_block(&self, series: &str, block_index: i64) -> i64 {
+        let first_index = block_index - block_index.rem_euclid(GROUP_BLOCK_COUNT);
+        let key = self.draw_number(series, 0, block_index);
+        let group = first_index..first_index + GROUP_BLOCK_COUNT;
+        group.filter(|&index| self.draw_number(series, 0, index) < key).count() as i64
+    }
+
+    /// Returns a uniform pseudorandom number. Stream 0 ranks the blocks.
+    pub(crate) fn draw_number(&self, series: &str, stream: usize, index: i64) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update([self.site_id.len() as i64, stream as i64, index].map(i64::to_le_bytes).as_flattened());
+        hasher.update(self.site_id.as_bytes()).update(series.as_bytes());
+        u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
