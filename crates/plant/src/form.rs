@@ -90,7 +90,6 @@ impl Form {
         };
         Task {
             name: name.into(),
-            description: None,
             step_seconds: STEP_SECONDS as f64,
             discount: 0.995,
             columns: Columns { series: Some("series".into()), ..Columns::default() },
@@ -103,6 +102,7 @@ impl Form {
                 builtin: Some(BUILTIN_NAME.into()),
                 ..Reference::default()
             },
+            ..Task::default()
         }
     }
 
