@@ -24,11 +24,34 @@ pub struct SiteConfig {
     pub format: LogFormat,
     /// Read by `pessimist advise`.
     pub limits: Limits,
+    /// Whether the alliance sees this plant's gains in reward units, and not only as fractions of its cost.
+    pub share_costs: bool,
+    /// Read by `pessimist control`.
+    #[serde(skip_serializing_if = "toml::Table::is_empty")]
+    pub control: toml::Table,
 }
 
 impl SiteConfig {
     pub fn new(credentials_directory: PathBuf, data_directory: PathBuf, logs: Vec<PathBuf>) -> Self {
         Self { credentials_directory, data_directory, logs, ..Self::default() }
+    }
+
+    /// Holds the policy that the plant runs.
+    pub fn get_released_directory(&self) -> PathBuf {
+        self.data_directory.join("released")
+    }
+
+    /// Holds the CSV files that `pessimist control` records.
+    pub fn get_recorded_directory(&self) -> PathBuf {
+        self.data_directory.join("recorded")
+    }
+
+    /// Returns `logs`, and the recorded directory if it has a CSV file or is the only source.
+    pub fn list_log_paths(&self) -> Vec<PathBuf> {
+        let directory = self.get_recorded_directory();
+        let mut entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
+        let has_files = entries.any(|entry| entry.path().extension().is_some_and(|extension| extension == "csv"));
+        self.logs.iter().cloned().chain((has_files || self.logs.is_empty()).then_some(directory)).collect()
     }
 
     /// Reads `path`, and requires the keys that the agent needs.
@@ -37,7 +60,7 @@ impl SiteConfig {
         for (key, is_empty) in [
             ("credentials_directory", config.credentials_directory.as_os_str().is_empty()),
             ("data_directory", config.data_directory.as_os_str().is_empty()),
-            ("logs", config.logs.is_empty()),
+            ("logs", config.logs.is_empty() && config.control.is_empty()),
         ] {
             ensure!(!is_empty, "`{key}` in {} is missing or empty", path.display());
         }
