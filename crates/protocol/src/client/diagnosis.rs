@@ -8,13 +8,34 @@ use rustls::{AlertDescription, CertificateError};
 use super::{Client, Failure};
 use crate::pki::{CertificateInfo, Role};
 
-pub(super) fn diagnose_error(error: &reqwest::Error, client: &Client) -> Failure {
+pub(super) async fn diagnose_error(error: reqwest::Error, client: &Client, address: &str) -> Failure {
+    match &client.proxy_url {
+        Some(url) if has_message(&error, "proxy authorization required") => {
+            client.record_login_refusal(url, address).await
+        }
+        Some(url) if has_message(&error, "tunnel error: unsuccessful") => {
+            client.diagnose_tunnel_refusal(url, address).await
+        }
+        _ => diagnose_connection_error(&error, client),
+    }
+}
+
+fn list_causes(error: &reqwest::Error) -> Vec<&(dyn Error + 'static)> {
     // `io::Error::source` skips the error that it wraps.
-    let causes: Vec<&(dyn Error + 'static)> = std::iter::successors(Some(error as &dyn Error), |cause| {
+    std::iter::successors(Some(error as &dyn Error), |cause| {
         let wrapped = cause.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
         wrapped.map_or_else(|| (*cause).source(), |inner| Some(inner))
     })
-    .collect();
+    .collect()
+}
+
+/// hyper-util does not export its tunnel and resolver errors, so only their messages identify them.
+fn has_message(error: &reqwest::Error, text: &str) -> bool {
+    list_causes(error).iter().any(|cause| cause.to_string().contains(text))
+}
+
+fn diagnose_connection_error(error: &reqwest::Error, client: &Client) -> Failure {
+    let causes = list_causes(error);
     let detail = causes.last().expect("the list starts with `error`").to_string();
     if let Some(tls_error) = causes.iter().find_map(|cause| cause.downcast_ref::<rustls::Error>()) {
         return diagnose_tls_error(tls_error, &client.credentials.get_certificate_info());
@@ -22,20 +43,15 @@ pub(super) fn diagnose_error(error: &reqwest::Error, client: &Client) -> Failure
     if error.is_builder() {
         return Failure::Persistent(format!("invalid address ({detail}); write host:port in replicas.toml"));
     }
-    let has_message = |text: &str| causes.iter().any(|cause| cause.to_string().contains(text));
     let has_kind =
         |kind| causes.iter().filter_map(|cause| cause.downcast_ref()).any(|io: &io::Error| io.kind() == kind);
-    // hyper-util does not export its tunnel and resolver errors, so only their messages identify them.
-    if has_message("proxy authorization required") {
-        return Failure::Persistent("the proxy requires a valid login; use http://user:password@host:port".into());
-    }
     Failure::Transient(if !error.is_connect() {
         format!("the connection broke ({detail})")
-    } else if client.options.proxy.is_some() {
+    } else if client.proxy_url.is_some() {
         format!(
             "cannot connect through the proxy ({detail}); check its address, and that it allows CONNECT to this port"
         )
-    } else if has_message("dns error") {
+    } else if has_message(error, "dns error") {
         format!("cannot resolve the host name ({detail}); check replicas.toml and DNS, or configure a proxy")
     } else if has_kind(io::ErrorKind::ConnectionRefused) {
         "connection refused; check that `pessimist coordinator` runs there and listens on this port".into()

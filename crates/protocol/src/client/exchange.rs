@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::diagnosis::diagnose_error;
 use super::{Client, Failure};
+use crate::pki::Role;
 use crate::wire::{ApiError, ErrorCode};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
@@ -23,31 +24,40 @@ const PING_HEAD_START: Duration = Duration::from_millis(500);
 /// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
 const MAX_COMPARED_NODE_COUNT: usize = 2;
-/// Bounds a request to a node that answers pings but never finishes it.
+/// Bounds a request to a node that answers pings but never finishes it. An operator's call can take minutes.
 const MAX_SILENCE: Duration = Duration::from_secs(600);
+/// A site makes no long call. With the longest poll, a stalled connection is noticed within 30 s.
+const MAX_SITE_SILENCE: Duration = Duration::from_secs(18);
 
-/// The time from which a request counts as silent.
+#[derive(Clone, Copy, PartialEq)]
+struct Silence {
+    start: Instant,
+    /// How long buffered bytes may need to reach the node. It extends the silence timeout, but does not delay pings.
+    drain_time: Duration,
+}
+
+/// Tracks the time from which a request counts as silent.
 #[derive(Clone)]
-pub(super) struct Activity(Arc<Mutex<Instant>>);
+pub(super) struct Activity(Arc<Mutex<Silence>>);
 
 impl Activity {
     /// `expected_wait` is the time for which the node holds a long poll.
     pub(super) fn new(expected_wait: Duration) -> Self {
-        Self(Arc::new(Mutex::new(Instant::now() + expected_wait)))
+        Self(Arc::new(Mutex::new(Silence { start: Instant::now() + expected_wait, drain_time: Duration::ZERO })))
     }
 
-    pub(super) fn record_progress(&self) {
-        *self.0.lock().expect("lock is not poisoned") = Instant::now();
+    pub(super) fn record_progress(&self, drain_time: Duration) {
+        *self.0.lock().expect("lock is not poisoned") = Silence { start: Instant::now(), drain_time };
     }
 
-    fn get_silence_start(&self) -> Instant {
+    fn get_silence(&self) -> Silence {
         *self.0.lock().expect("lock is not poisoned")
     }
 }
 
 impl Client {
     pub(super) fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{address}{path}"))
+        self.http.lock().expect("lock is not poisoned").request(method, format!("https://{address}{path}"))
     }
 
     /// Passes each chunk of a successful response to `receive_chunk`.
@@ -58,22 +68,26 @@ impl Client {
         activity: &Activity,
         mut receive_chunk: impl FnMut(Bytes),
     ) -> Result<(), Failure> {
-        let to_failure = |error| diagnose_error(&error, self);
+        self.check_login_backoff()?;
         let exchange = async {
-            let mut response = request.send().await.map_err(to_failure)?;
-            activity.record_progress();
+            let mut response = request.send().await?;
+            activity.record_progress(Duration::ZERO);
+            self.reset_login_backoff();
             if !response.status().is_success() {
-                return Err(read_error(response).await);
+                return Ok(Err(read_error(response).await));
             }
-            while let Some(chunk) = response.chunk().await.map_err(to_failure)? {
-                activity.record_progress();
+            while let Some(chunk) = response.chunk().await? {
+                activity.record_progress(Duration::ZERO);
                 receive_chunk(chunk);
             }
-            Ok(())
+            Ok(Ok(()))
         };
         tokio::select! {
             biased;
-            result = exchange => result,
+            result = exchange => match result {
+                Ok(reply) => reply,
+                Err(error) => Err(diagnose_error(error, self, address).await),
+            },
             cause = self.wait_for_stall(address, activity) => Err(Failure::Transient(cause)),
         }
     }
@@ -102,44 +116,69 @@ impl Client {
         })
     }
 
+    pub(super) fn get_silence_deadline(&self, activity: &Activity) -> Instant {
+        let Silence { start, drain_time } = activity.get_silence();
+        start
+            + drain_time
+            + if self.credentials.get_identity().role == Role::Site { MAX_SITE_SILENCE } else { MAX_SILENCE }
+    }
+
     async fn wait_for_stall(&self, address: &str, activity: &Activity) -> String {
         loop {
-            let silence_start = activity.get_silence_start();
-            sleep_until(silence_start.max(Instant::now()) + SILENCE_BEFORE_PING).await;
-            if activity.get_silence_start() != silence_start {
+            let silence = activity.get_silence();
+            sleep_until(silence.start.max(Instant::now()) + SILENCE_BEFORE_PING).await;
+            if activity.get_silence() != silence {
                 continue;
             }
-            let is_stalled = tokio::select! {
+            let has_timed_out = tokio::select! {
                 biased;
-                true = self.send_ping(address) => silence_start.elapsed() > MAX_SILENCE,
-                () = self.wait_for_other_node(address) => true,
-                () = sleep_until(silence_start + MAX_SILENCE) => true,
+                () = sleep_until(self.get_silence_deadline(activity)) => true,
+                true = self.send_ping(address) => continue,
+                () = self.wait_for_other_node(address) => false,
             };
-            if is_stalled && activity.get_silence_start() == silence_start {
-                let seconds = silence_start.elapsed().as_secs_f64();
-                return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
+            if activity.get_silence() != silence {
+                continue;
             }
+            let seconds = silence.start.elapsed().as_secs_f64();
+            if has_timed_out {
+                // A proxy or firewall that discards one connection's data usually does so for the idle ones too.
+                tracing::warn!(address, "no reply for {seconds:.0} s; opening new connections");
+                self.discard_connections();
+            }
+            return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
         }
     }
 
     /// Returns once another node has answered a series of pings. If none does, failing over gains nothing, so this
-    /// waits for the connect timeout.
+    /// keeps pinging until the connect timeout.
     async fn wait_for_other_node(&self, address: &str) {
         // When several nodes have failed lately, the cause is more likely overload, which a failover would add to.
         let failed_node_count = self.failed_at.lock().expect("lock is not poisoned").len();
         sleep(PING_HEAD_START * (1 << failed_node_count.min(4))).await;
         let deadline = Instant::now() + super::CONNECT_TIMEOUT;
-        let addresses = self.rank_addresses();
-        let others = addresses.iter().filter(|other| *other != address).take(MAX_COMPARED_NODE_COUNT);
-        let send_pings = |other| stream::iter(0..PING_SERIES_LENGTH).all(move |_| self.send_ping(other));
-        let series: FuturesUnordered<_> = others.map(|other| send_pings(other.as_str())).collect();
-        if timeout_at(deadline, series.any(std::future::ready)).await != Ok(true) {
-            sleep_until(deadline).await;
+        let mut others = self.rank_addresses();
+        others.retain(|other| other != address);
+        let compared_count = others.len().min(MAX_COMPARED_NODE_COUNT);
+        loop {
+            let send_pings = |other| stream::iter(0..PING_SERIES_LENGTH).all(move |_| self.send_ping(other));
+            let series: FuturesUnordered<_> =
+                others[..compared_count].iter().map(|other| send_pings(other.as_str())).collect();
+            if timeout_at(deadline, series.any(std::future::ready)).await != Ok(false) || Instant::now() >= deadline {
+                return;
+            }
+            others.rotate_left(compared_count);
+            sleep(SILENCE_BEFORE_PING).await;
         }
     }
 
     async fn send_ping(&self, address: &str) -> bool {
-        self.build_request(Method::GET, address, "/v1/ping").send().await.is_ok()
+        if self.check_login_backoff().is_err() {
+            return false;
+        }
+        let Err(error) = self.build_request(Method::GET, address, "/v1/ping").send().await else { return true };
+        // A ping's refused login starts the backoff too.
+        diagnose_error(error, self, address).await;
+        false
     }
 }
 

@@ -3,12 +3,14 @@
 mod calls;
 mod diagnosis;
 mod exchange;
+mod proxy;
 mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use reqwest::Url;
 use tokio::time::Instant;
 
 use crate::pki::{Credentials, PkiError};
@@ -42,6 +44,9 @@ pub enum ClientError {
     /// No node answered. Holds the last failure at each address.
     #[error("no replica answered{}", format_causes(.0))]
     Unavailable(BTreeMap<String, String>),
+    /// Like `Unavailable`, but every address will fail again until a person acts.
+    #[error("no replica answered{}", format_causes(.0))]
+    Misconfigured(BTreeMap<String, String>),
     #[error("{0}")]
     Configuration(String),
     #[error(transparent)]
@@ -71,8 +76,10 @@ enum Failure {
 #[derive(Clone)]
 pub struct Client {
     credentials: Credentials,
-    http: reqwest::Client,
-    options: ClientOptions,
+    http: Arc<Mutex<reqwest::Client>>,
+    proxy_url: Option<Url>,
+    retry_timeout: Duration,
+    login_refusal: Arc<Mutex<Option<proxy::LoginRefusal>>>,
     failed_at: Arc<Mutex<BTreeMap<String, Instant>>>,
     pinned_address: Option<String>,
 }
@@ -82,18 +89,22 @@ impl Client {
         if credentials.get_replica_addresses().is_empty() {
             return Err(ClientError::Configuration("`addresses` in replicas.toml is empty; list the replicas".into()));
         }
-        let mut builder = crate::tls::create_http_client_builder(&credentials)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .redirect(reqwest::redirect::Policy::none());
-        if let Some(url) = &options.proxy {
-            // The message omits the URL, which may hold a password.
-            let proxy = reqwest::Proxy::all(url).ok().filter(|_| url.starts_with("http://") || !url.contains("://"));
-            builder = builder.proxy(proxy.ok_or_else(|| {
-                ClientError::Configuration("the proxy must have the form http://[user:password@]host:port".into())
-            })?);
-        }
-        let http = builder.build().map_err(|error| ClientError::Configuration(error.to_string()))?;
-        Ok(Self { credentials, http, options, failed_at: Arc::default(), pinned_address: None })
+        let proxy_url = options.proxy.as_deref().map(proxy::parse_proxy_url).transpose()?;
+        Ok(Self {
+            http: Arc::new(Mutex::new(create_http_client(&credentials, proxy_url.as_ref()))),
+            credentials,
+            proxy_url,
+            retry_timeout: options.retry_timeout,
+            failed_at: Arc::default(),
+            login_refusal: Arc::default(),
+            pinned_address: None,
+        })
+    }
+
+    /// Makes every later request open a new connection.
+    pub fn discard_connections(&self) {
+        *self.http.lock().expect("lock is not poisoned") =
+            create_http_client(&self.credentials, self.proxy_url.as_ref());
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -102,8 +113,7 @@ impl Client {
 
     /// Returns a client that asks only the node at `address`, and does not retry.
     pub fn pin_address(&self, address: &str) -> Self {
-        let options = ClientOptions { retry_timeout: Duration::ZERO, ..self.options.clone() };
-        Self { options, pinned_address: Some(address.to_owned()), ..self.clone() }
+        Self { retry_timeout: Duration::ZERO, pinned_address: Some(address.to_owned()), ..self.clone() }
     }
 
     /// Nodes that have not failed lately come first, in an order that spreads clients evenly (rendezvous hashing).
@@ -145,13 +155,24 @@ impl Client {
                 self.failed_at.lock().expect("lock is not poisoned").insert(address.clone(), Instant::now());
                 causes.insert(address, cause);
             }
-            if !may_recover
-                || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.options.retry_timeout
-            {
+            if !may_recover {
+                return Err(ClientError::Misconfigured(causes));
+            }
+            if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
                 return Err(ClientError::Unavailable(causes));
             }
             tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
+}
+
+fn create_http_client(credentials: &Credentials, proxy_url: Option<&Url>) -> reqwest::Client {
+    let mut builder = crate::tls::create_http_client_builder(credentials)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .redirect(reqwest::redirect::Policy::none());
+    if let Some(url) = proxy_url {
+        builder = builder.proxy(reqwest::Proxy::all(url.clone()).expect("an HTTP URL is a valid proxy"));
+    }
+    builder.build().expect("the TLS configuration is valid")
 }

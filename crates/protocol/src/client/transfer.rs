@@ -1,19 +1,23 @@
 //! Resumable uploads and downloads.
 
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Manifest, SiteId, Upload};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
+use tokio::time::Instant;
 
 use super::exchange::Activity;
 use super::{Client, ClientError, Failure};
 use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
 const CHUNK_BYTES: usize = 64 * 1024;
+/// The slowest supported link, 1 Mbit/s.
+const MIN_BYTES_PER_SECOND: u64 = 125_000;
 
 impl Client {
     /// Sends an upload and returns the ledger's record for (`site`, `round`).
@@ -25,28 +29,49 @@ impl Client {
         site: &SiteId,
         round: u64,
         contents: Bytes,
+        is_retry: bool,
+    ) -> Result<Upload, ClientError> {
+        self.send_upload_with_progress(site, round, contents, is_retry, &Arc::default()).await
+    }
+
+    /// Like [`Self::send_upload`], and keeps the number of bytes that no connection has taken in `unsent_bytes`.
+    pub async fn send_upload_with_progress(
+        &self,
+        site: &SiteId,
+        round: u64,
+        contents: Bytes,
         mut is_retry: bool,
+        unsent_bytes: &Arc<AtomicUsize>,
     ) -> Result<Upload, ClientError> {
         let path = &format!("/v1/sites/{site}/uploads/{round}");
         let (hash, size_bytes, contents) = (Hash::digest_bytes(&contents), contents.len() as u64, &contents);
         let result = self.run_with_failover(|address| {
             let is_retry = std::mem::replace(&mut is_retry, true);
             async move {
-                let activity = Activity::new(Duration::ZERO);
-                let mut offset = 0;
-                if is_retry {
-                    let request = self.build_request(Method::GET, &address, &format!("{path}/transfer"));
-                    let status: TransferStatus =
-                        self.fetch_json(&address, request.query(&TransferQuery { hash }), &activity).await?;
-                    if let Some(upload) = status.upload {
-                        return Ok(upload);
+                let mut previous_offset = None;
+                loop {
+                    let activity = Activity::new(Duration::ZERO);
+                    let mut offset = 0;
+                    if is_retry || previous_offset.is_some() {
+                        let request = self.build_request(Method::GET, &address, &format!("{path}/transfer"));
+                        let status: TransferStatus =
+                            self.fetch_json(&address, request.query(&TransferQuery { hash }), &activity).await?;
+                        if let Some(upload) = status.upload {
+                            return Ok(upload);
+                        }
+                        offset = status.received_bytes.min(size_bytes);
                     }
-                    offset = status.received_bytes.min(size_bytes);
+                    let request = self.build_request(Method::PUT, &address, path);
+                    let request = request.query(&UploadQuery { hash, size_bytes, offset });
+                    let request =
+                        attach_body(request, contents.slice(offset as usize..), &activity, unsent_bytes.clone());
+                    let result = self.fetch_json(&address, request, &activity).await;
+                    // Only this node has the received part, so a stalled connection is replaced while that part grows.
+                    let has_timed_out = result.is_err() && Instant::now() >= self.get_silence_deadline(&activity);
+                    if !has_timed_out || previous_offset.replace(offset) >= Some(offset) {
+                        return result;
+                    }
                 }
-                let request = self.build_request(Method::PUT, &address, path);
-                let request = request.query(&UploadQuery { hash, size_bytes, offset });
-                let request = attach_body(request, contents.slice(offset as usize..), &activity);
-                self.fetch_json(&address, request, &activity).await
             }
         });
         match result.await {
@@ -81,7 +106,8 @@ impl Client {
         let (path, model) = (&format!("/v1/restore/models/{version}"), &model);
         self.run_with_failover(|address| async move {
             let activity = Activity::new(Duration::ZERO);
-            let request = attach_body(self.build_request(Method::PUT, &address, path), model.clone(), &activity);
+            let request =
+                attach_body(self.build_request(Method::PUT, &address, path), model.clone(), &activity, Arc::default());
             self.fetch_bytes(&address, request, &activity).await.map(drop)
         })
         .await
@@ -89,11 +115,20 @@ impl Client {
 }
 
 /// Streams `contents` without copying, and counts each chunk that the connection takes as progress.
-fn attach_body(request: RequestBuilder, contents: Bytes, activity: &Activity) -> RequestBuilder {
+fn attach_body(
+    request: RequestBuilder,
+    contents: Bytes,
+    activity: &Activity,
+    unsent_bytes: Arc<AtomicUsize>,
+) -> RequestBuilder {
     let (activity, length) = (activity.clone(), contents.len());
     let chunks = (0..length).step_by(CHUNK_BYTES).map(move |start| {
-        activity.record_progress();
-        Ok::<_, Infallible>(contents.slice(start..length.min(start + CHUNK_BYTES)))
+        let end = length.min(start + CHUNK_BYTES);
+        unsent_bytes.store(length - end, Ordering::Relaxed);
+        // After the last chunk a timeout may cost the whole body, which the node could be replicating.
+        let drain_seconds = if end == length { length as u64 / MIN_BYTES_PER_SECOND } else { 0 };
+        activity.record_progress(Duration::from_secs(drain_seconds));
+        Ok::<_, Infallible>(contents.slice(start..end))
     });
     request.header(CONTENT_LENGTH, length).body(Body::wrap_stream(futures::stream::iter(chunks)))
 }
