@@ -36,6 +36,22 @@ pub struct LedgerState {
     pub last_allocated_at_ms: u64,
 }
 
+/// The formats and rules that a build implements, or that all nodes of a cluster have agreed to use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterVersion {
+    /// The version of the ledger's records, commands and rules.
+    pub ledger: u8,
+    /// The version of the learner's uploads, scores and default settings. Absent until a new cluster's first leader sets it.
+    pub learner: Option<u32>,
+}
+
+/// The first release records no version.
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self { ledger: 1, learner: Some(1) }
+    }
+}
+
 /// The progress of a restore.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Restore {

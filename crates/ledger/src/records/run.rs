@@ -84,9 +84,16 @@ pub enum RunTrigger {
     Scheduled { local_time: String },
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+impl Default for RunTrigger {
+    fn default() -> Self {
+        Self::Manual { request_id: String::new() }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RunStatus {
+    #[default]
     Running,
     /// Ran all its rounds.
     Completed,
@@ -112,7 +119,7 @@ pub struct ScoredVersion {
 }
 
 /// A run's progress. Its `RunSpec` is stored separately.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Run {
     pub run: u64,
     pub trigger: RunTrigger,

@@ -5,10 +5,11 @@ use utoipa::ToSchema;
 
 use crate::{Evidence, Hash, RejectionReason, SiteId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SiteStatus {
     /// Has an enrolment token that it has not used.
+    #[default]
     Invited,
     /// On the roster.
     Active,

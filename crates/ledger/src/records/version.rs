@@ -5,10 +5,11 @@ use utoipa::ToSchema;
 
 use crate::{Hash, SiteId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
     /// The untrained starting point of a policy: version 0, or the first version of a changed task.
+    #[default]
     Initial,
     Merged,
     /// Repeats an earlier model after a restore that could not recover the whole history.
@@ -16,7 +17,7 @@ pub enum VersionKind {
 }
 
 /// A version's header, of constant size. The version's hash is the BLAKE3 hash of its stored JSON bytes.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Manifest {
     pub format_version: u32,
     pub version: u64,
@@ -69,7 +70,7 @@ pub struct MergedUpload {
 }
 
 /// A decision that plants should use a version. Release numbers increase, even when the version is older.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Release {
     pub release: u64,
     pub version: u64,

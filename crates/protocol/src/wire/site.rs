@@ -31,7 +31,7 @@ pub struct VersionMark {
 }
 
 /// The reply to `POST /v1/poll`: a linearizable view, whose size does not depend on the number of sites.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteView {
     pub revision: String,
     pub epoch: u64,
@@ -129,6 +129,8 @@ pub struct ManifestList {
 }
 
 const UPLOAD_FORMAT_VERSION: &str = "1";
+/// The metadata key under which an upload states the version of the learner that trained it.
+pub const LEARNER_VERSION_KEY: &str = "learner_version";
 
 /// Returns the safetensors metadata that identifies an upload.
 pub fn encode_upload_header(header: &UploadHeader) -> BTreeMap<String, String> {
