@@ -1,24 +1,37 @@
-//! The versioned binary format of the data that only this crate reads: scores, merge state and site state.
+//! The versioned binary formats of the data that only this crate reads.
+//!
+//! The encoding is positional, so any change to a serialized type needs a new version of its format.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Error;
 
-const FORMAT_VERSION: u8 = 1;
-
-pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("plain data serializes")
+/// A version byte, followed by the value in the postcard encoding.
+pub struct Format {
+    name: &'static str,
+    version: u8,
 }
 
-pub fn decode_value<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, Error> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
-            postcard::from_bytes(body).map_err(|error| Error::Malformed(format!("invalid {name}: {error}")))
+pub const MERGE_STATE: Format = Format { name: "merge state", version: 2 };
+pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 2 };
+pub const LEARNER_STATE: Format = Format { name: "learner state", version: 2 };
+
+impl Format {
+    pub fn encode_value(&self, value: &impl Serialize) -> Vec<u8> {
+        postcard::to_extend(value, vec![self.version]).expect("plain data serializes")
+    }
+
+    pub fn decode_value<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, Error> {
+        let Self { name, version: expected } = self;
+        match bytes.split_first() {
+            Some((version, body)) if version == expected => {
+                postcard::from_bytes(body).map_err(|error| Error::Malformed(format!("invalid {name}: {error}")))
+            }
+            Some((version, _)) => {
+                Err(Error::Malformed(format!("{name} has format version {version}, expected {expected}")))
+            }
+            None => Err(Error::Malformed(format!("{name} is empty"))),
         }
-        Some((version, _)) => {
-            Err(Error::Malformed(format!("{name} has format version {version}, expected {FORMAT_VERSION}")))
-        }
-        None => Err(Error::Malformed(format!("{name} is empty"))),
     }
 }

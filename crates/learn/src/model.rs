@@ -73,6 +73,21 @@ impl GlobalModel {
         self.create_policy(&self.network).expect("a model is validated when it is created")
     }
 
+    /// Returns the policy in the raw units of the site that `profile` describes.
+    pub fn get_site_policy(&self, _profile: &crate::SiteProfile) -> Policy {
+        self.get_policy()
+    }
+
+    /// Returns whether the policy has been fitted to logs. An untrained policy is constant and must not be released.
+    pub fn is_trained(&self) -> bool {
+        self.header.is_started
+    }
+
+    /// Returns [`Task::compute_hash`] of the task that the model is for.
+    pub fn get_task_hash(&self) -> &str {
+        &self.header.task_hash
+    }
+
     /// Wraps `network`, which works in this model's coordinates.
     pub(crate) fn create_policy(&self, network: &Mlp) -> Result<Policy, Error> {
         let Header { actions, coordinates, .. } = &self.header;

@@ -17,7 +17,7 @@ const WIDE_SHARE: f32 = 0.35;
 const MAX_WIDE_FACTOR: f32 = 5.0;
 
 /// One round's probe states, with everything else that scoring and merging need. Equal arguments give equal probes.
-pub struct Probes {
+pub struct EvaluationStates {
     pub(crate) parent: GlobalModel,
     pub(crate) state: MergeState,
     pub(crate) settings: Settings,
@@ -28,7 +28,7 @@ pub struct Probes {
     pub(crate) actions: Matrix,
 }
 
-impl Probes {
+impl EvaluationStates {
     /// Draws from the sites' state summaries in `state`, which belongs to `parent`. Before the first merge there are
     /// none, and the probes come from `reference_log`.
     pub fn new(

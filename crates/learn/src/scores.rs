@@ -3,10 +3,10 @@
 use pessimist_nn::{Mlp, TensorMap, are_all_finite};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::CRITIC_EVALUATION;
 use crate::estimate::{Estimate, MAX_INPUT, SiteNetworks};
 use crate::upload::{Summary, Upload};
-use crate::{Error, Method, Probes};
+use crate::{Error, EvaluationStates, Method};
 
 /// Larger local policies are not ranked as starting points, since the leader holds the scores of every site.
 const MAX_CANDIDATE_PARAMETER_COUNT: usize = 100_000;
@@ -15,7 +15,7 @@ const MAX_ESTIMATE: f32 = 1e15;
 
 /// One upload's estimates at the probes, in the parent's coordinates.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Scores {
+pub struct CriticEvaluation {
     /// Row-major, `[probes, actions]`.
     pub(crate) estimates: Vec<Estimate>,
     /// Each probe's distance from the site's logged states.
@@ -25,19 +25,19 @@ pub struct Scores {
     pub(crate) policy: Option<Mlp>,
 }
 
-impl Scores {
+impl CriticEvaluation {
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode_value(self)
+        CRITIC_EVALUATION.encode_value(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        decode_value("scores", bytes)
+        CRITIC_EVALUATION.decode_value(bytes)
     }
 }
 
 /// Evaluates an upload's networks at `probes`, on the calling thread. Networks that overflow give
 /// [`Error::NonFinite`].
-pub fn score_upload(bytes: &[u8], probes: &Probes) -> Result<Scores, Error> {
+pub fn evaluate_upload(bytes: &[u8], probes: &EvaluationStates) -> Result<CriticEvaluation, Error> {
     let (parent, settings) = (&probes.parent, &probes.settings);
     let tensors = TensorMap::from_bytes(bytes)?;
     let upload = Upload::from_tensors(&tensors, parent, settings)?;
@@ -67,5 +67,5 @@ pub fn score_upload(bytes: &[u8], probes: &Probes) -> Result<Scores, Error> {
     let logged_states = upload.summary.logged_states.clone();
     let logged_states = logged_states.normalize_states(&site.observation.get_conversion(&fleet.observation));
     let state_distances = logged_states.measure_distances(&probes.observations);
-    Ok(Scores { estimates, state_distances, summary: upload.summary, policy })
+    Ok(CriticEvaluation { estimates, state_distances, summary: upload.summary, policy })
 }

@@ -56,7 +56,7 @@ pub enum Ablation {
     Trust,
     /// Moving toward the logged actions where the fleet has no data.
     Fallback,
-    /// Probes away from the states that the policy visits.
+    /// EvaluationStates away from the states that the policy visits.
     WideProbes,
     /// Repeating part of the last step.
     Momentum,
@@ -162,6 +162,21 @@ impl Settings {
         let settings: Self = serde_json::from_str(json).map_err(|error| Error::InvalidSettings(error.to_string()))?;
         settings.validate_fields()?;
         Ok(settings)
+    }
+
+    /// Converts the complete settings that learner version 1 stored into the operator's overrides: it drops the keys
+    /// that held that version's defaults, and those that no longer exist.
+    pub fn migrate_version_1(json: &str) -> Result<String, Error> {
+        let defaults = serde_json::json!({
+            "method": "ensemble", "seed": 0, "policy_widths": [64, 64], "critic_widths": [64, 64],
+            "dynamics_widths": [96, 96], "max_row_count": 160_000, "dynamics_step_count": 800, "rollout_count": 64,
+            "rollout_length": 256, "critic_step_count": 300, "policy_step_count": 2000, "probe_count": 4096,
+            "support_limit": 3.0, "step_size": 0.2, "pessimism": 0.6, "value_temperature": 2.0, "horizon_factor": 3.0,
+        });
+        let mut overrides: serde_json::Map<String, serde_json::Value> =
+            serde_json::from_str(json).map_err(|error| Error::InvalidSettings(error.to_string()))?;
+        overrides.retain(|key, value| defaults.get(key).is_some_and(|default| default != value));
+        Ok(serde_json::Value::Object(overrides).to_string())
     }
 
     pub(crate) fn is_ablated(&self, part: Ablation) -> bool {

@@ -3,13 +3,13 @@
 use pessimist_nn::{Mlp, blend_parameters};
 
 use super::start::{CANDIDATE_COUNT, find_best_policy};
-use super::{MergeInput, SiteEvidence};
+use super::{MergeInput, SiteDiagnostics};
 use crate::statistics::{compute_mean, compute_root_mean_square};
 use crate::{GlobalModel, Method};
 
 /// Averages the local policies' parameters: equally for FedAvg (McMahan et al., 2017), and by the value that each site
 /// reports for FEDORA (Rengarajan et al., 2024). Values are standardized, so the temperature suits any reward scale.
-pub fn average_policies(input: MergeInput, model: &mut GlobalModel, evidence: &mut [SiteEvidence]) {
+pub fn average_policies(input: MergeInput, model: &mut GlobalModel, evidence: &mut [SiteDiagnostics]) {
     let settings = &input.probes.settings;
     let temperature = if settings.method == Method::Fedora { settings.value_temperature } else { 0.0 };
     let iterate_values = || input.contributions.iter().map(|contribution| contribution.scores.summary.policy_value);
@@ -31,7 +31,7 @@ pub fn average_policies(input: MergeInput, model: &mut GlobalModel, evidence: &m
 }
 
 /// Keeps the best of the parent's policy and a few local ones. The sites take turns, since a check can be slow.
-pub fn select_local_policy(input: MergeInput, model: &mut GlobalModel, evidence: &mut [SiteEvidence]) {
+pub fn select_local_policy(input: MergeInput, model: &mut GlobalModel, evidence: &mut [SiteDiagnostics]) {
     let site_count = input.contributions.len();
     let count = CANDIDATE_COUNT.max(site_count.div_ceil(10)).min(site_count);
     let sites = (0..count).map(|index| (input.position.index_in_run * count + index) % site_count);

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::start::find_best_policy;
 use super::trust::{SiteRecord, update_trust};
-use super::{Contribution, MergeInput, SiteEvidence};
+use super::{Contribution, MergeInput, SiteDiagnostics};
 use crate::combination::{CombinedEstimate, Member};
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_quantile, compute_weighted_mean};
@@ -37,9 +37,9 @@ impl<'a> Ensemble<'a> {
     pub fn new(
         input: MergeInput<'a>,
         records: &mut BTreeMap<String, SiteRecord>,
-        evidence: &mut [SiteEvidence],
+        evidence: &mut [SiteDiagnostics],
     ) -> Self {
-        let count_flags = |evidence: &[SiteEvidence]| evidence.iter().filter(|evidence| evidence.flagged).count();
+        let count_flags = |evidence: &[SiteDiagnostics]| evidence.iter().filter(|evidence| evidence.flagged).count();
         let flag_count = count_flags(evidence);
         let consensus = combine_critics(input, records, evidence);
         // A site that this round exposed must not shape this round's step.
@@ -108,7 +108,7 @@ impl<'a> Ensemble<'a> {
 fn combine_critics(
     input: MergeInput,
     records: &mut BTreeMap<String, SiteRecord>,
-    evidence: &mut [SiteEvidence],
+    evidence: &mut [SiteDiagnostics],
 ) -> Vec<CombinedEstimate> {
     let MergeInput { probes, contributions, .. } = input;
     let (settings, action_count) = (&probes.settings, probes.actions.get_column_count());

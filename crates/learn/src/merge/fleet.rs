@@ -4,7 +4,7 @@ use pessimist_task::Coverage;
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 
-use super::{Contribution, MergeInput, SiteEvidence};
+use super::{Contribution, MergeInput, SiteDiagnostics};
 use crate::GlobalModel;
 use crate::estimate::MAX_INPUT;
 use crate::mixture::{Component, Mixture};
@@ -19,7 +19,7 @@ const MAX_POOL_VALUE_COUNT: usize = 60_000;
 /// The share of probes that come from logged states.
 const LOGGED_SHARE: f32 = 0.1;
 
-pub fn update_header(contributions: &[Contribution], evidence: &[SiteEvidence], model: &mut GlobalModel) {
+pub fn update_header(contributions: &[Contribution], evidence: &[SiteDiagnostics], model: &mut GlobalModel) {
     let summaries = contributions.iter().zip(evidence).filter(|(_, evidence)| !evidence.flagged);
     let summaries: Vec<&Summary> = summaries.map(|(contribution, _)| &contribution.scores.summary).collect();
     if summaries.is_empty() {
@@ -78,7 +78,7 @@ fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scal
 /// the sites that are absent from this round, in proportion to their support.
 pub fn pool_states(
     input: MergeInput,
-    evidence: &[SiteEvidence],
+    evidence: &[SiteDiagnostics],
     present_share: f32,
     model: &GlobalModel,
     generator: &mut Generator,

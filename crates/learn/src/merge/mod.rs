@@ -17,11 +17,12 @@ use self::ensemble::Ensemble;
 use self::margin::MarginTrial;
 use self::presence::Presence;
 use self::trust::SiteRecord;
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::MERGE_STATE;
 use crate::mixture::Mixture;
 use crate::random::create_generator;
 use crate::step::{StepState, find_least_share};
-use crate::{Error, GlobalModel, Method, Probes, RoundPosition, Scores};
+use crate::{CriticEvaluation, Error, EvaluationStates, GlobalModel, Method, RoundPosition};
+use crate::{Diagnosis, MergeMetrics, SiteDiagnostics};
 
 /// What the coordinator remembers beside a version. Sites never download it. Version 0 has the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,11 +42,16 @@ impl MergeState {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode_value(self)
+        MERGE_STATE.encode_value(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        decode_value("merge state", bytes)
+        MERGE_STATE.decode_value(bytes)
+    }
+
+    /// Returns the default for bytes of another version or damaged ones. One round rebuilds the state.
+    pub fn decode_or_reset(bytes: &[u8]) -> Self {
+        Self::from_bytes(bytes).unwrap_or_default()
     }
 }
 
@@ -55,16 +61,16 @@ pub struct Contribution<'a> {
     pub site: &'a str,
     /// The number of versions between the upload's base and the parent.
     pub staleness: u32,
-    pub scores: &'a Scores,
+    pub scores: &'a CriticEvaluation,
 }
 
-/// Scores a whole policy; higher is better, and `None` is a failed check.
+/// CriticEvaluation a whole policy; higher is better, and `None` is a failed check.
 pub type ScoreFunction<'a> = &'a (dyn Fn(&Policy) -> Option<f64> + Sync);
 
 #[derive(Clone, Copy)]
 pub struct MergeInput<'a> {
     /// The probes that `contributions` were scored on.
-    pub probes: &'a Probes,
+    pub probes: &'a EvaluationStates,
     pub contributions: &'a [Contribution<'a>],
     /// Shortens the step after refusals; from 0 to 1.
     pub step_scale: f32,
@@ -75,23 +81,21 @@ pub struct MergeInput<'a> {
     pub independent_parent_score: Option<f64>,
 }
 
-/// One site's part in a merge.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SiteEvidence {
-    pub site: String,
-    /// The site's share of the total weight. The shares sum to 1.
-    pub weight: f32,
-    /// The share of the site's supported estimates whose direction was opposite to the ensemble's.
-    pub disagreement: f32,
-    /// Whether the site's critics differ from the ensemble's systematically, as with a wrong meter.
-    pub flagged: bool,
+impl<'a> MergeInput<'a> {
+    /// Returns the input for a full step without a check.
+    pub fn new(probes: &'a EvaluationStates, contributions: &'a [Contribution<'a>], position: RoundPosition) -> Self {
+        Self { probes, contributions, step_scale: 1.0, position, check: None, independent_parent_score: None }
+    }
 }
 
 pub struct Candidate {
+    /// The state to continue from if `model` is refused: the parent's, with this round's site records.
+    pub refusal_state: MergeState,
+    pub metrics: MergeMetrics,
     pub model: GlobalModel,
     pub merge_state: MergeState,
     /// In the order of the contributions.
-    pub evidence: Vec<SiteEvidence>,
+    pub evidence: Vec<SiteDiagnostics>,
 }
 
 /// Builds the next version. Equal inputs give an equal candidate. In warm-up rounds its policy may be the parent's.
@@ -113,13 +117,15 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
     let generator = &mut create_generator(probes.settings.seed, "merge", probes.round);
     let (mut model, mut state) = (probes.parent.clone(), probes.state.clone());
-    let create_evidence = |contribution: &Contribution| SiteEvidence {
+    let create_evidence = |contribution: &Contribution| SiteDiagnostics {
         site: contribution.site.into(),
         weight: 1.0 / contributions.len() as f32,
         disagreement: 0.0,
+        diagnosis: None,
+        metrics: Default::default(),
         flagged: state.sites.get(contribution.site).is_some_and(SiteRecord::is_flagged),
     };
-    let mut evidence: Vec<SiteEvidence> = contributions.iter().map(create_evidence).collect();
+    let mut evidence: Vec<SiteDiagnostics> = contributions.iter().map(create_evidence).collect();
 
     let mut present_share = 1.0;
     match probes.settings.method {
@@ -149,5 +155,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     fleet::update_header(contributions, &evidence, &mut model);
     state.states = fleet::pool_states(input, &evidence, present_share, &model, generator);
     model.validate_fields()?;
-    Ok(Candidate { model, merge_state: state, evidence })
+    evidence.iter_mut().for_each(|site| site.diagnosis = site.flagged.then_some(Diagnosis::ReversedEffect));
+    let refusal_state = MergeState { sites: state.sites.clone(), ..probes.state.clone() };
+    Ok(Candidate { refusal_state, metrics: MergeMetrics::default(), model, merge_state: state, evidence })
 }

@@ -3,7 +3,7 @@
 use pessimist_nn::{Matrix, Mlp};
 use rayon::prelude::*;
 
-use super::{Contribution, MergeInput, ScoreFunction, SiteEvidence};
+use super::{Contribution, MergeInput, ScoreFunction, SiteDiagnostics};
 use crate::GlobalModel;
 use crate::random::Generator;
 use crate::statistics::compute_median;
@@ -31,7 +31,7 @@ pub fn start_policy(input: MergeInput, model: &mut GlobalModel, generator: &mut 
 
 /// Lets the local policies that the first merge did not rank compete with its result. Their sites were late, or were
 /// displaced by sites whose logged returns have since been flagged, as with a wrong meter.
-pub fn rank_remaining_policies(input: MergeInput, evidence: &[SiteEvidence], model: &mut GlobalModel) {
+pub fn rank_remaining_policies(input: MergeInput, evidence: &[SiteDiagnostics], model: &mut GlobalModel) {
     let iterate_sites = || input.contributions.iter();
     let ranked = select_best_sites(iterate_sites());
     let unflagged = iterate_sites().zip(evidence).filter(|(_, evidence)| !evidence.flagged).map(|(site, _)| site);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::SiteEvidence;
+use super::SiteDiagnostics;
 use crate::combination::{CombinedEstimate, Member};
 
 /// Larger differences, in units of the ensemble's spread, count as this one.
@@ -79,7 +79,7 @@ pub fn update_trust(
     members: &[Member],
     consensus: &[CombinedEstimate],
     records: &mut BTreeMap<String, SiteRecord>,
-    evidence: &mut [SiteEvidence],
+    evidence: &mut [SiteDiagnostics],
 ) {
     let comparisons: Vec<Comparison> = members.par_iter().map(|member| compare_member(member, consensus)).collect();
     let total_weight = comparisons.iter().map(|comparison| comparison.merge_weight).sum::<f32>() + f32::MIN_POSITIVE;

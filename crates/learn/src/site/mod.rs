@@ -20,7 +20,7 @@ use pessimist_nn::TensorMap;
 use pessimist_task::{Coverage, Log, Task};
 
 use self::night::{Night, NightState};
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::LEARNER_STATE;
 use crate::model::check_log;
 use crate::random::create_generator;
 use crate::scaling::Coordinates;
@@ -101,12 +101,12 @@ impl SiteLearner {
     }
 
     pub fn save_state(&self) -> Vec<u8> {
-        encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(|night| &night.state)))
+        LEARNER_STATE.encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(|night| &night.state)))
     }
 
     /// Continues exactly where [`Self::save_state`] was called. Refuses the state of another log, task or settings.
     pub fn restore_state(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let (fingerprint, state): (String, Option<NightState>) = decode_value("learner state", bytes)?;
+        let (fingerprint, state): (String, Option<NightState>) = LEARNER_STATE.decode_value(bytes)?;
         if fingerprint != self.compute_fingerprint() {
             return Err(Error::Malformed("the learner state belongs to another log, task or settings".into()));
         }
@@ -115,7 +115,8 @@ impl SiteLearner {
     }
 
     fn compute_fingerprint(&self) -> String {
-        let Site { task, settings, log, coordinates, .. } = &self.site;
-        blake3::hash(&encode_value(&(task.compute_hash(), settings, log.count_rows(), coordinates))).to_string()
+        let Site { task, settings, log, .. } = &self.site;
+        blake3::hash(&LEARNER_STATE.encode_value(&(task.compute_hash(), settings, log.compute_hash().as_bytes())))
+            .to_string()
     }
 }

@@ -3,8 +3,8 @@
 //! A valve moves a temperature, and the reward is highest when the temperature equals a drifting demand.
 
 use pessimist_learn::{
-    Candidate, Contribution, GlobalModel, MergeInput, MergeState, Probes, RoundPosition, Scores, Settings, SiteLearner,
-    merge_contributions, score_upload,
+    Candidate, Contribution, CriticEvaluation, EvaluationStates, GlobalModel, MergeInput, MergeState, RoundPosition,
+    Settings, SiteLearner, evaluate_upload, merge_contributions,
 };
 use pessimist_nn::{Matrix, Policy, TensorMap};
 use pessimist_task::{Log, LogBuilder, Task};
@@ -106,8 +106,8 @@ impl Fleet {
         }
     }
 
-    pub fn create_probes(&self, round: usize) -> Probes {
-        Probes::new(&self.model, &self.state, None, &self.settings, round as u64).unwrap()
+    pub fn create_probes(&self, round: usize) -> EvaluationStates {
+        EvaluationStates::new(&self.model, &self.state, None, &self.settings, round as u64).unwrap()
     }
 
     /// Runs a night in which every value crosses its byte format, and returns the last candidate.
@@ -119,10 +119,11 @@ impl Fleet {
             let run_site = |(index, learner): (usize, &mut SiteLearner)| {
                 let mut upload = learner.train_round(&self.model, position, &|| false).unwrap();
                 change_upload(index, &mut upload);
-                let scores = score_upload(&upload.to_bytes(), &probes).ok()?;
-                Some((format!("site-{index}"), Scores::from_bytes(&scores.to_bytes()).unwrap()))
+                let scores = evaluate_upload(&upload.to_bytes(), &probes).ok()?;
+                Some((format!("site-{index}"), CriticEvaluation::from_bytes(&scores.to_bytes()).unwrap()))
             };
-            let scores: Vec<(String, Scores)> = self.learners.par_iter_mut().enumerate().filter_map(run_site).collect();
+            let scores: Vec<(String, CriticEvaluation)> =
+                self.learners.par_iter_mut().enumerate().filter_map(run_site).collect();
             let contributions: Vec<_> =
                 scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
             let input = MergeInput {

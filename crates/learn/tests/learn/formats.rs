@@ -1,8 +1,8 @@
 //! Uploads, saved state, settings and invalid input.
 
 use pessimist_learn::{
-    Contribution, Error, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Scores, Settings, SiteLearner,
-    get_upload_layout, merge_contributions, score_upload, validate_upload,
+    Contribution, CriticEvaluation, Error, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Settings,
+    SiteLearner, evaluate_upload, get_upload_layout, merge_contributions, validate_upload,
 };
 use pessimist_nn::TensorMap;
 use pessimist_task::LogBuilder;
@@ -46,7 +46,7 @@ fn scoring_refuses_networks_that_overflow() {
     let mut fleet = start_fleet();
     let mut upload = train_upload(&mut fleet);
     change_tensor(&mut upload, "critic_0", |_| 1e30);
-    assert!(matches!(score_upload(&upload.to_bytes(), &fleet.create_probes(3)), Err(Error::NonFinite(_))));
+    assert!(matches!(evaluate_upload(&upload.to_bytes(), &fleet.create_probes(3)), Err(Error::NonFinite(_))));
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_round_that_stops_at_once_gives_a_valid_upload() {
     let mut fleet = start_fleet();
     let bytes = fleet.learners[0].train_round(&fleet.model, POSITION, &|| true).unwrap().to_bytes();
     validate_upload(&bytes, &get_upload_layout(&create_task(), &create_settings())).unwrap();
-    score_upload(&bytes, &fleet.create_probes(3)).unwrap();
+    evaluate_upload(&bytes, &fleet.create_probes(3)).unwrap();
 }
 
 #[test]
@@ -85,7 +85,8 @@ fn a_repeated_merge_gives_the_same_bytes() {
     let bytes = train_upload(&mut fleet).to_bytes();
     let merge_upload = || {
         let probes = fleet.create_probes(3);
-        let contributions = [Contribution { site: "a", staleness: 1, scores: &score_upload(&bytes, &probes).unwrap() }];
+        let contributions =
+            [Contribution { site: "a", staleness: 1, scores: &evaluate_upload(&bytes, &probes).unwrap() }];
         let input = MergeInput {
             independent_parent_score: None,
             probes: &probes,
@@ -107,7 +108,7 @@ fn truncated_bytes_and_other_versions_are_refused() {
     let (model, mut state) = (fleet.model.to_bytes(), fleet.state.to_bytes());
     assert!(GlobalModel::from_bytes(&model[..model.len() - 4]).is_err());
     assert!(MergeState::from_bytes(&state[..state.len() - 4]).is_err());
-    assert!(Scores::from_bytes(&[]).is_err());
+    assert!(CriticEvaluation::from_bytes(&[]).is_err());
     state[0] = 9;
     assert!(MergeState::from_bytes(&state).unwrap_err().to_string().contains("format version 9"));
 }
