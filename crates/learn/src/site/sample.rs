@@ -18,25 +18,7 @@ pub fn sample_log(log: &Log, step_seconds: f64, max_row_count: usize, generator:
         row_count - window.get_rows().len() < max_row_count
     });
     windows.sort_by_key(|window| window.start_microseconds);
-    let mut sample = Log {
-        observation_count: log.observation_count,
-        action_count: log.action_count,
-        observations: Vec::new(),
-        actions: Vec::new(),
-        rewards: Vec::new(),
-        segments: Vec::new(),
-        series_names: log.series_names.clone(),
-    };
-    for window in windows {
-        let start_row = sample.count_rows();
-        for row in window.get_rows() {
-            sample.observations.extend_from_slice(log.get_observation(row));
-            sample.actions.extend_from_slice(log.get_action(row));
-            sample.rewards.push(log.rewards[row]);
-        }
-        sample.segments.push(Segment { start_row, end_row: sample.count_rows(), ..window });
-    }
-    sample
+    log.copy_segments(&windows)
 }
 
 /// Consecutive windows share one row, so that no transition is lost.
