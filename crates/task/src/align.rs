@@ -5,8 +5,9 @@ use std::ops::Range;
 use crate::format::{Duplicates, RewardAggregation};
 use crate::read::{Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
+use crate::schema::{MISSING, Slot};
 use crate::settings::Settings;
-use crate::table::{MISSING, SeriesRows, Slot, Table};
+use crate::table::{SeriesRows, Table};
 use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
 
 pub(crate) struct AlignedRows {
@@ -16,7 +17,15 @@ pub(crate) struct AlignedRows {
     pub series_names: Vec<String>,
     /// The median distance between a series' rows in the files, for messages.
     pub row_interval_seconds: Option<f64>,
+    /// For each field, whether it is optional and the site lacks it.
+    pub is_absent: Vec<bool>,
     pub report: ImportReport,
+}
+
+impl AlignedRows {
+    pub fn find_chain(&self, row: usize) -> &SeriesRows {
+        &self.chains[self.chains.partition_point(|chain| chain.rows.end <= row)]
+    }
 }
 
 pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
@@ -38,7 +47,10 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
             format!("rows are typically {interval} s apart, so one row per step of {step} s is used")
         });
     }
-    Ok(AlignedRows { table, chains, series_names, row_interval_seconds, report })
+    let is_absent = settings.schema.mark_absent_fields(|index| {
+        (0..table.count_rows()).all(|row| table.get_value(row, settings.schema.fields[index].slot).is_nan())
+    });
+    Ok(AlignedRows { table, chains, series_names, row_interval_seconds, is_absent, report })
 }
 
 /// Returns the permutation that sorts by series name and time, with skipped rows last, and each series' rows.
@@ -169,9 +181,10 @@ impl HeldValues {
 /// Returns a table with a row at each multiple of the step, holding each field's newest value.
 fn hold_values(table: &Table, all_series: &mut [SeriesRows], settings: &Settings) -> Table {
     let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
-    let value_fields = settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal);
+    let value_fields =
+        settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal && !field.is_optional);
     let shortest_hold = value_fields.map(|(index, _)| settings.fields[index].hold_microseconds).min().unwrap_or(0);
-    let mut held_table = Table::new(&settings.task);
+    let mut held_table = Table::new(&settings.schema);
     for series in all_series {
         let (start, mut held_values) = (held_table.count_rows(), HeldValues::new(settings));
         for row in series.rows.clone() {

@@ -4,13 +4,18 @@ use std::ops::Range;
 
 use crate::expression::{ClockPart, Expression, Term};
 use crate::report::convert_timestamp;
-use crate::schema::Field;
+use crate::schema::{Field, MISSING, Slot};
 use crate::settings::Settings;
-use crate::table::{MISSING, Slot, Table};
+use crate::table::Table;
 
 /// Fills the derived fields of the rows of one chain.
-pub(crate) fn derive_fields(table: &mut Table, chain: Range<usize>, settings: &Settings) {
-    let derived_fields = settings.schema.fields.iter().filter_map(|field| Some((field, field.expression.as_ref()?)));
+pub(crate) fn derive_fields(table: &mut Table, chain: Range<usize>, settings: &Settings, is_absent: &[bool]) {
+    let fields = || settings.schema.fields.iter().zip(is_absent);
+    for (field, _) in fields().filter(|&(_, &is_absent)| is_absent) {
+        chain.clone().for_each(|row| table.set_value(row, field.slot, field.placeholder));
+    }
+    let present_fields = fields().filter(|&(_, &is_absent)| !is_absent);
+    let derived_fields = present_fields.filter_map(|(field, _)| Some((field, field.expression.as_ref()?)));
     let evaluators = derived_fields.map(|(field, expression)| Evaluator::new(field, expression));
     // The reward may read the next row, so it has a pass of its own.
     let (reward, others): (Vec<_>, _) = evaluators.partition(|evaluator| evaluator.field.slot == Slot::Reward);

@@ -4,12 +4,17 @@ use std::path::{Path, PathBuf};
 
 use crate::align::{AlignedRows, align_rows};
 use crate::derive::derive_fields;
-use crate::read::read_files;
+use crate::plant::PlantSource;
+use crate::read::{RawRows, read_files};
+use crate::schema::Slot;
 use crate::sensors::inspect_columns;
 use crate::settings::Settings;
-use crate::table::Slot;
 use crate::transitions::build_log;
-use crate::{ImportError, ImportErrorKind, ImportReport, Log, LogFormat, Task, WarningKind};
+use crate::{ImportError, ImportErrorKind, ImportReport, Log, PlantConfig, Task, WarningKind};
+
+/// The first line of a log that Pessimist recorded itself: wide UTF-8 CSV with RFC 3339 times, in the plant's tags and
+/// units. The site's settings for the syntax of its exports do not apply to it.
+pub const RECORDED_LOG_PREAMBLE: &str = "# pessimist recorded log, format 1";
 
 const LOG_EXTENSIONS: [&str; 5] = ["parquet", "pq", "csv", "tsv", "txt"];
 
@@ -17,19 +22,38 @@ const LOG_EXTENSIONS: [&str; 5] = ["parquet", "pq", "csv", "tsv", "txt"];
 pub fn import_log(
     task: &Task,
     paths: &[impl AsRef<Path>],
-    format: &LogFormat,
+    plant: &impl PlantSource,
 ) -> Result<(Log, ImportReport), ImportError> {
-    let settings = Settings::new(task, format)?;
+    let settings = Settings::new(task, &plant.to_plant_config())?;
+    let is_required =
+        settings.schema.mark_dependencies(|slot| !matches!(slot, Slot::Input(index) if index < task.inputs.len()));
     let files = list_log_files(paths)?;
-    let mut rows = read_derived_rows(&files, &settings, |slot| !matches!(slot, Slot::Input(_)))?;
-    inspect_columns(&mut rows, &settings);
+    let name = if let [file] = &files[..] { file.display().to_string() } else { "the log".into() };
+    import_rows(read_files(&files, &settings, &is_required)?, &settings, &name)
+}
+
+/// Imports a log from memory, as [`import_log`] would from a file. `columns` are by tag and in the plant's units, and
+/// `series` may be empty. All other slices have one element for each row.
+pub fn import_columns(
+    task: &Task,
+    plant: &PlantConfig,
+    timestamps_seconds: &[i64],
+    series: &[&str],
+    columns: &[(&str, &[f64])],
+) -> Result<(Log, ImportReport), ImportError> {
+    let settings = Settings::new(task, plant)?;
+    import_rows(RawRows::from_columns(&settings, timestamps_seconds, series, columns), &settings, "the log")
+}
+
+fn import_rows(rows: RawRows, settings: &Settings, name: &str) -> Result<(Log, ImportReport), ImportError> {
+    let mut rows = derive_rows(rows, settings)?;
+    inspect_columns(&mut rows, settings);
     let row_interval_seconds = rows.row_interval_seconds;
-    let (log, report) = build_log(rows, &settings);
+    let (log, report) = build_log(rows, settings);
     if report.transition_count > 0 {
         return Ok((log, report));
     }
-    let name = if let [file] = &files[..] { file.display().to_string() } else { "the log".into() };
-    let cause = explain_empty_log(&report, row_interval_seconds, task);
+    let cause = explain_empty_log(&report, row_interval_seconds, &settings.task);
     let mut error = ImportError::new(ImportErrorKind::NoTransitions, format!("{name} has no transitions: {cause}"));
     error.report = Some(Box::new(report));
     Err(error)
@@ -38,19 +62,14 @@ pub fn import_log(
 /// Reads the task's public reference log, if it has one. Its columns have the task's names and units.
 pub fn import_reference_log(task: &Task, task_directory: &Path) -> Result<Option<Log>, ImportError> {
     let Some(path) = &task.reference.log else { return Ok(None) };
-    Ok(Some(import_log(task, &[task_directory.join(path)], &LogFormat::default())?.0))
+    Ok(Some(import_log(task, &[task_directory.join(path)], &PlantConfig::default())?.0))
 }
 
-/// Runs the stages that import and advice share. The files must have what the fields that `is_result` selects need.
-pub(crate) fn read_derived_rows(
-    files: &[PathBuf],
-    settings: &Settings,
-    is_result: impl Fn(Slot) -> bool,
-) -> Result<AlignedRows, ImportError> {
-    let rows = read_files(files, settings, &settings.schema.mark_dependencies(is_result))?;
+/// Runs the stages that import and advice share.
+pub(crate) fn derive_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
     let mut rows = align_rows(rows, settings)?;
     for chain in &rows.chains {
-        derive_fields(&mut rows.table, chain.rows.clone(), settings);
+        derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
     }
     if settings.schema.uses_clock() && settings.format.time_zone.is_none() {
         let format_message =
@@ -61,7 +80,7 @@ pub(crate) fn read_derived_rows(
 }
 
 /// Replaces each directory in `paths` by the log files under it, sorted by name. Hidden entries are left out.
-pub(crate) fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, ImportError> {
+pub fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, ImportError> {
     let mut files = Vec::new();
     for path in paths.iter().map(AsRef::as_ref) {
         if !path.is_dir() {

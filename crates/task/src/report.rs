@@ -16,6 +16,8 @@ pub struct ImportReport {
     pub skipped_rows: SkippedRows,
     pub dropped_transitions: DroppedTransitions,
     pub columns: Vec<ColumnReport>,
+    /// Optional columns that the site lacks, and the constraints that are therefore ignored.
+    pub absent_columns: Vec<String>,
     pub warnings: Vec<Warning>,
 }
 
@@ -38,6 +40,8 @@ pub struct DroppedTransitions {
     pub gap: usize,
     /// A lag or mean reaches back past the start of the series or a gap.
     pub history: usize,
+    /// The task's `running` is 0 at the start or the end.
+    pub not_running: usize,
     pub missing_value: usize,
     pub invalid_value: usize,
     pub out_of_range: usize,

@@ -4,9 +4,9 @@
 
 use crate::align::AlignedRows;
 use crate::report::convert_timestamp;
-use crate::schema::Field;
+use crate::schema::{Field, INVALID, Slot};
 use crate::settings::Settings;
-use crate::table::{INVALID, Slot, Table};
+use crate::table::Table;
 use crate::{ColumnReport, ImportReport, WarningKind};
 
 /// Six hours of five-minute steps.
@@ -63,7 +63,7 @@ pub(crate) fn inspect_columns(rows: &mut AlignedRows, settings: &Settings) {
             }
         }
     }
-    let AlignedRows { table, chains, series_names, report, .. } = rows;
+    let AlignedRows { table, chains, series_names, report, is_absent, .. } = rows;
     let describe_row = |row: usize| {
         let time = convert_timestamp(table.timestamps[row]);
         match series_names[chains[chains.partition_point(|chain| chain.rows.end <= row)].series_index].as_str() {
@@ -71,7 +71,11 @@ pub(crate) fn inspect_columns(rows: &mut AlignedRows, settings: &Settings) {
             name => format!("{time} in series {}", crate::error::quote_cell(name)),
         }
     };
-    for (statistics, field) in all_statistics.iter().zip(fields) {
+    for ((statistics, field), is_absent) in all_statistics.iter().zip(fields).zip(is_absent) {
+        if *is_absent {
+            report.absent_columns.push(field.name.clone());
+            continue;
+        }
         let if_usable = |value: f64| (statistics.usable_count > 0).then_some(value as f32);
         report.columns.push(ColumnReport {
             name: field.name.clone(),

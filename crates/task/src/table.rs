@@ -6,22 +6,7 @@
 use std::collections::TryReserveError;
 use std::ops::Range;
 
-use crate::Task;
-
-/// An empty cell. Another row with the same timestamp, or a held value, may still fill it.
-pub(crate) const MISSING: f64 = f64::NAN;
-/// Status text, a missing-value marker, a bad quality flag, or an expression without a finite result.
-pub(crate) const INVALID: f64 = f64::INFINITY;
-pub(crate) const OUT_OF_RANGE: f64 = f64::NEG_INFINITY;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Slot {
-    Input(usize),
-    Observation(usize),
-    Action(usize),
-    Reward,
-    Terminal,
-}
+use crate::schema::{INVALID, MISSING, Schema, Slot};
 
 /// Consecutive table rows of one series.
 #[derive(Clone, Debug)]
@@ -49,13 +34,17 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn new(task: &Task) -> Self {
-        Self {
-            input_count: task.inputs.len(),
-            observation_count: task.observations.len(),
-            action_count: task.actions.len(),
-            ..Self::default()
+    pub fn new(schema: &Schema) -> Self {
+        let mut table = Self::default();
+        for field in &schema.fields {
+            match field.slot {
+                Slot::Input(_) => table.input_count += 1,
+                Slot::Observation(_) => table.observation_count += 1,
+                Slot::Action(_) => table.action_count += 1,
+                Slot::Reward | Slot::Terminal => {}
+            }
         }
+        table
     }
 
     pub fn count_rows(&self) -> usize {

@@ -2,12 +2,14 @@
 
 use crate::align::AlignedRows;
 use crate::report::convert_timestamp;
+use crate::schema::{INVALID, Schema, Slot};
 use crate::settings::Settings;
-use crate::table::{INVALID, Slot, Table, copy_block_row};
-use crate::{ImportReport, Log, Segment};
+use crate::table::{Table, copy_block_row};
+use crate::{ActionLimits, Bounds, ImportReport, Log, LoggedConstraint, Segment};
 
 pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {
-    let AlignedRows { mut table, chains, series_names, mut report, .. } = rows;
+    let AlignedRows { mut table, chains, series_names, mut report, is_absent, .. } = rows;
+    let schema = &settings.schema;
     let history_step_count = settings.schema.count_history_steps().into_iter().max().unwrap_or(0);
     let (mut segments, mut used_series_names) = (Vec::<Segment>::new(), Vec::<String>::new());
     let (mut kept_count, dropped) = (0, &mut report.dropped_transitions);
@@ -16,13 +18,14 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         for row in chain.rows.clone() {
             let is_terminal = table.is_terminal(row);
             let has_successor = row + 1 < chain.rows.end;
-            let marker = (is_terminal || has_successor).then(|| find_marker(&table, row, is_terminal));
+            let marker = (is_terminal || has_successor).then(|| find_marker(&table, row, is_terminal, schema));
             match marker {
                 None => {
                     let continues =
                         chains.get(chain_index + 1).is_some_and(|next| next.series_index == chain.series_index);
                     dropped.gap += usize::from(continues);
                 }
+                Some(Some(0.0)) => dropped.not_running += 1,
                 Some(Some(marker)) if marker.is_nan() && row < chain.rows.start + history_step_count => {
                     dropped.history += 1
                 }
@@ -64,6 +67,25 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
+    let is_absent = |slot| is_absent[schema.find_field_index(slot)];
+    let copy_column = |slot| {
+        let values = (0..kept_count).map(|row| table.get_value(row, slot));
+        values.map(|value| if value.is_finite() { value as f32 } else { f32::NAN }).collect::<Vec<_>>()
+    };
+    let action_bases = schema.base_slots.iter().map(|slot| slot.map(copy_column).unwrap_or_default()).collect();
+    let mut constraints = Vec::new();
+    for (index, &slot) in schema.constraint_slots.iter().enumerate().filter(|&(_, &slot)| !is_absent(slot)) {
+        let (min, max) = settings.constraint_bounds[index];
+        let name = settings.task.constraints[index].name.clone();
+        constraints.push(LoggedConstraint { name, min, max, values: copy_column(slot) });
+    }
+    let get_limits = |index: usize| {
+        let value = settings.task.actions[index].get_placeholder().into();
+        let range = Bounds { min: value, max: value, max_change_per_step: None };
+        let absent_limits = ActionLimits { range, absolute: None, step: None, step_origin: value };
+        if is_absent(Slot::Action(index)) { absent_limits } else { settings.actions[index].limits }
+    };
+
     let Table { observation_count, action_count, mut observations, mut actions, mut rewards, .. } = table;
     [&mut observations, &mut actions, &mut rewards].into_iter().for_each(Vec::shrink_to_fit);
     let log = Log {
@@ -74,6 +96,11 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         rewards,
         segments,
         series_names: used_series_names,
+        is_observation_absent: (0..observation_count).map(Slot::Observation).map(is_absent).collect(),
+        is_action_absent: (0..action_count).map(Slot::Action).map(is_absent).collect(),
+        action_limits: (0..action_count).map(get_limits).collect(),
+        action_bases,
+        constraints,
     };
     report.transition_count = log.count_transitions();
     report.terminal_count = log.segments.iter().filter(|segment| segment.is_terminal).count();
@@ -81,8 +108,13 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     (log, report)
 }
 
-/// Returns the first unusable value of the transition that starts at `row`.
-fn find_marker(table: &Table, row: usize, is_terminal: bool) -> Option<f32> {
+/// Returns the first unusable value of the transition that starts at `row`, or 0 if the plant is not running.
+fn find_marker(table: &Table, row: usize, is_terminal: bool, schema: &Schema) -> Option<f32> {
+    let get_values = |&slot: &Slot| [row, row + usize::from(!is_terminal)].map(|row| table.get_value(row, slot) as f32);
+    if schema.running_slot.as_ref().is_some_and(|slot| get_values(slot).contains(&0.0)) {
+        return Some(0.0);
+    }
+    let mut conditions = schema.running_slot.iter().chain(schema.base_slots.iter().flatten()).flat_map(get_values);
     let next_observation = if is_terminal { &[] } else { table.get_observation(row + 1) };
     let blocks = [table.get_observation(row), table.get_action(row), &table.rewards[row..=row], next_observation];
     // The fold has no early exit, so it is vectorized.
@@ -91,7 +123,8 @@ fn find_marker(table: &Table, row: usize, is_terminal: bool) -> Option<f32> {
         .into_iter()
         .find(|block| !is_usable(block))
         .and_then(|block| block.iter().find(|value| !value.is_finite()));
-    marker.copied().or((table.get_value(row, Slot::Terminal) == INVALID).then_some(f32::INFINITY))
+    let marker = marker.copied().or_else(|| conditions.find(|value| !value.is_finite()));
+    marker.or((table.get_value(row, Slot::Terminal) == INVALID).then_some(f32::INFINITY))
 }
 
 /// A row that is only a successor may lack an action and a reward, but a [`Log`] holds only finite values.

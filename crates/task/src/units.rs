@@ -9,6 +9,15 @@ pub(crate) struct Conversion {
 
 impl Conversion {
     pub const IDENTITY: Self = Self { scale: 1.0, offset: 0.0 };
+
+    #[inline]
+    pub fn convert_value(&self, value: f64) -> f64 {
+        value * self.scale + self.offset
+    }
+
+    pub fn invert_value(&self, value: f64) -> f64 {
+        (value - self.offset) / self.scale
+    }
 }
 
 /// Symbols, quantity, and the scale and offset to the quantity's first unit.

@@ -10,9 +10,8 @@ use super::number::{Readings, parse_boolean, parse_plain_number};
 use super::source::{Batch, FileLabel, get_cell};
 use crate::error::quote_cell;
 use crate::format::DecimalMark;
-use crate::schema::Field;
+use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE};
 use crate::settings::{FieldSettings, Settings};
-use crate::table::{INVALID, MISSING, OUT_OF_RANGE};
 use crate::units::{Conversion, is_expected_unit, is_other_unit};
 use crate::{ImportError, ImportReport, WarningKind};
 
@@ -82,17 +81,9 @@ impl<'a> CellDecoder<'a> {
                 None => self.decode_text(get_cell(cells, index), line, report)?,
             },
         };
-        let FieldSettings { conversion, numeric_markers, .. } = self.field_settings;
-        if number.is_nan() {
-            return Ok(MISSING);
-        }
-        if !numeric_markers.is_empty() && numeric_markers.contains(&(number as f32)) {
-            return Ok(INVALID);
-        }
-        let converted = number * conversion.scale + conversion.offset;
-        let value = self.field.check_range(converted);
+        let value = self.field_settings.decode_number(self.field, number);
         if value == OUT_OF_RANGE {
-            self.warn_out_of_range(converted, line, report);
+            self.warn_out_of_range(self.field_settings.conversion.convert_value(number), line, report);
         }
         Ok(value)
     }

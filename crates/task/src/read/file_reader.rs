@@ -14,8 +14,8 @@ use super::source::{Batch, FileLabel, get_cell};
 use super::timestamp::{Instant, TimestampError, TimestampParser};
 use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
+use crate::schema::INVALID;
 use crate::settings::Settings;
-use crate::table::INVALID;
 use crate::{ImportError, ImportReport, WarningKind};
 
 /// A batch row that holds data.

@@ -18,12 +18,14 @@ use std::path::PathBuf;
 use dialect::Dialect;
 use file_reader::FileReader;
 use layout::{ValueColumns, describe_names};
+pub(crate) use layout::{normalize_name, split_unit};
 pub(crate) use live::{LiveReader, LiveRow};
 use source::{FileLabel, Source};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::schema::Slot;
 use crate::settings::Settings;
-use crate::table::{Slot, Table};
+use crate::table::Table;
 use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
 
 /// The series index of a row that sorting removes.
@@ -76,7 +78,7 @@ pub(crate) struct RawRows {
 impl RawRows {
     fn new(settings: &Settings) -> Self {
         Self {
-            table: Table::new(&settings.task),
+            table: Table::new(&settings.schema),
             series_indexes: Vec::new(),
             series_names: Vec::new(),
             series_by_name: HashMap::new(),
@@ -84,6 +86,28 @@ impl RawRows {
             is_present: vec![false; settings.fields.len()],
             report: ImportReport::default(),
         }
+    }
+
+    pub fn from_columns(settings: &Settings, seconds: &[i64], series: &[&str], columns: &[(&str, &[f64])]) -> Self {
+        let mut rows = Self::new(settings);
+        rows.origins.labels.push(FileLabel { name: "the log".into(), position_noun: "row" });
+        rows.origins.push_row(0, 1);
+        rows.report.row_count = seconds.len();
+        rows.table.set_row_count(seconds.len());
+        for (row, seconds) in seconds.iter().enumerate() {
+            rows.table.timestamps[row] = seconds * 1_000_000;
+            let series_index = rows.intern_series(if series.is_empty() { "" } else { series[row] });
+            rows.series_indexes.push(series_index);
+        }
+        for &(tag, values) in columns {
+            assert_eq!(values.len(), seconds.len(), "the column {tag:?} needs one value for each timestamp");
+            for (field, settings) in settings.find_tag_fields(tag) {
+                for (row, &value) in values.iter().enumerate() {
+                    rows.table.set_value(row, field.slot, settings.decode_number(field, value));
+                }
+            }
+        }
+        rows
     }
 
     /// Spellings that look the same, such as one with a no-break space, are one series.

@@ -14,7 +14,7 @@ fn select_actions<const OBSERVATION_COUNT: usize>(observations: &[f32]) -> Vec<f
 
 /// The fleet has seen outdoor temperatures from -10 to 10, and anything else from 0 to 2000.
 fn create_advisor(task: &str, format: &str, limits: &str) -> Advisor<'static> {
-    let task = Task::parse_toml(task).unwrap();
+    let task = Task::parse_toml(&task.replace("min = 50, max = 120", "min = 0, max = 200")).unwrap();
     let count = task.observations.len();
     let coverage = Coverage::from_values(&[&[-10.0, 0.0, 0.0][..count], &[10.0, 2000.0, 2000.0][..count]].concat());
     let (format, limits) = (toml::from_str(format).unwrap(), toml::from_str(limits).unwrap());

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use exmex::{BinOp, Express, FlatEx, FloatOpsFactory, MakeOperators, MatchLiteral, Operator};
 use regex::{Captures, Regex};
 
-use crate::table::Slot;
+use crate::schema::Slot;
 
 /// A week of one-minute steps. Live advice keeps this much history for each series.
 const MAX_STEP_COUNT: usize = 10_080;
@@ -13,7 +13,7 @@ const MAX_EXPRESSION_BYTES: usize = 2_000;
 
 /// A value that an expression reads.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Term {
+pub enum Term {
     /// The value `step_count` steps earlier; 0 is the row itself.
     Lag {
         slot: Slot,
@@ -31,7 +31,7 @@ pub(crate) enum Term {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum ClockPart {
+pub enum ClockPart {
     HourOfDay,
     DayOfWeek,
     DayOfYear,
@@ -41,12 +41,14 @@ pub(crate) enum ClockPart {
 pub(crate) struct Scope<'a> {
     /// All columns, in evaluation order.
     pub columns: &'a [(&'a str, Slot)],
-    /// The index of the column being defined; `columns.len()` for the reward.
-    pub own_index: usize,
+    /// How many of `columns` are evaluated before the expression.
+    pub known_count: usize,
+    /// The slot being defined.
+    pub own_slot: Slot,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Expression {
+pub struct Expression {
     compiled: FlatEx<f64, Operators, Literal>,
     pub terms: Vec<Term>,
 }
@@ -62,7 +64,12 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 impl Expression {
-    pub fn compile_text(text: &str, scope: &Scope) -> Result<Self, String> {
+    /// `value` must be finite.
+    pub fn from_constant(value: f64) -> Self {
+        Self { compiled: FlatEx::parse(&format!("{value:e}")).expect("a number is an expression"), terms: Vec::new() }
+    }
+
+    pub(crate) fn compile_text(text: &str, scope: &Scope) -> Result<Self, String> {
         if text.len() > MAX_EXPRESSION_BYTES {
             return Err(format!("it is longer than {MAX_EXPRESSION_BYTES} bytes; split it into [[inputs]]"));
         }
@@ -126,12 +133,12 @@ impl Scope<'_> {
         if let Some(window) = token.name("window") {
             let (name, step_count) = (&token["column"], token.name("steps").map(|steps| steps.as_str().parse()));
             return match (window.as_str(), step_count) {
-                ("next", None) if self.own_index == self.columns.len() => {
+                ("next", None) if self.own_slot == Slot::Reward => {
                     Ok(Some(Term::Next { slot: self.find_column(name)?.1 }))
                 }
                 ("next", _) => Err("next(name) takes one column and is only available to the reward".into()),
                 ("lag", Some(Ok(step_count @ 1..=MAX_STEP_COUNT))) => match self.find_column(name)? {
-                    (index, _) if index == self.own_index => Err("it refers to its own past values".into()),
+                    (_, slot) if slot == self.own_slot => Err("it refers to its own past values".into()),
                     (_, slot) => Ok(Some(Term::Lag { slot, step_count })),
                 },
                 ("mean", Some(Ok(step_count @ 1..=MAX_STEP_COUNT))) => {
@@ -169,7 +176,7 @@ impl Scope<'_> {
 
     fn find_earlier_column(&self, name: &str) -> Result<Slot, String> {
         match self.find_column(name)? {
-            (index, slot) if index < self.own_index => Ok(slot),
+            (index, slot) if index < self.known_count => Ok(slot),
             _ => Err(format!(
                 "{name:?} is not known yet in the same row (the order is inputs, observations, actions); \
                  move it up or use lag({name}, 1)"

@@ -4,6 +4,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::schema::Schema;
 
@@ -27,6 +28,8 @@ pub struct Task {
     pub description: Option<String>,
     pub step_seconds: f64,
     pub discount: f64,
+    /// An expression that is 0 while the plant is shut down. Such rows are not trained on and get no advice.
+    pub running: Option<String>,
     #[serde(default)]
     pub columns: Columns,
     /// Values that expressions use but the policy does not see.
@@ -36,7 +39,9 @@ pub struct Task {
     pub actions: Vec<Variable>,
     /// Computes the reward instead of reading it from `columns.reward`.
     pub reward: Option<Reward>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constraints: Vec<Constraint>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub reference: Reference,
 }
 
@@ -62,6 +67,17 @@ pub struct Reward {
     pub expression: String,
 }
 
+/// Bounds on a quantity that a policy must respect, whatever the reward.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Constraint {
+    pub name: String,
+    pub description: Option<String>,
+    pub expression: String,
+    pub min: Option<f32>,
+    pub max: Option<f32>,
+}
+
 /// An input, observation or action, with its valid range in raw units.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,11 +91,42 @@ pub struct Variable {
     pub unit: Option<String>,
     /// Computes the value from other columns instead of reading it from the log.
     pub expression: Option<String>,
+    /// Whether a site's log may lack the column, or a column that its expression reads.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub optional: bool,
+    /// For an action that takes only the values `min + n * step`.
+    pub step: Option<f32>,
+    /// For an action that is an offset: the expression to which it is added to give `setpoint`.
+    pub offset_from: Option<String>,
+    /// The name of the absolute setpoint in a site's `[limits]`. If it names an input, the action is derived from that.
+    pub setpoint: Option<String>,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Variable {
     pub fn new(name: &str, min: f32, max: f32) -> Self {
         Self { name: name.into(), min, max, ..Self::default() }
+    }
+
+    /// Returns the value on every row of a site that lacks this optional column.
+    pub fn get_placeholder(&self) -> f32 {
+        0_f32.clamp(self.min, self.max)
+    }
+
+    fn validate_action(&self) -> Result<(), String> {
+        let Self { name, min, max, .. } = self;
+        if self.offset_from.is_some() != self.setpoint.is_some() {
+            return Err(format!("the action {name:?} needs both offset_from and setpoint, or neither"));
+        }
+        let Some(step) = self.step else { return Ok(()) };
+        let step_count = (max - min) / step;
+        if step_count > 0.5 && (step_count - step_count.round()).abs() <= 1e-5 * step_count {
+            return Ok(());
+        }
+        Err(format!("the step of {name:?} must be positive and divide max - min = {}, not {step}", max - min))
     }
 }
 
@@ -99,6 +146,13 @@ pub struct Reference {
     pub command: Option<Vec<String>>,
     pub builtin: Option<String>,
     pub timeout_seconds: Option<f64>,
+}
+
+impl Reference {
+    /// Returns the name of the built-in check, or `None` for a command.
+    pub fn get_builtin(&self) -> Option<&str> {
+        self.builtin.as_deref().or(self.command.is_none().then_some("fleet"))
+    }
 }
 
 impl Task {
@@ -127,7 +181,25 @@ impl Task {
         });
         let reward = self.reward.as_ref().map(|reward| remove_spaces(&reward.expression));
         let definition = (&self.name, self.step_seconds, self.discount, variables, reward);
-        blake3::hash(&serde_json::to_vec(&definition).expect("plain data serializes")).to_hex().to_string()
+        let mut bytes = serde_json::to_vec(&definition).expect("plain data serializes");
+        // These keys are appended only when used, so that the tasks of release 0.1.0 keep their hashes.
+        let mut append_value = |value: serde_json::Value| bytes.extend(value.to_string().bytes());
+        for variable in self.inputs.iter().chain(&self.observations).chain(&self.actions) {
+            let Variable { name, optional, step, offset_from, setpoint, .. } = variable;
+            if *optional || step.is_some() || offset_from.is_some() {
+                append_value(json!([name, optional, step, offset_from.as_ref().map(remove_spaces), setpoint]));
+            }
+        }
+        for Constraint { name, expression, min, max, .. } in &self.constraints {
+            append_value(json!([name, remove_spaces(expression), min, max]));
+        }
+        self.running.iter().for_each(|expression| append_value(json!(remove_spaces(expression))));
+        blake3::hash(&bytes).to_hex().to_string()
+    }
+
+    /// Returns the index of the input that holds the absolute setpoint of `action`.
+    pub fn find_setpoint_input(&self, action: &Variable) -> Option<usize> {
+        self.inputs.iter().position(|input| Some(&input.name) == action.setpoint.as_ref())
     }
 
     fn validate_fields(&self) -> Result<(), String> {
@@ -152,7 +224,27 @@ impl Task {
             }
             _ => {}
         }
-        Schema::new(self).map(drop)
+        Schema::new(self)?;
+        self.actions.iter().try_for_each(Variable::validate_action)?;
+        for Variable { name, step, offset_from, setpoint, .. } in self.inputs.iter().chain(&self.observations) {
+            if step.is_some() || offset_from.is_some() || setpoint.is_some() {
+                return Err(format!("{name:?} is not an action, so it takes no step, offset_from or setpoint"));
+            }
+        }
+        for Constraint { name, min, max, .. } in &self.constraints {
+            let bounds: Vec<_> = min.iter().chain(max).collect();
+            if bounds.is_empty() || !bounds.is_sorted() || bounds.iter().any(|bound| !bound.is_finite()) {
+                return Err(format!("the constraint {name:?} needs a finite min, max, or min <= max, not {bounds:?}"));
+            }
+        }
+        // They are the keys of a site's [limits].
+        let names = self.actions.iter().flat_map(|action| [&action.name].into_iter().chain(&action.setpoint));
+        let mut names = names.chain(self.constraints.iter().map(|constraint| &constraint.name));
+        let mut unique_names = std::collections::HashSet::new();
+        match names.find(|name| name.trim().is_empty() || !unique_names.insert(*name)) {
+            Some(name) => Err(format!("{name:?} is empty or names two of the actions, setpoints and constraints")),
+            None => Ok(()),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::Task;
+use crate::{ActionLimits, Task};
 
 /// Rows of one series that are exactly one step apart. It holds at least one transition.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,6 +30,23 @@ impl Segment {
     }
 }
 
+/// One of the task's constraints that applies at a site, with the site's bounds. A bound may be infinite.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoggedConstraint {
+    pub name: String,
+    pub min: f32,
+    pub max: f32,
+    /// One for each row, evaluated on that row. NaN where it is unknown.
+    pub values: Vec<f32>,
+}
+
+impl LoggedConstraint {
+    /// Returns how far the value of `row` is outside the bounds, or 0 if it is inside or unknown.
+    pub fn get_violation(&self, row: usize) -> f32 {
+        (self.min - self.values[row]).max(self.values[row] - self.max).max(0.0)
+    }
+}
+
 /// Rows grouped by series and sorted by time, in raw units and task order. The segments cover all rows, in order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Log {
@@ -43,6 +60,14 @@ pub struct Log {
     pub rewards: Vec<f32>,
     pub segments: Vec<Segment>,
     pub series_names: Vec<String>,
+    /// For each observation, whether the site lacks it. It then holds [`crate::Variable::get_placeholder`].
+    pub is_observation_absent: Vec<bool>,
+    pub is_action_absent: Vec<bool>,
+    /// One for each action. The range of an absent action is its placeholder.
+    pub action_limits: Vec<ActionLimits>,
+    /// For each action, the value of its `offset_from` on each row, or nothing if it has none.
+    pub action_bases: Vec<Vec<f32>>,
+    pub constraints: Vec<LoggedConstraint>,
 }
 
 impl Log {
@@ -54,15 +79,19 @@ impl Log {
         self.segments.iter().map(|segment| segment.get_transition_rows().len()).sum()
     }
 
-    /// Returns the BLAKE3 hash of the values and the segments. The names of the series do not affect it.
+    /// Returns the BLAKE3 hash of the values, segments and limits. The names of the series do not affect it.
     pub fn compute_hash(&self) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
         for Segment { series_index, start_microseconds, end_row, is_terminal, .. } in &self.segments {
             let fields = [*series_index as i64, *start_microseconds, *end_row as i64, i64::from(*is_terminal)];
             hasher.update(fields.map(i64::to_le_bytes).as_flattened());
         }
-        for values in [&self.observations, &self.actions, &self.rewards].into_iter().flat_map(|all| all.chunks(16_384))
-        {
+        let constraint_bounds = self.constraints.iter().map(|constraint| (constraint.min, constraint.max));
+        let limits = (&self.action_limits, constraint_bounds.collect::<Vec<_>>(), &self.is_observation_absent);
+        hasher.update(&serde_json::to_vec(&limits).expect("plain data serializes"));
+        let blocks = [&self.observations, &self.actions, &self.rewards].into_iter().chain(&self.action_bases);
+        let blocks = blocks.chain(self.constraints.iter().map(|constraint| &constraint.values));
+        for values in blocks.flat_map(|block| block.chunks(16_384)) {
             hasher.update(values.iter().map(|value| value.to_le_bytes()).collect::<Vec<_>>().as_flattened());
         }
         hasher.finalize()
@@ -78,11 +107,72 @@ impl Log {
         &self.actions[row * self.action_count..][..self.action_count]
     }
 
+    /// Returns the lowest and highest value that the task and the plant allow for an action in `row`, without ramps.
+    #[inline]
+    pub fn get_action_range(&self, row: usize, action_index: usize) -> (f32, f32) {
+        let limits = &self.action_limits[action_index];
+        let (min, max) = limits.find_range(self.get_action_base(row, action_index), f32::NAN, f32::NAN);
+        // If no offset reaches the absolute limits, the nearest one is the only choice.
+        [min, max].map(|bound| bound.clamp(limits.range.min, limits.range.max) as f32).into()
+    }
+
+    /// Returns the part of [`Self::get_action_range`] that the ramps allow after the previous row's action. On a
+    /// segment's first row, they start from its own action.
+    pub fn get_reachable_range(&self, row: usize, action_index: usize) -> (f32, f32) {
+        let previous_row = row.saturating_sub(1).max(self.find_segment(row).start_row);
+        let (min, max) = self.action_limits[action_index].find_range(
+            self.get_action_base(row, action_index),
+            self.get_action(previous_row)[action_index],
+            self.get_action_base(previous_row, action_index),
+        );
+        let (lowest, highest) = self.get_action_range(row, action_index);
+        [min.min(max), min.max(max)].map(|bound| (bound as f32).clamp(lowest, highest)).into()
+    }
+
+    /// Returns the value of an action's `offset_from` in `row`, or 0 if it has none.
+    #[inline]
+    pub fn get_action_base(&self, row: usize, action_index: usize) -> f32 {
+        self.action_bases[action_index].get(row).copied().unwrap_or(0.0)
+    }
+
+    /// Appends the series of another site's log of the same task. The limits remain this log's, and so do the
+    /// constraints, whose values are unknown where `other` lacks one. A column stays absent if both lack it.
+    pub fn append_log(&mut self, other: &Self) {
+        let (row_count, series_count) = (self.count_rows(), self.series_names.len());
+        self.segments.extend(other.segments.iter().map(|segment| Segment {
+            series_index: segment.series_index + series_count,
+            start_row: segment.start_row + row_count,
+            end_row: segment.end_row + row_count,
+            ..*segment
+        }));
+        self.series_names.extend_from_slice(&other.series_names);
+        self.observations.extend_from_slice(&other.observations);
+        self.actions.extend_from_slice(&other.actions);
+        self.rewards.extend_from_slice(&other.rewards);
+        self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
+        for constraint in &mut self.constraints {
+            let other = other.constraints.iter().find(|other| other.name == constraint.name);
+            constraint.values.extend(other.into_iter().flat_map(|other| &other.values));
+            constraint.values.resize(self.rewards.len(), f32::NAN);
+        }
+        self.is_observation_absent.iter_mut().zip(&other.is_observation_absent).for_each(|(own, other)| *own &= other);
+        for index in (0..self.action_count).filter(|&index| !other.is_action_absent[index]) {
+            if std::mem::take(&mut self.is_action_absent[index]) {
+                self.action_limits[index] = other.action_limits[index];
+            }
+        }
+    }
+
     /// Copies the rows of `segments`, which index this log, into a new log in that order.
     pub fn copy_segments(&self, segments: &[Segment]) -> Self {
         let copy_rows = |values: &[f32], width: usize| {
             let blocks = segments.iter().map(|segment| &values[segment.start_row * width..segment.end_row * width]);
             blocks.collect::<Vec<_>>().concat()
+        };
+        let copy_constraint = |constraint: &LoggedConstraint| LoggedConstraint {
+            name: constraint.name.clone(),
+            values: copy_rows(&constraint.values, 1),
+            ..*constraint
         };
         let renumber_rows = |end_row: &mut usize, segment: &Segment| {
             let start_row = std::mem::replace(end_row, *end_row + segment.get_rows().len());
@@ -96,6 +186,11 @@ impl Log {
             rewards: copy_rows(&self.rewards, 1),
             segments: segments.iter().scan(0, renumber_rows).collect(),
             series_names: self.series_names.clone(),
+            is_observation_absent: self.is_observation_absent.clone(),
+            is_action_absent: self.is_action_absent.clone(),
+            action_limits: self.action_limits.clone(),
+            action_bases: self.action_bases.iter().map(|bases| copy_rows(bases, bases.len().min(1))).collect(),
+            constraints: self.constraints.iter().map(copy_constraint).collect(),
         }
     }
 
@@ -126,8 +221,11 @@ impl LogBuilder {
             observations: Vec::with_capacity(row_count * observation_count),
             actions: Vec::with_capacity(row_count * action_count),
             rewards: Vec::with_capacity(row_count),
-            segments: Vec::new(),
-            series_names: Vec::new(),
+            is_observation_absent: vec![false; observation_count],
+            is_action_absent: vec![false; action_count],
+            action_limits: task.actions.iter().map(ActionLimits::from_variable).collect(),
+            action_bases: vec![Vec::new(); action_count],
+            ..Log::default()
         };
         let open_segment =
             Segment { series_index: 0, start_microseconds: 0, start_row: 0, end_row: 0, is_terminal: false };

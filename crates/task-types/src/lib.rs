@@ -1,0 +1,16 @@
+//! A [`Task`] defines the learning problem that all sites share, and a [`Log`] holds one site's transitions.
+//!
+//! `pessimist-task` re-exports these types and adds the importer. A crate that reads no log file depends on this one,
+//! so that it compiles without Arrow and Parquet.
+
+mod action_limits;
+mod coverage;
+pub mod expression;
+mod log;
+pub mod schema;
+mod task;
+
+pub use action_limits::{ActionLimits, Bounds};
+pub use coverage::Coverage;
+pub use log::{Log, LogBuilder, LoggedConstraint, Segment};
+pub use task::{Columns, Constraint, Reference, Reward, Role, Task, TaskError, Variable, read_text_file};
