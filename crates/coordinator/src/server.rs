@@ -45,6 +45,7 @@ pub async fn run_coordinator(
     let mut tasks = JoinSet::new();
     tasks.spawn(api::signal_long_polls(coordinator.clone()));
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
+    tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
     tasks.spawn(driver::drive_while_leader(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));

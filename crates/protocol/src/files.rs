@@ -1,8 +1,8 @@
 //! Durable file operations.
 
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::Path;
 
 /// File mode for keys and for data derived from a site's log.
@@ -26,4 +26,27 @@ pub fn write_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<(
 /// Makes the creation, renaming and deletion of the entries of `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+/// Gives what root created in `directory` to the service account that owns it or, if root created it too, its parent.
+///
+/// Administrators run `enrol` and `restore` as root, and the service could not read their files.
+pub fn inherit_owner(directory: &Path) -> io::Result<()> {
+    fn change_owner(path: &Path, owner: &fs::Metadata) -> io::Result<()> {
+        let metadata = fs::symlink_metadata(path)?;
+        if metadata.is_dir() {
+            fs::read_dir(path)?.try_for_each(|entry| change_owner(&entry?.path(), owner))?;
+        }
+        // A second hard link could be a file outside `directory`.
+        if metadata.uid() == 0 && (metadata.is_dir() || metadata.nlink() == 1) {
+            lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+        }
+        Ok(())
+    }
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    let directory = directory.canonicalize()?;
+    let owner = directory.ancestors().take(2).flat_map(fs::metadata).find(|metadata| metadata.uid() != 0);
+    owner.map_or(Ok(()), |owner| change_owner(&directory, &owner))
 }

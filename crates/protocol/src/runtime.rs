@@ -1,10 +1,35 @@
-//! The wall clock and the blocking pool, as every process uses them.
+//! The clock and the blocking pool, as every process uses them.
+
+use std::sync::RwLock;
+use std::time::Instant;
 
 use tokio::task::JoinError;
 
-/// Returns the Unix time in milliseconds.
+/// The last Unix time that `set_cluster_time` received, and when.
+static CLUSTER_TIME: RwLock<Option<(u64, Instant)>> = RwLock::new(None);
+
+/// Returns the Unix time in milliseconds. On a node this is the cluster's time, which ignores a wrong system clock.
 pub fn get_now_ms() -> u64 {
+    get_cluster_time_ms().unwrap_or_else(get_system_time_ms)
+}
+
+pub fn get_system_time_ms() -> u64 {
     convert_to_ms(jiff::Timestamp::now())
+}
+
+pub fn get_cluster_time_ms() -> Option<u64> {
+    let cluster_time = *CLUSTER_TIME.read().expect("lock is not poisoned");
+    cluster_time.map(|(time_ms, set_at)| time_ms + set_at.elapsed().as_millis() as u64)
+}
+
+/// Whether `get_now_ms` continues a time on which a majority of the replicas agreed.
+pub fn is_clock_confirmed() -> bool {
+    get_cluster_time_ms().is_some()
+}
+
+/// Makes `get_now_ms` continue from `time_ms` on the monotonic clock, in the whole process.
+pub fn set_cluster_time(time_ms: u64) {
+    *CLUSTER_TIME.write().expect("lock is not poisoned") = Some((time_ms, Instant::now()));
 }
 
 pub fn convert_to_ms(timestamp: jiff::Timestamp) -> u64 {

@@ -1,9 +1,9 @@
 //! Mutual TLS 1.3 for every connection.
 
 use std::io;
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use axum::extract::connect_info::Connected;
 use axum::serve::{IncomingStream, Listener};
@@ -11,9 +11,11 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::client::{ResolvesClientCert, Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme};
+use rustls::time_provider::TimeProvider;
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -21,11 +23,13 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME};
+use crate::runtime::get_now_ms;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes the connection of a peer that takes no byte of a response for this long.
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const ALERT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
@@ -34,14 +38,11 @@ pub(crate) fn create_provider() -> Arc<CryptoProvider> {
 
 /// Presents the current certificate of `credentials`, and accepts any node of the same cluster under any host name.
 pub fn create_client_config(credentials: &Credentials) -> ClientConfig {
-    let verifier = WebPkiServerVerifier::builder_with_provider(credentials.get_roots(), create_provider())
-        .build()
-        .expect("credentials hold one root");
-    let mut config = ClientConfig::builder_with_provider(create_provider())
+    let mut config = ClientConfig::builder_with_details(create_provider(), Arc::new(ProcessClock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(NodeVerifier(verifier)))
+        .with_custom_certificate_verifier(Arc::new(NodeVerifier(credentials.clone())))
         .with_client_cert_resolver(Arc::new(credentials.clone()));
     // A resumed session would keep the certificate from before a renewal.
     config.resumption = Resumption::disabled();
@@ -50,10 +51,8 @@ pub fn create_client_config(credentials: &Credentials) -> ClientConfig {
 
 /// Presents the current certificate of `credentials`, and requires a client certificate of the same cluster.
 fn create_server_config(credentials: &Credentials) -> ServerConfig {
-    let verifier = WebPkiClientVerifier::builder_with_provider(credentials.get_roots(), create_provider())
-        .build()
-        .expect("credentials hold one root");
-    let mut config = ServerConfig::builder_with_provider(create_provider())
+    let verifier = create_client_verifier(credentials.get_trust().all_roots);
+    let mut config = ServerConfig::builder_with_details(create_provider(), Arc::new(ProcessClock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .with_client_cert_verifier(verifier)
@@ -61,6 +60,20 @@ fn create_server_config(credentials: &Credentials) -> ServerConfig {
     // A resumed session would skip the expiry check.
     config.send_tls13_tickets = 0;
     config
+}
+
+fn create_client_verifier(roots: Arc<RootCertStore>) -> Arc<dyn ClientCertVerifier> {
+    WebPkiClientVerifier::builder_with_provider(roots, create_provider()).build().expect("credentials hold a root")
+}
+
+/// Makes a node check validity periods against the cluster's time.
+#[derive(Debug)]
+struct ProcessClock;
+
+impl TimeProvider for ProcessClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_millis(get_now_ms())))
+    }
 }
 
 impl ResolvesClientCert for Credentials {
@@ -81,7 +94,15 @@ impl ResolvesServerCert for Credentials {
 
 /// Standard verification against [`NODE_SERVER_NAME`], so that a replica may move or sit behind address translation.
 #[derive(Debug)]
-struct NodeVerifier(Arc<WebPkiServerVerifier>);
+struct NodeVerifier(Credentials);
+
+impl NodeVerifier {
+    /// The root changes when a site learns of a rotation.
+    fn create_verifier(&self) -> Arc<WebPkiServerVerifier> {
+        let builder = WebPkiServerVerifier::builder_with_provider(self.0.get_trust().current_root, create_provider());
+        builder.build().expect("credentials hold a root")
+    }
+}
 
 impl ServerCertVerifier for NodeVerifier {
     fn verify_server_cert(
@@ -93,7 +114,9 @@ impl ServerCertVerifier for NodeVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the constant is a DNS name");
-        self.0.verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
+        let verifier = self.create_verifier();
+        let verify_chain = |chain| verifier.verify_server_cert(certificate, chain, &name, ocsp_response, now);
+        verify_chain(&[]).or_else(|_| verify_chain(intermediates).inspect(|_| self.0.record_replaced_authority()))
     }
 
     fn verify_tls12_signature(
@@ -102,7 +125,7 @@ impl ServerCertVerifier for NodeVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.0.verify_tls12_signature(message, certificate, signature)
+        self.create_verifier().verify_tls12_signature(message, certificate, signature)
     }
 
     fn verify_tls13_signature(
@@ -111,11 +134,11 @@ impl ServerCertVerifier for NodeVerifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.0.verify_tls13_signature(message, certificate, signature)
+        self.create_verifier().verify_tls13_signature(message, certificate, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
+        self.create_verifier().supported_verify_schemes()
     }
 }
 
@@ -124,6 +147,8 @@ impl ServerCertVerifier for NodeVerifier {
 pub struct Peer {
     pub address: SocketAddr,
     pub certificate: Arc<CertificateInfo>,
+    /// The issuer was replaced and its key may be stolen, so the certificate proves only possession of its own key.
+    pub has_replaced_issuer: bool,
 }
 
 /// A listener for `axum::serve(listener, router.into_make_service_with_connect_info::<Peer>())`.
@@ -133,14 +158,18 @@ pub struct TlsListener {
     listener: TcpListener,
     acceptor: TlsAcceptor,
     own_certificate: Arc<CertificateInfo>,
+    /// Accepts only the current authority. It is absent if there has been no other.
+    current_verifier: Option<Arc<dyn ClientCertVerifier>>,
     /// Handshakes run concurrently, so that a slow client delays no other.
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, Peer)>>,
 }
 
 impl TlsListener {
     pub fn new(listener: TcpListener, credentials: &Credentials) -> Self {
+        let trust = credentials.get_trust();
         Self {
             listener,
+            current_verifier: (trust.all_roots.len() > 1).then(|| create_client_verifier(trust.current_root)),
             acceptor: TlsAcceptor::from(Arc::new(create_server_config(credentials))),
             own_certificate: Arc::new(credentials.get_certificate_info()),
             handshakes: JoinSet::new(),
@@ -156,7 +185,8 @@ impl Listener for TlsListener {
         loop {
             tokio::select! {
                 (stream, address) = Listener::accept(&mut self.listener) => {
-                    self.handshakes.spawn(authenticate_peer(self.acceptor.clone(), stream, address));
+                    let (acceptor, current_verifier) = (self.acceptor.clone(), self.current_verifier.clone());
+                    self.handshakes.spawn(authenticate_peer(acceptor, current_verifier, stream, address));
                 }
                 Some(result) = self.handshakes.join_next() => {
                     if let Ok(Some(connection)) = result {
@@ -168,7 +198,11 @@ impl Listener for TlsListener {
     }
 
     fn local_addr(&self) -> io::Result<Peer> {
-        Ok(Peer { address: self.listener.local_addr()?, certificate: self.own_certificate.clone() })
+        Ok(Peer {
+            address: self.listener.local_addr()?,
+            certificate: self.own_certificate.clone(),
+            has_replaced_issuer: false,
+        })
     }
 }
 
@@ -180,6 +214,7 @@ impl Connected<IncomingStream<'_, TlsListener>> for Peer {
 
 async fn authenticate_peer(
     acceptor: TlsAcceptor,
+    current_verifier: Option<Arc<dyn ClientCertVerifier>>,
     stream: TcpStream,
     address: SocketAddr,
 ) -> Option<(TlsStream<TcpStream>, Peer)> {
@@ -191,11 +226,14 @@ async fn authenticate_peer(
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT)).ok()?;
     match tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
         Ok(stream) => {
-            let certificate = CertificateInfo::from_der(stream.get_ref().1.peer_certificates()?.first()?).ok()?;
-            Some((stream, Peer { address, certificate: Arc::new(certificate) }))
+            let (der, now) = (stream.get_ref().1.peer_certificates()?.first()?, ProcessClock.current_time()?);
+            let has_replaced_issuer =
+                current_verifier.is_some_and(|verifier| verifier.verify_client_cert(der, &[], now).is_err());
+            let certificate = Arc::new(CertificateInfo::from_der(der).ok()?);
+            Some((stream, Peer { address, certificate, has_replaced_issuer }))
         }
         Err((error, mut stream)) => {
-            if error.kind() == io::ErrorKind::InvalidData {
+            if error.kind() == io::ErrorKind::InvalidData && is_refusal_warning_due() {
                 tracing::warn!(%address, %error, "refused a TLS connection");
             }
             // Closing with unread data resets the connection, and the client would lose the alert that names the cause.
@@ -207,14 +245,34 @@ async fn authenticate_peer(
     }
 }
 
+/// A refused node retries many times a second.
+fn is_refusal_warning_due() -> bool {
+    static LAST_WARNING: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last_warning = LAST_WARNING.lock().expect("lock is not poisoned");
+    let is_due = last_warning.is_none_or(|time| time.elapsed() >= REFUSAL_WARNING_INTERVAL);
+    if is_due {
+        *last_warning = Some(Instant::now());
+    }
+    is_due
+}
+
 /// An HTTP client builder for `https://host:port` of any node. It uses no proxy unless the caller adds one.
 pub fn create_http_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
     reqwest::Client::builder().tls_backend_preconfigured(create_client_config(credentials)).no_proxy()
 }
 
 /// Binds with a backlog that holds the connections of a whole fleet that starts at once.
+///
+/// `[::]` stands for all addresses of both IP versions, also on a machine without IPv6.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let is_dual_stack = address.is_ipv6() && address.ip().is_unspecified();
+    let socket = match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
+        Err(_) if is_dual_stack => return bind_listener((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        result => result?,
+    };
+    if is_dual_stack {
+        socket2::SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(4096)

@@ -17,7 +17,7 @@ use super::access::NodeCaller;
 use crate::blob::BlobKey;
 use crate::driver::TrialRequest;
 use crate::error::Result;
-use crate::peers::{CopyQuery, CopyReply, PingQuery, PingReply};
+use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
 use crate::state::Coordinator;
 
@@ -40,6 +40,7 @@ async fn answer_ping(
         health: coordinator.get_health(),
         heartbeats,
         scoring_thread_count: coordinator.scorer.get_thread_count(),
+        clock: Some(ClockReading::read_own_clocks()),
     })
 }
 

@@ -24,7 +24,7 @@ pub async fn handle_request(request: Request, next: Next) -> Response {
         body = Body::from_stream(DrainingBody(Some(body.into_data_stream())));
     }
     // TLS checks expiry only at the handshake. A holder that has renewed since then succeeds on a new connection.
-    if get_certificate(&parts).not_after < jiff::Timestamp::now() {
+    if !get_certificate(&parts).is_valid_now() {
         let error = Error::new(ErrorCode::Unavailable, "the certificate of this connection has expired");
         return ([(header::CONNECTION, "close")], error).into_response();
     }

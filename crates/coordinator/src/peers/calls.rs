@@ -9,7 +9,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::Peer;
+use super::{ClockReading, Peer};
 use crate::blob::BlobKey;
 use crate::driver::TrialRequest;
 use crate::error::{Error, Result};
@@ -31,6 +31,7 @@ pub struct PingReply {
     pub health: NodeHealth,
     pub heartbeats: Vec<Heartbeat>,
     pub scoring_thread_count: usize,
+    pub clock: Option<ClockReading>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,15 +1,17 @@
 //! The other nodes: their health, the calls to them, and the placement of blobs on them.
 
 mod calls;
+mod clock;
 mod health;
 mod monitor;
 mod placement;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use calls::{CopyQuery, CopyReply, PingQuery, PingReply};
+pub use clock::{ClockReading, maintain_cluster_time};
 pub use health::{Health, collect_successes};
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
@@ -39,11 +41,18 @@ pub struct Peer {
     address: String,
     http: reqwest::Client,
     pub health: Arc<Health>,
-    /// The node's own report in the last ping that it answered.
-    pub last_report: Mutex<Option<NodeHealth>>,
+    pub last_ping: Mutex<Option<AnsweredPing>>,
     /// Limits the score requests that this node, as the leader, has open at the peer.
     pub scoring_slots: Semaphore,
     scoring_slots_sized: Once,
+}
+
+/// What a node reported about itself.
+pub struct AnsweredPing {
+    /// The middle of the round trip.
+    pub answered_at: Instant,
+    pub health: NodeHealth,
+    pub clock: Option<ClockReading>,
 }
 
 impl Peer {
@@ -70,7 +79,7 @@ impl Peers {
             address: address.to_owned(),
             http: self.http.clone(),
             health: Arc::default(),
-            last_report: Mutex::default(),
+            last_ping: Mutex::default(),
             scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT),
             scoring_slots_sized: Once::new(),
         };

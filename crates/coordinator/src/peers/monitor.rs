@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use pessimist_protocol::wire::{ErrorCode, NodeReport};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Peer;
+use super::{AnsweredPing, Peer};
 use crate::state::{Coordinator, wait_for_change};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,7 +50,10 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
         if let Ok(reply) = result {
             last_answered_start = Some(start);
             peer.set_scoring_thread_count(reply.scoring_thread_count);
-            *peer.last_report.lock() = Some(reply.health);
+            // After a pause of this process, the reply is older than the round trip suggests.
+            let answered_at = start + start.elapsed().min(timeout) / 2;
+            *peer.last_ping.lock() = Some(AnsweredPing { answered_at, health: reply.health, clock: reply.clock });
+            coordinator.update_cluster_time();
             for heartbeat in reply.heartbeats {
                 coordinator.heartbeats.record_heartbeat(heartbeat, false);
             }
@@ -66,8 +69,11 @@ impl Coordinator {
         let addresses: BTreeMap<_, _> = members.map(|member| (member.peer.name, member.peer.api_address)).collect();
         let create_report = |(name, address): (String, String)| {
             let peer = self.peers.get_peer(&name, &address);
-            let health =
-                if self.is_own_peer(&peer) { Some(self.get_health()) } else { peer.last_report.lock().clone() };
+            let health = if self.is_own_peer(&peer) {
+                Some(self.get_health())
+            } else {
+                peer.last_ping.lock().as_ref().map(|ping| ping.health.clone())
+            };
             NodeReport { name, is_reachable: peer.health.is_reachable() && health.is_some(), health }
         };
         addresses.into_iter().map(create_report).collect()

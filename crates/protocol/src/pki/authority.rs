@@ -5,21 +5,23 @@ use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
+    SubjectPublicKeyInfo,
 };
 use time::OffsetDateTime;
 
-use super::identity::{CLOCK_SKEW_ALLOWANCE, decode_certificate};
+use super::identity::CLOCK_SKEW_ALLOWANCE;
+use super::trust::{TrustBundle, add_signature_context, split_certificates};
 use super::{
     CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
     read_text,
 };
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+use crate::files::{PRIVATE_MODE, write_atomically};
+use crate::runtime::{convert_to_ms, get_now_ms};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(365);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
-pub(super) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 
 /// A PKCS #10 request with a verified signature. Only its public key is used: the authority chooses the subject.
@@ -37,49 +39,71 @@ impl SigningRequest {
 }
 
 pub struct Authority {
-    certificate_pem: String,
+    trust: TrustBundle,
     issuer: Issuer<'static, KeyPair>,
 }
 
 impl Authority {
     /// Creates the authority of a new cluster.
     pub fn generate_self_signed() -> Result<Self, PkiError> {
+        Self::generate_after(None)
+    }
+
+    /// Creates the authority that replaces this one.
+    pub fn generate_successor(&self) -> Result<Self, PkiError> {
+        Self::generate_after(Some(self))
+    }
+
+    fn generate_after(predecessor: Option<&Self>) -> Result<Self, PkiError> {
         let key = KeyPair::generate()?;
         let mut parameters = create_parameters(Vec::new(), AUTHORITY_LIFETIME)?;
         // A unique name makes another cluster's certificate fail as "unknown issuer" instead of "bad signature".
         parameters.distinguished_name.push(DnType::CommonName, format!("Pessimist {:016x}", rand::random::<u64>()));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        Ok(Self { certificate_pem: parameters.self_signed(&key)?.pem(), issuer: Issuer::new(parameters, key) })
+        let mut pem = parameters.self_signed(&key)?.pem();
+        if let Some(Self { trust, issuer }) = predecessor {
+            pem += &split_certificates(trust.get_pem())[usize::from(!trust.history.is_empty())..].concat();
+            parameters.use_authority_key_identifier_extension = true;
+            pem += &parameters.signed_by(&key, issuer)?.pem();
+        }
+        Ok(Self { trust: TrustBundle::from_pem(&pem)?, issuer: Issuer::new(parameters, key) })
     }
 
-    /// Loads `ca.pem` and `ca-key.pem`.
+    /// Loads what `save_files` wrote.
     pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
-        let certificate_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
+        let trust = TrustBundle::load_directory(directory)?;
         let key_pem = read_text(directory.join(AUTHORITY_KEY_FILE))?;
         let issuer = KeyPair::from_pem(&key_pem)
-            .and_then(|key| Issuer::from_ca_cert_pem(&certificate_pem, key))
+            .and_then(|key| Issuer::from_ca_cert_der(&trust.current, key))
             .map_err(|error| PkiError::from_cause(format!("authority in {}", directory.display()), error))?;
         // rcgen does not check this, and a wrong key would renew good certificates into ones that nobody accepts.
-        let der = decode_certificate(&certificate_pem)?;
         let public_key = issuer.key().subject_public_key_info();
-        if !x509_parser::parse_x509_certificate(&der).is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key) {
+        if !x509_parser::parse_x509_certificate(&trust.current)
+            .is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key)
+        {
             let subject = directory.join(AUTHORITY_KEY_FILE);
             return Err(PkiError::from_cause(subject.display(), "it is not the key of ca.pem"));
         }
-        Ok(Self { certificate_pem, issuer })
+        Ok(Self { trust, issuer })
     }
 
-    /// Writes `ca.pem` and `ca-key.pem`. A replica's credentials directory needs both in order to enrol and renew.
+    /// Writes the certificates and `ca-key.pem`, which a replica needs in order to enrol and renew.
     pub fn save_files(&self, directory: &Path) -> Result<(), PkiError> {
         create_directory(directory)?;
         let key_pem = self.issuer.key().serialize_pem();
         write_atomically(&directory.join(AUTHORITY_KEY_FILE), key_pem.as_bytes(), PRIVATE_MODE)?;
-        Ok(write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), self.certificate_pem.as_bytes(), PUBLIC_MODE)?)
+        self.trust.save_files(directory)
     }
 
+    /// Returns the authority's certificate, followed by those of its predecessors.
     pub fn get_certificate_pem(&self) -> &str {
-        &self.certificate_pem
+        self.trust.get_pem()
+    }
+
+    /// Returns a signature for [`Credentials::verify_authority_signature`].
+    pub fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, PkiError> {
+        Ok(self.issuer.key().sign(&add_signature_context(message))?)
     }
 
     /// Writes a complete credentials directory, keeping a key that is already there.
@@ -95,7 +119,7 @@ impl Authority {
         let key = KeyPair::from_pem(&load_or_create_key(directory)?)?;
         let hosts = replica_addresses.iter().map(|address| get_host(address).to_owned()).collect();
         let certificate_pem = self.sign_key(identity, &key, hosts, lifetime)?;
-        Credentials::create_in_directory(directory, &self.certificate_pem, &certificate_pem, replica_addresses)
+        Credentials::create_in_directory(directory, self.trust.get_pem(), &certificate_pem, replica_addresses)
     }
 
     /// Returns a PEM certificate for the key of `request`.
@@ -109,43 +133,67 @@ impl Authority {
     }
 
     /// Returns a PEM certificate with the subject, key and lifetime of `certificate`, which the caller has verified.
+    ///
+    /// The authorities' certificates follow it, from which the holder learns of a rotation.
     pub fn renew_certificate(&self, certificate: &CertificateInfo) -> Result<String, PkiError> {
         let key = SubjectPublicKeyInfo::from_der(&certificate.public_key_der)?;
-        self.sign_key(&certificate.identity, &key, certificate.hosts.clone(), certificate.get_lifetime())
+        let pem = self.sign_key(&certificate.identity, &key, certificate.hosts.clone(), certificate.get_lifetime())?;
+        Ok(if self.trust.history.is_empty() { pem } else { pem + self.trust.get_pem() })
+    }
+
+    /// Like `renew_certificate`, but the result also covers the validity of `certificate`, in case the clock is wrong.
+    pub fn extend_certificate(&self, certificate: &CertificateInfo) -> Result<String, PkiError> {
+        let mut parameters =
+            create_holder_parameters(&certificate.identity, certificate.hosts.clone(), certificate.get_lifetime())?;
+        parameters.not_before = parameters.not_before.min(convert_time(convert_to_ms(certificate.not_before)));
+        parameters.not_after = parameters.not_after.max(convert_time(convert_to_ms(certificate.not_after)));
+        Ok(parameters.signed_by(&SubjectPublicKeyInfo::from_der(&certificate.public_key_der)?, &self.issuer)?.pem())
     }
 
     pub(super) fn sign_key(
         &self,
         identity: &Identity,
         key: &impl PublicKeyData,
-        mut hosts: Vec<String>,
+        hosts: Vec<String>,
         lifetime: Duration,
     ) -> Result<String, PkiError> {
-        let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if identity.role == Role::Node {
-            purposes.push(ExtendedKeyUsagePurpose::ServerAuth);
-            hosts.push(NODE_SERVER_NAME.to_owned());
-            hosts.sort();
-            hosts.dedup();
-        } else {
-            hosts.clear();
-        }
-        let mut parameters = create_parameters(hosts, lifetime)?;
-        parameters.distinguished_name.push(DnType::OrganizationalUnitName, identity.role.as_str());
-        parameters.distinguished_name.push(DnType::CommonName, identity.name.as_str());
-        parameters.is_ca = IsCa::ExplicitNoCa;
-        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages = purposes;
-        parameters.use_authority_key_identifier_extension = true;
-        Ok(parameters.signed_by(key, &self.issuer)?.pem())
+        Ok(create_holder_parameters(identity, hosts, lifetime)?.signed_by(key, &self.issuer)?.pem())
     }
+}
+
+fn create_holder_parameters(
+    identity: &Identity,
+    mut hosts: Vec<String>,
+    lifetime: Duration,
+) -> Result<CertificateParams, PkiError> {
+    let mut purposes = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if identity.role == Role::Node {
+        purposes.push(ExtendedKeyUsagePurpose::ServerAuth);
+        hosts.push(NODE_SERVER_NAME.to_owned());
+        hosts.sort();
+        hosts.dedup();
+    } else {
+        hosts.clear();
+    }
+    let mut parameters = create_parameters(hosts, lifetime)?;
+    parameters.distinguished_name.push(DnType::OrganizationalUnitName, identity.role.as_str());
+    parameters.distinguished_name.push(DnType::CommonName, identity.name.as_str());
+    parameters.is_ca = IsCa::ExplicitNoCa;
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    parameters.extended_key_usages = purposes;
+    parameters.use_authority_key_identifier_extension = true;
+    Ok(parameters)
+}
+
+fn convert_time(time_ms: u64) -> OffsetDateTime {
+    OffsetDateTime::UNIX_EPOCH + Duration::from_millis(time_ms)
 }
 
 fn create_parameters(hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, PkiError> {
     if lifetime.is_zero() || lifetime > AUTHORITY_LIFETIME {
         return Err(PkiError::from_cause("certificate lifetime", format!("{lifetime:?} is zero or above 30 years")));
     }
-    let now = OffsetDateTime::now_utc();
+    let now = convert_time(get_now_ms());
     let mut parameters = CertificateParams::new(hosts)?;
     parameters.distinguished_name = DistinguishedName::new();
     // rcgen derives the default serial number from the key, which a renewal would repeat.

@@ -2,18 +2,18 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
-use rustls::RootCertStore;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
-use super::authority::AUTHORITY_CERTIFICATE_FILE;
 use super::identity::decode_certificate;
-use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, create_directory, read_text};
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+use super::trust::{TrustBundle, split_certificates};
+use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, Role, create_directory, read_text};
+use crate::files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, write_atomically};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
@@ -33,7 +33,9 @@ pub struct Credentials(Arc<SharedCredentials>);
 struct SharedCredentials {
     /// `None` for an enrolment token, which is never stored.
     directory: Option<PathBuf>,
-    roots: Arc<RootCertStore>,
+    trust: RwLock<TrustBundle>,
+    /// A node has presented a certificate from a successor of the trusted authority.
+    is_authority_replaced: AtomicBool,
     key_pem: String,
     certificate: RwLock<(Arc<CertifiedKey>, CertificateInfo)>,
     replica_addresses: RwLock<Vec<String>>,
@@ -43,9 +45,13 @@ struct SharedCredentials {
 pub fn load_or_create_key(directory: &Path) -> Result<String, PkiError> {
     let path = directory.join(KEY_FILE);
     if !path.exists() {
-        store_key(directory, &rcgen::KeyPair::generate()?.serialize_pem())?;
+        replace_key(directory)?;
     }
     read_text(path)
+}
+
+pub fn replace_key(directory: &Path) -> Result<(), PkiError> {
+    store_key(directory, &rcgen::KeyPair::generate()?.serialize_pem())
 }
 
 pub fn store_key(directory: &Path, key_pem: &str) -> Result<(), PkiError> {
@@ -61,39 +67,40 @@ impl Credentials {
         certificate_pem: &str,
         replica_addresses: &[String],
     ) -> Result<Self, PkiError> {
-        write_atomically(&directory.join(AUTHORITY_CERTIFICATE_FILE), authority_pem.as_bytes(), PUBLIC_MODE)?;
+        TrustBundle::from_pem(authority_pem)?.save_files(directory)?;
         write_replica_list(directory, replica_addresses)?;
         write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
+        inherit_owner(directory)?;
         Self::load_directory(directory)
     }
 
     pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
         let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
-        let authority_pem = read_text(directory.join(AUTHORITY_CERTIFICATE_FILE))?;
+        let trust = TrustBundle::load_directory(directory)?;
         let key_pem = read_text(directory.join(KEY_FILE))?;
         let addresses = read_replica_list(directory)?;
-        Self::from_parts(Some(directory.to_owned()), &authority_pem, &certificate_pem, key_pem, addresses)
+        Self::from_parts(Some(directory.to_owned()), trust, &certificate_pem, key_pem, addresses)
             .map_err(|error| PkiError::from_cause(format!("credentials in {}", directory.display()), error))
     }
 
     pub fn from_token(token: &EnrolmentToken) -> Result<Self, PkiError> {
         let addresses = token.replica_addresses.clone();
-        Self::from_parts(None, &token.authority_pem, &token.certificate_pem, token.key_pem.clone(), addresses)
+        let trust = TrustBundle::from_pem(&token.authority_pem)?;
+        Self::from_parts(None, trust, &token.certificate_pem, token.key_pem.clone(), addresses)
     }
 
     fn from_parts(
         directory: Option<PathBuf>,
-        authority_pem: &str,
+        trust: TrustBundle,
         certificate_pem: &str,
         key_pem: String,
         replica_addresses: Vec<String>,
     ) -> Result<Self, PkiError> {
-        let mut roots = RootCertStore::empty();
-        roots.add(decode_certificate(authority_pem)?).map_err(|error| PkiError::from_cause("CA certificate", error))?;
         Ok(Self(Arc::new(SharedCredentials {
             directory,
-            roots: Arc::new(roots),
-            certificate: RwLock::new(pair_certificate_with_key(certificate_pem, &key_pem)?),
+            certificate: RwLock::new(pair_certificate_with_key(certificate_pem, &key_pem, &trust)?),
+            trust: RwLock::new(trust),
+            is_authority_replaced: AtomicBool::new(false),
             key_pem,
             replica_addresses: RwLock::new(replica_addresses),
         })))
@@ -107,9 +114,21 @@ impl Credentials {
         self.get_certificate_info().identity
     }
 
-    /// Identifies the cluster by the key of its authority.
+    /// Identifies the cluster by the key of its first authority.
     pub fn compute_cluster_id(&self) -> String {
-        format!("{:.16}", blake3::hash(&self.0.roots.roots[0].subject_public_key_info).to_hex())
+        format!("{:.16}", blake3::hash(&self.get_trust().all_roots.roots[0].subject_public_key_info).to_hex())
+    }
+
+    /// Checks a signature from `Authority::sign_message` of the current authority or a predecessor.
+    pub fn verify_authority_signature(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.get_trust().verify_signature(message, signature)
+    }
+
+    /// After a rotation a site renews at once, so that it stops trusting the replaced authority.
+    pub fn is_renewal_due(&self) -> bool {
+        let certificate = self.get_certificate_info();
+        certificate.is_renewal_due()
+            || certificate.identity.role == Role::Site && self.0.is_authority_replaced.load(Ordering::Relaxed)
     }
 
     /// The replicas' API addresses, as `host:port`.
@@ -128,12 +147,24 @@ impl Credentials {
         Ok(())
     }
 
-    /// Stores a renewed certificate. Every later handshake presents it.
-    pub fn install_certificate(&self, certificate_pem: &str) -> Result<(), PkiError> {
-        let certificate = pair_certificate_with_key(certificate_pem, &self.0.key_pem)?;
+    /// Stores the result of `Authority::renew_certificate`. Every later handshake uses it.
+    pub fn install_certificate(&self, pem: &str) -> Result<(), PkiError> {
+        let parts = split_certificates(pem);
+        let trust = if parts.len() > 1 { TrustBundle::from_pem(&parts[1..].concat())? } else { self.get_trust() };
+        let certificate = pair_certificate_with_key(pem, &self.0.key_pem, &trust)?;
         if let Some(directory) = &self.0.directory {
-            write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
+            trust.save_files(directory)?;
+            write_atomically(&directory.join(CERTIFICATE_FILE), parts[0].as_bytes(), PUBLIC_MODE)?;
         }
+        *self.0.trust.write().expect("lock is not poisoned") = trust;
+        *self.0.certificate.write().expect("lock is not poisoned") = certificate;
+        self.0.is_authority_replaced.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Presents `certificate_pem` in later handshakes, and leaves the stored certificate unchanged.
+    pub fn present_certificate(&self, certificate_pem: &str) -> Result<(), PkiError> {
+        let certificate = pair_certificate_with_key(certificate_pem, &self.0.key_pem, &self.get_trust())?;
         *self.0.certificate.write().expect("lock is not poisoned") = certificate;
         Ok(())
     }
@@ -142,8 +173,12 @@ impl Credentials {
         self.0.certificate.read().expect("lock is not poisoned").0.clone()
     }
 
-    pub(crate) fn get_roots(&self) -> Arc<RootCertStore> {
-        self.0.roots.clone()
+    pub(crate) fn get_trust(&self) -> TrustBundle {
+        self.0.trust.read().expect("lock is not poisoned").clone()
+    }
+
+    pub(crate) fn record_replaced_authority(&self) {
+        self.0.is_authority_replaced.store(true, Ordering::Relaxed);
     }
 }
 
@@ -156,11 +191,16 @@ impl fmt::Debug for Credentials {
 fn pair_certificate_with_key(
     certificate_pem: &str,
     key_pem: &str,
+    trust: &TrustBundle,
 ) -> Result<(Arc<CertifiedKey>, CertificateInfo), PkiError> {
     let certificate = decode_certificate(certificate_pem)?;
     let info = CertificateInfo::from_der(&certificate)?;
     let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(|error| PkiError::from_cause("key", error))?;
-    let certified_key = CertifiedKey::from_der(vec![certificate], key, &crate::tls::create_provider())
+    let mut chain = vec![certificate];
+    if info.identity.role == Role::Node {
+        chain.extend(trust.history.iter().skip(1).rev().cloned());
+    }
+    let certified_key = CertifiedKey::from_der(chain, key, &crate::tls::create_provider())
         .map_err(|error| PkiError::from_cause("pair of key and certificate", error))?;
     Ok((Arc::new(certified_key), info))
 }

@@ -11,6 +11,7 @@ use x509_parser::extensions::GeneralName;
 use x509_parser::x509::AttributeTypeAndValue;
 
 use super::{NODE_SERVER_NAME, PkiError};
+use crate::runtime::{convert_to_ms, get_now_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -109,6 +110,15 @@ impl CertificateInfo {
     /// Renewal is due after a third of the lifetime, so a holder may be offline for the other two thirds.
     pub fn get_renewal_time(&self) -> Timestamp {
         self.not_after - self.get_lifetime() * 2 / 3
+    }
+
+    pub fn is_valid_now(&self) -> bool {
+        (convert_to_ms(self.not_before)..=convert_to_ms(self.not_after)).contains(&get_now_ms())
+    }
+
+    /// Also true for a certificate that is not valid yet, because a wrong clock signed it.
+    pub fn is_renewal_due(&self) -> bool {
+        !self.is_valid_now() || convert_to_ms(self.get_renewal_time()) <= get_now_ms()
     }
 }
 

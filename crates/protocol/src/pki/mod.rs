@@ -7,11 +7,12 @@ mod authority;
 mod credentials;
 mod identity;
 mod token;
+mod trust;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, SigningRequest};
-pub use credentials::{Credentials, load_or_create_key, store_key};
+pub use credentials::{Credentials, load_or_create_key, replace_key, store_key};
 pub use identity::{CertificateInfo, Identity, Role};
 pub use token::EnrolmentToken;
 

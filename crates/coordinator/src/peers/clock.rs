@@ -1,0 +1,101 @@
+//! The cluster's time, which a minority of wrong system clocks cannot move. See `journal/cluster-clock.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pessimist_protocol::runtime::{get_cluster_time_ms, get_system_time_ms, set_cluster_time};
+use serde::{Deserialize, Serialize};
+
+use crate::state::Coordinator;
+
+/// Clocks agree if they differ by at most this. It exceeds the error of a reading over the slowest supported link.
+pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
+/// A smaller correction is within the error of the readings, and would only make the time jitter.
+const MIN_CORRECTION_MS: u64 = 500;
+const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_READING_AGE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub system_time_ms: u64,
+    pub cluster_time_ms: Option<u64>,
+}
+
+impl ClockReading {
+    pub fn read_own_clocks() -> Self {
+        Self { system_time_ms: get_system_time_ms(), cluster_time_ms: get_cluster_time_ms() }
+    }
+
+    fn add_duration(self, duration: Duration) -> Self {
+        let add_to = |time_ms: u64| time_ms.saturating_add(duration.as_millis() as u64);
+        Self { system_time_ms: add_to(self.system_time_ms), cluster_time_ms: self.cluster_time_ms.map(add_to) }
+    }
+}
+
+/// Returns the median of the majority of `voter_count` clocks that agree most closely.
+fn find_agreed_time(mut times_ms: Vec<u64>, voter_count: usize) -> Option<u64> {
+    times_ms.sort_unstable();
+    let compute_spread = |window: &&[u64]| window[window.len() - 1] - window[0];
+    let majority = times_ms.windows(voter_count / 2 + 1).min_by_key(compute_spread)?;
+    (compute_spread(&majority) <= CLOCK_TOLERANCE_MS).then(|| majority[majority.len() / 2])
+}
+
+impl Coordinator {
+    /// Returns each voter's name and, if it has answered lately, its clocks as of now.
+    pub fn list_clock_readings(&self) -> Vec<(String, Option<ClockReading>)> {
+        let (own_reading, max_age) = (ClockReading::read_own_clocks(), self.consensus.scale_timeout(MAX_READING_AGE));
+        let voters = self.consensus.watch_status().borrow().get_voters();
+        let readings = voters.into_iter().map(|voter| {
+            let peer = self.peers.get_peer(&voter.peer.name, &voter.peer.api_address);
+            let ping = peer.last_ping.lock();
+            let reading = ping.as_ref().filter(|ping| ping.answered_at.elapsed() < max_age).map(|ping| {
+                // A replica that sends no reading must not stop the schedule during a rolling upgrade.
+                ping.clock.map_or(own_reading, |reading| reading.add_duration(ping.answered_at.elapsed()))
+            });
+            (voter.peer.name, if self.is_own_peer(&peer) { Some(own_reading) } else { reading })
+        });
+        readings.collect()
+    }
+
+    /// Without a majority, the cluster's time continues on the monotonic clock, or is taken from a node that has it.
+    pub fn update_cluster_time(&self) {
+        let voters = self.list_clock_readings();
+        let readings: Vec<_> = voters.iter().filter_map(|(_, reading)| *reading).collect();
+        let agreed_ms = find_agreed_time(readings.iter().map(|reading| reading.system_time_ms).collect(), voters.len());
+        let corrected_ms = match get_cluster_time_ms() {
+            Some(current_ms) => agreed_ms.filter(|agreed_ms| agreed_ms.abs_diff(current_ms) > MIN_CORRECTION_MS),
+            None => agreed_ms.or_else(|| readings.iter().find_map(|reading| reading.cluster_time_ms)),
+        };
+        if let Some(time_ms) = corrected_ms {
+            set_cluster_time(time_ms);
+        }
+    }
+}
+
+pub async fn maintain_cluster_time(coordinator: Arc<Coordinator>) {
+    loop {
+        coordinator.update_cluster_time();
+        tokio::time::sleep(UPDATE_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_of_agreeing_clocks_sets_the_time() {
+        for (times_ms, voter_count, expected) in [
+            (vec![3_700_000, 100_000, 100_010], 3, Some(100_010)),
+            (vec![0, 100_000, 100_010], 3, Some(100_010)),
+            (vec![104_000, 100_000, 100_010], 3, Some(100_010)),
+            (vec![100_000, 3_700_000], 3, None),
+            (vec![3_700_000, 3_700_000, 100_000, 100_010, 100_020], 5, Some(100_010)),
+            (vec![100_000, 100_000], 5, None),
+            (vec![7], 1, Some(7)),
+            (vec![], 0, None),
+        ] {
+            assert_eq!(find_agreed_time(times_ms.clone(), voter_count), expected, "{times_ms:?}");
+        }
+    }
+}

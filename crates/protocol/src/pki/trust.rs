@@ -1,0 +1,91 @@
+//! The cluster's current authority, and the authorities that it replaced.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::pki_types::CertificateDer;
+use rustls::{RootCertStore, SignatureScheme};
+
+use super::identity::decode_certificate;
+use super::{PkiError, read_text};
+use crate::files::{PUBLIC_MODE, write_atomically};
+
+const CURRENT_FILE: &str = "ca.pem";
+const HISTORY_FILE: &str = "ca-history.pem";
+const PEM_END: &str = "-----END CERTIFICATE-----";
+
+/// Splits concatenated PEM certificates.
+pub(super) fn split_certificates(pem: &str) -> Vec<String> {
+    pem.split_inclusive(PEM_END)
+        .filter(|part| part.ends_with(PEM_END))
+        .map(|part| format!("{}\n", part.trim()))
+        .collect()
+}
+
+/// Keeps a signed message from also being a valid certificate body.
+pub(super) fn add_signature_context(message: &[u8]) -> Vec<u8> {
+    [b"pessimist message 1\0", message].concat()
+}
+
+#[derive(Clone)]
+pub(crate) struct TrustBundle {
+    /// The current authority's self-signed certificate, followed by the history.
+    pem: String,
+    /// Empty until the first rotation. Then the first authority, and each later one as signed by its predecessor, so
+    /// that a site that missed any number of rotations can still verify a node.
+    pub(super) history: Vec<CertificateDer<'static>>,
+    pub(super) current: CertificateDer<'static>,
+    pub(crate) current_root: Arc<RootCertStore>,
+    /// Oldest first, with the current one.
+    pub(crate) all_roots: Arc<RootCertStore>,
+}
+
+impl TrustBundle {
+    pub(super) fn from_pem(pem: &str) -> Result<Self, PkiError> {
+        let (current, parts) = (decode_certificate(pem)?, split_certificates(pem));
+        let history = parts[1..].iter().map(|part| decode_certificate(part)).collect::<Result<Vec<_>, _>>()?;
+        let create_roots = |history: &[CertificateDer<'static>]| {
+            let mut roots = RootCertStore::empty();
+            let result = history.iter().chain([&current]).try_for_each(|root| roots.add(root.clone()));
+            result.map(|()| Arc::new(roots)).map_err(|error| PkiError::from_cause("CA certificate", error))
+        };
+        let (current_root, all_roots) = (create_roots(&[])?, create_roots(&history)?);
+        Ok(Self { pem: parts.concat(), history, current, current_root, all_roots })
+    }
+
+    pub(super) fn load_directory(directory: &Path) -> Result<Self, PkiError> {
+        let mut pem = split_certificates(&read_text(directory.join(CURRENT_FILE))?);
+        // An older `enrol` wrote a token's whole bundle to `ca.pem`.
+        if directory.join(HISTORY_FILE).exists() {
+            pem.truncate(1);
+            pem.push(read_text(directory.join(HISTORY_FILE))?);
+        }
+        Self::from_pem(&pem.concat())
+            .map_err(|error| PkiError::from_cause(directory.join(CURRENT_FILE).display(), error))
+    }
+
+    pub(super) fn save_files(&self, directory: &Path) -> Result<(), PkiError> {
+        let (parts, history_path) = (split_certificates(&self.pem), directory.join(HISTORY_FILE));
+        // The history is written first, since the cluster's ID must survive a crash between the two files.
+        if !self.history.is_empty() || history_path.exists() {
+            write_atomically(&history_path, parts[1..].concat().as_bytes(), PUBLIC_MODE)?;
+        }
+        Ok(write_atomically(&directory.join(CURRENT_FILE), parts[0].as_bytes(), PUBLIC_MODE)?)
+    }
+
+    pub(super) fn get_pem(&self) -> &str {
+        &self.pem
+    }
+
+    pub(super) fn verify_signature(&self, message: &[u8], signature: &[u8]) -> bool {
+        let mapping = crate::tls::create_provider().signature_verification_algorithms.mapping;
+        let algorithms = mapping.iter().find(|(scheme, _)| *scheme == SignatureScheme::ECDSA_NISTP256_SHA256);
+        let algorithm = algorithms.expect("the provider supports the authority's key type").1[0];
+        let message = add_signature_context(message);
+        self.history.iter().chain([&self.current]).rev().flat_map(|der| x509_parser::parse_x509_certificate(der)).any(
+            |(_, root)| {
+                algorithm.verify_signature(&root.public_key().subject_public_key.data, &message, signature).is_ok()
+            },
+        )
+    }
+}
