@@ -67,7 +67,7 @@ mod tests {
             baselines: None,
             step_scale: 1.0,
             best: None,
-            released_version: None,
+            ..Run::default()
         }
     }
 
