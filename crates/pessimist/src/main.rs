@@ -79,6 +79,16 @@ fn raise_descriptor_limit() {
     }
 }
 
+/// Static glibc crashes when nsswitch.conf makes it load a module of another glibc version, such as mdns.
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+fn select_builtin_resolvers() {
+    unsafe extern "C" {
+        fn __nss_configure_lookup(database: *const std::ffi::c_char, services: *const std::ffi::c_char) -> i32;
+    }
+    // SAFETY: Both strings are static and null-terminated, and no other thread has started.
+    unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+}
+
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Local(command) => local::run_command(command),
@@ -99,6 +109,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    select_builtin_resolvers();
     let arguments = Arguments::parse();
     initialize_logging(arguments.log_format);
     raise_descriptor_limit();
