@@ -39,6 +39,11 @@ class Proxy(Server):
         self.authorization = "Basic " + base64.b64encode(login.encode()).decode()
         self.link = threading.Lock()
         self.uploaded_byte_count = 0
+        self.stalled_at = 0
+
+    def stall_tunnels(self):
+        """The open tunnels discard all further data. New ones work."""
+        self.stalled_at = time.monotonic()
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -49,6 +54,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
             return self.send_error(403)
         host, port = self.server.routes[self.path].split(":")
         with socket.create_connection((host, int(port))) as upstream:
+            self.opened_at = time.monotonic()
             self.send_response(200)
             self.end_headers()
             threading.Thread(target=self.copy_bytes, args=(upstream, self.connection), daemon=True).start()
@@ -61,7 +67,8 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
                     with self.server.link:
                         time.sleep(len(chunk) / self.server.bytes_per_second)
                         self.server.uploaded_byte_count += len(chunk)
-                target.sendall(chunk)
+                if self.opened_at > self.server.stalled_at:
+                    target.sendall(chunk)
             target.shutdown(socket.SHUT_WR)
 
 

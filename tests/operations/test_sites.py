@@ -1,6 +1,7 @@
 """Enrolment, proxies, certificates and the agent's life cycle."""
 
 import json
+import re
 import shutil
 import time
 
@@ -18,7 +19,7 @@ def test_token_works_once_and_a_new_enrolment_invalidates_the_old_key(cluster):
 
     (cluster.root / "copy/site.token").write_text(cluster.run_command("sites", "invite", "north")["token"])
     assert cluster.enrol_site("copy").returncode == 0
-    assert cluster.processes["north"].wait(TIMEOUT_SECONDS) == 1
+    assert cluster.processes["north"].wait(TIMEOUT_SECONDS) == 77
     assert "the cluster refuses this site" in cluster.read_output("north")
     cluster.start_agent("copy")
     cluster.complete_run()
@@ -39,6 +40,18 @@ def test_site_enrols_and_trains_through_a_proxy(cluster):
         assert "the proxy requires a valid login" in message and "mistyped" not in message
         cluster.add_site("north", config)
         cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+
+
+def test_stalled_tunnels_are_replaced_during_a_run(cluster):
+    proxy, config = create_proxy_config(cluster, "plant:correct")
+    with proxy:
+        cluster.add_site("north", config)
+        cluster.start_run(10_000)
+        cluster.wait_for_rounds(2)
+        proxy.stall_tunnels()
+        cluster.wait_for_rounds(3)
+    silences = [int(seconds) for seconds in re.findall(r"no reply for (\d+)", cluster.read_output("north"))]
+    assert max(silences, default=0) <= 30
 
 
 def test_upload_over_a_1_mbit_link_is_sent_once(cluster):

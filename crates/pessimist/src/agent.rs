@@ -6,11 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_site::{SiteConfig, run_agent};
+use pessimist_site::{SiteConfig, SiteRevoked, run_agent};
 use serde_json::json;
 
 use crate::operator::run_to_completion;
 use crate::output::Output;
+
+/// `EX_NOPERM`. A service manager should not restart the agent after it.
+const REVOKED_EXIT_STATUS: i32 = 77;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,7 +42,13 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let config = SiteConfig::load_file(&config)?;
             run_to_completion(enrol_site(config, read_token(token_file)?, output))
         }
-        Command::Site { config } => run_to_completion(run_agent(SiteConfig::load_file(&config)?)),
+        Command::Site { config } => match run_to_completion(run_agent(SiteConfig::load_file(&config)?)) {
+            Err(error) if error.is::<SiteRevoked>() => {
+                eprintln!("error: {error}");
+                std::process::exit(REVOKED_EXIT_STATUS)
+            }
+            result => result,
+        },
     }
 }
 

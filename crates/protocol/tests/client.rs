@@ -19,6 +19,7 @@ use pessimist_protocol::tls::{Peer, TlsListener, bind_listener};
 use pessimist_protocol::wire::{ApiError, ErrorCode, TransferStatus, UploadQuery};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 struct Cluster {
@@ -252,4 +253,49 @@ async fn node_name_cannot_change_the_route() {
     for name in ["a?b", "a#b", "..", "a/b", "%61"] {
         assert!(matches!(client.remove_node(name).await, Err(ClientError::Configuration(_))), "{name}");
     }
+}
+
+/// Returns a client whose proxy gives `reply` to every request, and the number of logins that the proxy received.
+fn create_refused_client(cluster: &Cluster, reply: &'static str) -> (Client, Arc<AtomicUsize>) {
+    let (listener, proxy_address) = bind_loopback();
+    let login_count = Arc::new(AtomicUsize::new(0));
+    let counter = login_count.clone();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let mut request = String::new();
+            while !request.ends_with("\r\n\r\n") {
+                request.push(stream.read_u8().await.unwrap().to_ascii_lowercase().into());
+            }
+            assert!(request.starts_with("connect 127.0.0.1:"), "{request}");
+            counter.fetch_add(request.contains("proxy-authorization").into(), Ordering::Relaxed);
+            stream.write_all(format!("HTTP/1.1 {reply}\r\nContent-Length: 0\r\n\r\n").as_bytes()).await.unwrap();
+        }
+    });
+    let addresses = [(); 3].map(|()| cluster.start_server(Role::Node, create_echo_router()));
+    let credentials = cluster.issue_credentials(Role::Site, &addresses, DEFAULT_CERTIFICATE_LIFETIME);
+    let options =
+        ClientOptions { proxy: Some(format!("http://plant:secret@{proxy_address}")), retry_timeout: Duration::ZERO };
+    (Client::new(credentials, options).unwrap(), login_count)
+}
+
+#[tokio::test]
+async fn proxy_refusals_name_their_cause() {
+    for (reply, expected) in [
+        ("407 Login\r\nProxy-Authenticate: NTLM\r\nProxy-Authenticate: Negotiate", "offers only NTLM, Negotiate"),
+        ("407 Login\r\nProxy-Authenticate: NTLM, Basic realm=\"plant\"", "refused the user and password"),
+        ("403 Forbidden", "the proxy forbids the connection (HTTP 403"),
+        ("502 Bad Gateway", "the proxy cannot reach this replica (HTTP 502"),
+    ] {
+        let message = create_refused_client(&Cluster::new(), reply).0.export_ledger().await.unwrap_err().to_string();
+        assert!(message.contains(expected) && !message.contains("secret"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn refused_login_is_not_repeated_for_other_addresses_or_calls() {
+    let (client, login_count) = create_refused_client(&Cluster::new(), "407 Login\r\nProxy-Authenticate: Basic");
+    for _ in 0..5 {
+        assert!(matches!(client.export_ledger().await, Err(ClientError::Misconfigured(_))));
+    }
+    assert_eq!(login_count.load(Ordering::Relaxed), 1);
 }

@@ -14,6 +14,7 @@ use crate::scheduler::{Signal, Task};
 use crate::world::World;
 
 const RETRY_DELAY_MS: u64 = 1000;
+const PROGRESS_INTERVAL_MS: u64 = 500;
 /// Training checks for obsolete work this many times.
 const TRAINING_SLICE_COUNT: u64 = 40;
 
@@ -77,6 +78,7 @@ impl Site {
             view: RefCell::default(),
             view_received: Signal::default(),
             progress: RefCell::default(),
+            trained_round: RefCell::default(),
             has_gone_stale: Cell::new(false),
             prepared_run: Cell::new(0),
             start: Instant::now(),
@@ -92,6 +94,7 @@ struct Agent {
     view: RefCell<Option<Rc<SiteView>>>,
     view_received: Signal,
     progress: RefCell<ProgressTracker>,
+    trained_round: RefCell<Option<Round>>,
     has_gone_stale: Cell<bool>,
     prepared_run: Cell<u64>,
     /// An arbitrary origin, since `ProgressTracker` takes instants and uses only their differences.
@@ -242,6 +245,7 @@ impl Agent {
         world.history.borrow_mut().base_versions.insert(hash, base_version);
         let header = UploadHeader { site, round: round.round, base_version, base_hash: head.hash, task_hash };
         self.site.disk.borrow_mut().outbox = Some((header, hash));
+        self.trained_round.replace(Some(round.clone()));
         self.state.borrow_mut().fill_outbox(round.round);
         Some(())
     }
@@ -264,7 +268,17 @@ impl Agent {
 
     async fn send_outbox(&self) -> Option<()> {
         let (header, hash) = self.site.disk.borrow().outbox.clone().expect("the outbox was filled");
-        self.world.scheduler.sleep_for(self.site.speed.upload_ms).await;
+        let upload_ms = self.site.speed.upload_ms;
+        for sent_ms in (PROGRESS_INTERVAL_MS..=upload_ms).step_by(PROGRESS_INTERVAL_MS as usize) {
+            self.world.scheduler.sleep_for(PROGRESS_INTERVAL_MS).await;
+            self.progress.borrow_mut().record_upload_progress(sent_ms as f64 / upload_ms as f64, self.get_instant());
+            if self.trained_round.borrow().as_ref().is_some_and(|round| self.is_work_obsolete(round, 0)) {
+                self.state.borrow_mut().discard_outbox();
+                self.progress.borrow_mut().abandon_cycle();
+                return Some(());
+            }
+        }
+        self.world.scheduler.sleep_for(upload_ms % PROGRESS_INTERVAL_MS).await;
         match self.world.send_upload(&header, hash).await? {
             Ok(upload) => self.append_record(Record::Upload(upload)),
             Err(_) => self.state.borrow_mut().discard_outbox(),

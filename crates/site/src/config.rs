@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use pessimist_advice::TrialConfig;
 use pessimist_task::{Limits, LogFormat, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ pub struct SiteConfig {
     pub format: LogFormat,
     /// Read by `pessimist advise`.
     pub limits: Limits,
+    /// The plant's consent to a trial.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trial: Option<TrialConfig>,
     /// Whether the alliance sees this plant's gains in reward units, and not only as fractions of its cost.
     pub share_costs: bool,
     /// Read by `pessimist control`.

@@ -3,15 +3,15 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
 use pessimist_ledger::RoundTiming;
-use pessimist_protocol::wire::{PollRequest, SiteHealth, SiteView, VersionMark};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, SiteView, VersionMark};
 use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
 use crate::progress::ProgressTracker;
 
-pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the agent's main loop tells the heartbeat.
@@ -20,6 +20,19 @@ pub(crate) struct Report {
     pub(crate) progress: ProgressTracker,
     pub(crate) health: SiteHealth,
     pub(crate) timing: RoundTiming,
+}
+
+/// The site is revoked, or was enrolled again with another key. A restart cannot help.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster refuses this site: {0}")]
+pub struct SiteRevoked(ApiError);
+
+/// Returns the delay before a retry. It doubles while only a person can end the failure.
+pub(crate) fn compute_retry_delay(error: Option<&ClientError>, previous_delay: Duration) -> Duration {
+    match error {
+        Some(ClientError::Misconfigured(_)) => (2 * previous_delay).clamp(RETRY_DELAY, MAX_RETRY_DELAY),
+        _ => RETRY_DELAY,
+    }
 }
 
 /// Logs a recurring failure once a minute.
@@ -44,6 +57,7 @@ pub(crate) async fn run_heartbeat(
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
     let mut revision = None;
+    let mut retry_delay = Duration::ZERO;
     loop {
         let request = {
             let report = report.borrow();
@@ -57,13 +71,17 @@ pub(crate) async fn run_heartbeat(
         };
         let view = match client.poll_cluster(&request).await {
             Ok(view) => view,
-            Err(ClientError::Refused(error)) => bail!("the cluster refuses this site: {error}"),
+            Err(ClientError::Refused(error)) if error.code == ErrorCode::SiteRevoked => {
+                return Err(SiteRevoked(error).into());
+            }
             Err(error) => {
+                retry_delay = compute_retry_delay(Some(&error), retry_delay);
                 warnings.log_warning(error);
-                tokio::time::sleep(RETRY_DELAY).await;
+                tokio::time::sleep(retry_delay).await;
                 continue;
             }
         };
+        retry_delay = Duration::ZERO;
         if request.revision.is_none() {
             tracing::info!(status = ?view.site_status, view.latest_version, "connected to the cluster");
         }

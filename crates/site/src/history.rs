@@ -1,7 +1,7 @@
 //! history.jsonl: the site's own append-only record of manifests, receipts, outcomes and releases.
 
 use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -96,10 +96,24 @@ impl HistoryWriter {
 
     /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
     pub(crate) async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
+        self.append_and_sync(records, File::sync_data).await
+    }
+
+    async fn append_and_sync(
+        &mut self,
+        records: &[Record],
+        sync_file: fn(&File) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let previous_length = self.length;
         self.append_lines(records)?;
         if records.iter().any(|record| matches!(record, Record::Manifest(_))) {
             let file = self.file.clone();
-            tokio::task::spawn_blocking(move || file.sync_data()).await?.context("cannot fsync the history")?;
+            if let Err(error) = tokio::task::spawn_blocking(move || sync_file(&file)).await? {
+                // The retry appends the records again. A second fsync alone would succeed without writing them.
+                self.length = previous_length;
+                self.file.set_len(previous_length)?;
+                return Err(error).context("cannot fsync the history");
+            }
         }
         Ok(())
     }
@@ -149,6 +163,18 @@ mod tests {
             writer.append_records(&expected[round..]).await.unwrap();
             (&*writer.file).write_all(remainder).unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn retry_after_a_failed_fsync_appends_each_record_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = create_credentials(directory.path());
+        let mut writer = HistoryWriter::open_file(directory.path(), &credentials, |_| Ok(())).unwrap();
+        let records = [Record::Manifest("text".into())];
+        writer.append_and_sync(&records, |_| Err(io::Error::other("planted"))).await.unwrap_err();
+        writer.append_records(&records).await.unwrap();
+        let text = std::fs::read_to_string(directory.path().join(HISTORY_FILE)).unwrap();
+        assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), [r#"{"manifest":"text"}"#]);
     }
 
     #[test]

@@ -16,4 +16,5 @@ mod trainer;
 
 pub use agent::{create_client, run_agent};
 pub use config::SiteConfig;
+pub use heartbeat::SiteRevoked;
 pub use site_logs::{SiteLog, list_site_logs};

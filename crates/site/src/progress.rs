@@ -8,6 +8,8 @@ use pessimist_ledger::{Round, SiteProgress};
 const FIRST_CYCLE_FACTOR: u32 = 4;
 /// Training that lasts this many times as long as the longest cycle of the run counts as hung, and is not reported.
 const HANG_FACTOR: u32 = 3;
+/// Below this, the connection's setup would dominate an extrapolated upload time.
+const MIN_SENT_FRACTION: f64 = 0.02;
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -23,6 +25,8 @@ struct Cycle {
     start: Instant,
     phase: Phase,
     phase_start: Instant,
+    /// The upload's duration, extrapolated from the bytes sent.
+    upload_estimate: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -42,7 +46,14 @@ impl ProgressTracker {
         }
         if self.cycle.as_ref().is_none_or(|cycle| cycle.round != round.round) {
             let (round, base_version) = (round.round, round.base_version);
-            self.cycle = Some(Cycle { round, base_version, start: now, phase: Phase::Download, phase_start: now });
+            self.cycle = Some(Cycle {
+                round,
+                base_version,
+                start: now,
+                phase: Phase::Download,
+                phase_start: now,
+                upload_estimate: None,
+            });
         }
     }
 
@@ -61,8 +72,19 @@ impl ProgressTracker {
         }
     }
 
+    /// `sent_fraction` is the part of the upload that the connection has taken.
+    pub fn record_upload_progress(&mut self, sent_fraction: f64, now: Instant) {
+        if let Some(cycle @ Cycle { phase: Phase::Upload, .. }) = &mut self.cycle {
+            cycle.upload_estimate =
+                (sent_fraction >= MIN_SENT_FRACTION).then(|| (now - cycle.phase_start).div_f64(sent_fraction));
+        }
+    }
+
+    /// An abandoned upload's estimate is kept, so that the rounds can be paced for the next one.
     pub fn abandon_cycle(&mut self) {
-        self.cycle = None;
+        if let Some(estimate) = self.cycle.take().and_then(|cycle| cycle.upload_estimate) {
+            self.durations[Phase::Upload as usize] = Some(estimate);
+        }
     }
 
     pub fn estimate_progress(&self, now: Instant) -> Option<SiteProgress> {
@@ -72,8 +94,9 @@ impl ProgressTracker {
             return None;
         }
         let index = cycle.phase as usize;
+        let duration = self.durations[index].or(cycle.upload_estimate);
         // A phase that is overdue, or was never measured, is assumed to need as long again as it is late.
-        let current = self.durations[index].unwrap_or_default().abs_diff(now - cycle.phase_start);
+        let current = duration.unwrap_or_default().abs_diff(now - cycle.phase_start);
         let remaining = current + self.durations[index + 1..].iter().flatten().sum::<Duration>();
         Some(SiteProgress {
             round: cycle.round,

@@ -130,18 +130,20 @@ impl AgentState {
         // The view itself carries the outcome of the last upload.
         let reported_round = view.last_upload.as_ref().map(|upload| upload.receipt.round);
         let mut unfollowed_rounds = self.pending_rounds.range(self.attempts.followed_round + 1..).copied();
+        let due_release = view.release.filter(|release| self.is_release_due(release, view.epoch));
 
         if view.is_restoring {
             let is_done = self.handed_back_epoch == view.epoch || self.attempts.has_tried_hand_back;
             if is_done { Step::Wait } else { Step::HandBack }
-        } else if let Some(round) = self.outbox_round {
+        } else if let Some(round) = self.outbox_round.filter(|_| due_release.is_none()) {
+            // A rollback or withdrawal goes first, since a transfer can take minutes.
             Step::SendOutbox { round }
         } else if let Some(latest) = view.latest_version.filter(|_| view.latest_version > head_version) {
             // A new site trusts the latest version; `pessimist audit` verifies the chain before it.
             Step::FetchManifests { from: head_version.map_or(latest, |version| version + 1) }
         } else if let Some(round) = unfollowed_rounds.find(|round| Some(*round) != reported_round) {
             Step::FollowUpload { round }
-        } else if let Some(release) = view.release.filter(|release| self.is_release_due(release, view.epoch)) {
+        } else if let Some(release) = due_release {
             Step::InstallRelease(release)
         } else if let Some(round) = self.find_round_to_train(view)
             && self.head.as_ref().is_some_and(|head| head.hash == round.base_hash)

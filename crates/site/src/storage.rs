@@ -52,12 +52,17 @@ impl Storage {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => Bytes::from(result.with_context(|| format!("cannot read {}", path.display()))?),
         };
-        let Some((header, contents)) = file.split_at_checked(HEADER_BYTES) else { return Ok(None) };
-        let number = u64::from_le_bytes(*header[MAGIC.len()..].first_chunk().expect("the header holds a number"));
-        Ok((header == encode_header(number, contents)).then(|| (number, file.slice(HEADER_BYTES..))))
+        let number = file.split_at_checked(HEADER_BYTES).and_then(|(header, contents)| {
+            let number = u64::from_le_bytes(*header[MAGIC.len()..].first_chunk()?);
+            (header == encode_header(number, contents)).then_some(number)
+        });
+        if number.is_none() {
+            tracing::warn!("ignoring {}, which is incomplete or damaged", path.display());
+        }
+        Ok(number.map(|number| (number, file.slice(HEADER_BYTES..))))
     }
 
-    /// Only the outbox is fsynced: other bytes for a round that was already sent would be a conflict.
+    /// Survives a power loss, except for the latest model, which each round waits for and can download again.
     pub(crate) fn write_slot(&self, slot: Slot, number: u64, contents: &[u8]) -> anyhow::Result<()> {
         let path = self.get_path(slot);
         let write_file = |path: &Path| -> io::Result<File> {
@@ -76,9 +81,20 @@ impl Storage {
                 .and_then(|()| if is_new { sync_directory(&self.directory) } else { Ok(()) })
         } else {
             let temporary_path = path.with_extension("tmp");
-            write_file(&temporary_path).and_then(|_| fs::rename(&temporary_path, &path))
+            write_file(&temporary_path).and_then(|file| {
+                if matches!(slot, Slot::LatestModel) {
+                    return fs::rename(&temporary_path, &path);
+                }
+                file.sync_data()?;
+                fs::rename(&temporary_path, &path)?;
+                sync_directory(&self.directory)
+            })
         };
         result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(crate) fn remove_slot(&self, slot: Slot) -> io::Result<()> {
+        remove_durably(&self.get_path(slot))
     }
 
     /// Keeps the task of the latest run, for `pessimist check-log`.
@@ -100,7 +116,14 @@ impl Storage {
     }
 }
 
-fn write_if_changed(path: &Path, contents: &[u8]) -> io::Result<()> {
+pub(crate) fn remove_durably(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_directory(path.parent().expect("a file has a parent"))),
+    }
+}
+
+pub(crate) fn write_if_changed(path: &Path, contents: &[u8]) -> io::Result<()> {
     if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, PUBLIC_MODE) }
 }
 

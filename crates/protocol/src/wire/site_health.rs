@@ -8,10 +8,58 @@ use utoipa::ToSchema;
 #[serde(default)]
 pub struct SiteHealth {
     pub agent_version: String,
+    /// Agents with learner version 1 do not report it.
+    pub learner_version: Option<u32>,
     /// From the last import.
     pub transition_count: Option<u64>,
-    /// Why the site cannot train. It never quotes the log.
+    /// Why the site cannot train, or cannot use a release. It never quotes the log.
     pub problem: Option<String>,
-    /// The release whose policy file the site holds.
+    /// The release that is in effect at the plant.
     pub release: Option<u64>,
+    /// Whether the plant's installed policy may act.
+    pub adoption: Option<Adoption>,
+    /// The plant's engineer approves each release.
+    pub is_held: bool,
+    /// What a model of the plant expects from the installed policy, in percent of today's cost.
+    pub estimated_gain_percent: Option<GainInterval>,
+    /// The same in reward units per step, if the plant shares its costs.
+    pub estimated_gain: Option<GainInterval>,
+    pub measured_savings: Option<SavingsReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Adoption {
+    Adopted,
+    /// The plant's log gives no evidence of a gain, so the policy acts only in a trial.
+    Vetoed,
+    /// The release is withdrawn, unusable or not approved. Also stands for a value that a newer agent sent.
+    #[serde(other)]
+    NoPolicy,
+}
+
+/// A 90% interval. Positive values are savings.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GainInterval {
+    pub mean: f64,
+    pub lower: f64,
+    pub upper: f64,
+}
+
+impl GainInterval {
+    /// Returns `None` for a non-finite value, which JSON cannot carry.
+    pub fn from_finite(mean: f64, lower: f64, upper: f64) -> Option<Self> {
+        [mean, lower, upper].into_iter().all(f64::is_finite).then_some(Self { mean, lower, upper })
+    }
+}
+
+/// The result of a plant's trial against its own controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SavingsReport {
+    pub percent: GainInterval,
+    pub standard_error_percent: f64,
+    pub baseline_block_count: u64,
+    pub trial_days: f64,
+    /// In reward units, if the plant shares its costs.
+    pub total: Option<GainInterval>,
 }

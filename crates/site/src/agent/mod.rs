@@ -18,7 +18,7 @@ use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
 use crate::SiteConfig;
-use crate::heartbeat::{RETRY_DELAY, Report, WarningLimiter, run_heartbeat, run_renewal};
+use crate::heartbeat::{Report, WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
 use crate::history::HistoryWriter;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
@@ -61,6 +61,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         trainer: None,
         latest_model: None,
         training_problem: None,
+        trained_round: None,
         has_gone_stale: false,
     };
     tracing::info!(site = %agent.site, replicas = ?credentials.get_replica_addresses(), "starting");
@@ -97,6 +98,8 @@ struct Agent<'a> {
     /// With the hash of its manifest.
     latest_model: Option<(Hash, Bytes)>,
     training_problem: Option<String>,
+    /// The round of the last upload that this process trained.
+    trained_round: Option<Round>,
     /// The last round's work went stale before it was finished.
     has_gone_stale: bool,
 }
@@ -104,6 +107,7 @@ struct Agent<'a> {
 impl Agent<'_> {
     async fn run_steps(mut self) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
+        let mut retry_delay = Duration::ZERO;
         self.views.changed().await?;
         loop {
             let view = self.views.borrow_and_update().clone().expect("the heartbeat sends only views");
@@ -116,12 +120,14 @@ impl Agent<'_> {
                 let error = result.as_ref().err().filter(|error| !error.is::<ClientError>());
                 report.health.problem = error.map(|error| format!("{error:#}")).or(self.training_problem.clone());
             }
+            retry_delay =
+                compute_retry_delay(result.as_ref().err().and_then(|error| error.downcast_ref()), retry_delay);
             match result {
                 Ok(Step::Wait) => self.views.changed().await?,
                 Ok(_) => {}
                 Err(error) => {
                     warnings.log_warning(error);
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    tokio::time::sleep(retry_delay).await;
                 }
             }
         }

@@ -56,6 +56,7 @@ impl Agent<'_> {
             self.state.skip_round(round.round);
             return Ok(Ok(()));
         };
+        self.trained_round = Some(round.clone());
         self.state.fill_outbox(round.round);
         self.send_upload(round.round, upload, false).await.map(Ok)
     }

@@ -1,17 +1,33 @@
 //! Sends an upload, and fetches its outcome.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::Agent;
-use crate::state::Record;
+use crate::state::{Record, is_work_obsolete};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Agent<'_> {
     pub(super) async fn send_upload(&mut self, round: u64, contents: Bytes, is_retry: bool) -> anyhow::Result<()> {
-        match self.client.send_upload(&self.site, round, contents, is_retry).await {
+        let unsent_bytes = Arc::new(AtomicUsize::new(contents.len()));
+        let result = tokio::select! {
+            result = self.client.send_upload_with_progress(&self.site, round, contents.clone(), is_retry, &unsent_bytes) => result,
+            is_obsolete = self.watch_transfer(round, contents.len(), &unsent_bytes) => {
+                if is_obsolete {
+                    tracing::warn!(round, "abandoned the upload, since its run ended or its base version is stale");
+                    self.state.discard_outbox();
+                    self.report.borrow_mut().progress.abandon_cycle();
+                }
+                return Ok(());
+            }
+        };
+        match result {
             Ok(upload) => self.append_records(&[Record::Upload(upload)]).await?,
             Err(ClientError::Refused(error)) => {
                 tracing::warn!(round, %error, "the cluster refused the upload");
@@ -21,6 +37,29 @@ impl Agent<'_> {
         }
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         Ok(())
+    }
+
+    /// Reports the transfer's progress. Returns true once the upload cannot be merged, and false when a new release
+    /// must be installed first; the transfer resumes afterwards.
+    async fn watch_transfer(&self, round: u64, size_bytes: usize, unsent_bytes: &AtomicUsize) -> bool {
+        let get_release = || self.views.borrow().as_ref().and_then(|view| view.release);
+        let initial_release = get_release();
+        let trained_round = self.trained_round.as_ref().filter(|trained_round| trained_round.round == round);
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let sent_fraction = 1.0 - unsent_bytes.load(Ordering::Relaxed) as f64 / size_bytes as f64;
+            // A complete transfer costs nothing more, and its receipt tells the operator why it was rejected.
+            if sent_fraction == 1.0 {
+                continue;
+            }
+            self.report.borrow_mut().progress.record_upload_progress(sent_fraction, Instant::now());
+            if trained_round.is_some_and(|round| is_work_obsolete(self.views.borrow().as_ref(), round, 0)) {
+                return true;
+            }
+            if get_release() != initial_release {
+                return false;
+            }
+        }
     }
 
     pub(super) async fn follow_upload(&mut self, round: u64) -> anyhow::Result<()> {
