@@ -1,10 +1,11 @@
 //! site.toml.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_advice::TrialConfig;
-use pessimist_task::{Limits, LogFormat, read_text_file};
+use pessimist_task::{Limits, LogFormat, PlantConfig, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// Settings of one site. Its ID is the name in its certificate.
@@ -23,7 +24,11 @@ pub struct SiteConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_addresses: Option<Vec<String>>,
     pub format: LogFormat,
-    /// Read by `pessimist advise`.
+    /// The task's columns that the plant shares. If absent, those of the first task that it trained on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_columns: Option<Vec<String>>,
+    /// Observations or inputs that are the same on every row.
+    pub constants: BTreeMap<String, f64>,
     pub limits: Limits,
     /// The plant's consent to a trial.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -36,8 +41,9 @@ pub struct SiteConfig {
 }
 
 impl SiteConfig {
-    pub fn new(credentials_directory: PathBuf, data_directory: PathBuf, logs: Vec<PathBuf>) -> Self {
-        Self { credentials_directory, data_directory, logs, ..Self::default() }
+    pub fn get_plant(&self) -> PlantConfig {
+        let Self { format, constants, limits, shared_columns, .. } = self.clone();
+        PlantConfig { format, constants, limits, shared_columns }
     }
 
     /// Holds the policy that the plant runs.

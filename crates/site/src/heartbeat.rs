@@ -12,6 +12,8 @@ use crate::progress::ProgressTracker;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The check is local. It also notices a rotation of the authority.
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the agent's main loop tells the heartbeat.
@@ -108,6 +110,6 @@ pub(crate) async fn run_renewal(client: &Client) -> anyhow::Result<()> {
             Err(error) => warnings.log_warning(format_args!("cannot renew the certificate: {error}")),
         }
         let lifetime = client.get_credentials().get_certificate_info().get_lifetime();
-        tokio::time::sleep((lifetime / 20).min(Duration::from_secs(3600))).await;
+        tokio::time::sleep((lifetime / 20).min(RENEWAL_CHECK_INTERVAL)).await;
     }
 }

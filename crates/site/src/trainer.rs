@@ -85,7 +85,7 @@ impl Trainer {
     ) -> Result<Self, Problem> {
         let (task, settings) = parse_spec(&spec)
             .map_err(|cause| Problem::new("the agent cannot read this run's task or settings; upgrade it", cause))?;
-        let (log, report) = import_log(&task, &config.list_log_paths(), &config.format)
+        let (log, report) = import_log(&task, &config.list_log_paths(), &config.get_plant())
             .map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
         let mut learner =

@@ -15,20 +15,8 @@ fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String 
         epoch,
         parent_version: parent.as_ref().map(|parent| parent.manifest.version),
         parent_hash: parent.map(|parent| parent.hash),
-        run: 1,
-        round: None,
-        task_hash: Hash([1; 32]),
-        model_signature: String::new(),
-        model_hash: Hash([2; 32]),
-        model_size_bytes: 1,
-        check_id: String::new(),
         score: 1.0,
-        parent_score: None,
-        best_score: None,
-        roster_size: 0,
-        upload_count: 0,
-        upload_list_hash: Hash([3; 32]),
-        published_at_ms: 0,
+        ..Manifest::default()
     };
     serde_json::to_string(&manifest).unwrap()
 }
@@ -77,9 +65,7 @@ fn create_view(latest_manifest: &str) -> SiteView {
         round: Some(round),
         latest_version: Some(manifest.version),
         latest_hash: Some(hash),
-        release: None,
-        last_upload: None,
-        node_addresses: Vec::new(),
+        ..SiteView::default()
     }
 }
 
@@ -173,7 +159,7 @@ fn rollback_is_installed_but_an_older_release_is_not() {
     let (mut state, mut view) = (create_state(&chain[2]), SiteView { round: None, ..create_view(&chain[2]) });
     let create_release = |release, version: u64| {
         let hash = parse_version(&chain[version as usize]).hash;
-        Release { release, version, hash, run: None, released_at_ms: release }
+        Release { release, version, hash, released_at_ms: release, ..Release::default() }
     };
     state.apply_record(&Record::Release { release: create_release(2, 2), epoch: 0 }).unwrap();
     view.release = Some(create_release(1, 1));

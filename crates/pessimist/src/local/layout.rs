@@ -108,7 +108,12 @@ impl LayoutWriter<'_> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         let credentials_directory = directory.join("credentials");
         self.issue_credentials(&credentials_directory, Role::Site, site.as_str())?;
-        let mut config = SiteConfig::new(credentials_directory, directory.join("data"), vec![site_log.path.clone()]);
+        let mut config = SiteConfig {
+            credentials_directory,
+            data_directory: directory.join("data"),
+            logs: vec![site_log.path.clone()],
+            ..SiteConfig::default()
+        };
         config.format = site_log.format.clone();
         let config_path = directory.join("site.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
