@@ -27,7 +27,7 @@ enum Source {
         /// For each site, the rows logged since the first night. Empty before that.
         added_logs: Vec<Vec<Log>>,
         /// The fleet before any change of costs, which determines the rows from before the first night.
-        initial_fleet: Fleet,
+        initial_fleet: Box<Fleet>,
     },
     Directory {
         site_logs: Vec<SiteLog>,
@@ -45,7 +45,7 @@ impl Benchmark {
             source: Source::Fleet {
                 simulator: ReferenceSimulator::new(fleet.settings.form),
                 added_logs: vec![Vec::new(); fleet.sites.len()],
-                initial_fleet: fleet.clone(),
+                initial_fleet: Box::new(fleet.clone()),
                 fleet,
             },
         }
@@ -70,7 +70,7 @@ impl Benchmark {
                 Ok(added_logs[site_index].iter().fold(initial_fleet.generate_site_log(site_index), append_log))
             }
             Source::Directory { site_logs, .. } => {
-                let SiteLog { path, format } = &site_logs[site_index];
+                let SiteLog { path, format, .. } = &site_logs[site_index];
                 Ok(import_log(&self.task, &[path], format)?.0)
             }
         }

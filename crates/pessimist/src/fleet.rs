@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use pessimist_experiment::Experiment;
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluator, Fleet, FleetSettings};
+use pessimist_plant::field::FieldFleet;
+use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
 
 use crate::output::{Output, print_text};
 
@@ -41,6 +42,11 @@ pub fn run_command(command: Command) -> Result<()> {
 }
 
 fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
+    if settings.form == Form::Field {
+        let fleet = FieldFleet::new(settings)?;
+        fleet.write_directory(directory)?;
+        return print_text(&format!("Wrote {} sites to {}", fleet.sites.len(), directory.display()));
+    }
     let fleet = Fleet::new(settings)?;
     fleet.write_directory(directory)?;
     let row_count: usize = fleet.sites.iter().map(|site| site.row_count).sum();
@@ -48,10 +54,9 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
 }
 
 fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Result<()> {
-    let fleet = Fleet::load_directory(directory)?;
     let describe_failure = || format!("cannot read the policy {}", policy_path.display());
     let bytes = fs::read(policy_path).with_context(describe_failure)?;
     let policy = Policy::from_onnx(&bytes).with_context(describe_failure)?;
-    let evaluation = Evaluator::new(&fleet).evaluate_policy(&policy)?;
+    let evaluation = Evaluator::load_directory(directory)?.evaluate_policy(&policy)?;
     output.print_result(&evaluation, || evaluation.to_string())
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use pessimist_task::write_parquet;
 use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::form::REFERENCE_LOG_NAME;
@@ -23,32 +24,20 @@ struct GroundTruth<F> {
 impl Fleet {
     /// Writes the task file, the logs and the ground truth into `directory`, which must be empty or absent.
     pub fn write_directory(&self, directory: &Path) -> Result<()> {
-        let describe_failure = |path: &Path| format!("cannot write {}", path.display());
-        fs::create_dir_all(directory).with_context(|| describe_failure(directory))?;
-        let is_empty = fs::read_dir(directory).with_context(|| describe_failure(directory))?.next().is_none();
-        ensure!(is_empty, "{} is not empty; delete it or choose another directory", directory.display());
-        let (task, sites_directory) = (self.create_task(), directory.join("sites"));
-        fs::create_dir(&sites_directory).with_context(|| describe_failure(&sites_directory))?;
-
-        // The largest logs go first, so that no thread is left with one at the end.
-        let mut site_indices: Vec<usize> = (0..self.sites.len()).collect();
-        site_indices.sort_by_key(|&index| std::cmp::Reverse(self.sites[index].row_count));
-        site_indices.into_iter().par_bridge().try_for_each(|index| {
-            let path = sites_directory.join(format!("{}.parquet", self.sites[index].id));
-            write_parquet(&task, &self.generate_site_log(index), &path)
-        })?;
-        if let Some(log) = self.generate_reference_log() {
-            write_parquet(&task, &log, &directory.join(REFERENCE_LOG_NAME))?;
-        }
-        // The task file is last, so that an interrupted run leaves no directory that looks complete.
-        let ground_truth = GroundTruth { simulator_version: SIMULATOR_VERSION, fleet: self };
-        let files =
-            [(GROUND_TRUTH_NAME, serde_json::to_string_pretty(&ground_truth)?), ("task.toml", toml::to_string(&task)?)];
-        for (name, text) in files {
-            let path = directory.join(name);
-            fs::write(&path, text).with_context(|| describe_failure(&path))?;
-        }
-        Ok(())
+        let task = self.create_task();
+        write_task_directory(directory, &toml::to_string(&task)?, GROUND_TRUTH_NAME, self, |sites_directory| {
+            // The largest logs go first, so that no thread is left with one at the end.
+            let mut site_indices: Vec<usize> = (0..self.sites.len()).collect();
+            site_indices.sort_by_key(|&index| std::cmp::Reverse(self.sites[index].row_count));
+            site_indices.into_iter().par_bridge().try_for_each(|index| {
+                let path = sites_directory.join(format!("{}.parquet", self.sites[index].id));
+                write_parquet(&task, &self.generate_site_log(index), &path)
+            })?;
+            if let Some(log) = self.generate_reference_log() {
+                write_parquet(&task, &log, &directory.join(REFERENCE_LOG_NAME))?;
+            }
+            Ok(())
+        })
     }
 
     /// Returns whether `directory` was written by [`Self::write_directory`].
@@ -57,18 +46,50 @@ impl Fleet {
     }
 
     pub fn load_directory(directory: &Path) -> Result<Self> {
-        let path = directory.join(GROUND_TRUTH_NAME);
-        let text = fs::read_to_string(&path).with_context(|| {
-            format!("{} is not a fleet from `pessimist generate`: cannot read {}", directory.display(), path.display())
-        })?;
-        let GroundTruth::<Self> { simulator_version, fleet } =
-            serde_json::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
-        ensure!(
-            simulator_version == SIMULATOR_VERSION,
-            "{} has simulator version {simulator_version}, not {SIMULATOR_VERSION}; generate the fleet again",
-            path.display()
-        );
-        ensure!(!fleet.sites.is_empty(), "{} lists no sites", path.display());
-        Ok(fleet)
+        load_ground_truth(directory, GROUND_TRUTH_NAME, |fleet: &Self| fleet.sites.len())
     }
+}
+
+/// Creates a task directory. `write_logs` gets its `sites` subdirectory.
+pub(crate) fn write_task_directory(
+    directory: &Path,
+    task_text: &str,
+    ground_truth_name: &str,
+    fleet: &impl Serialize,
+    write_logs: impl FnOnce(&Path) -> Result<()>,
+) -> Result<()> {
+    let describe_failure = |path: &Path| format!("cannot write {}", path.display());
+    fs::create_dir_all(directory).with_context(|| describe_failure(directory))?;
+    let is_empty = fs::read_dir(directory).with_context(|| describe_failure(directory))?.next().is_none();
+    ensure!(is_empty, "{} is not empty; delete it or choose another directory", directory.display());
+    let sites_directory = directory.join("sites");
+    fs::create_dir(&sites_directory).with_context(|| describe_failure(&sites_directory))?;
+    write_logs(&sites_directory).with_context(|| describe_failure(directory))?;
+    // The task file is last, so that an interrupted run leaves no directory that looks complete.
+    let ground_truth = serde_json::to_string_pretty(&GroundTruth { simulator_version: SIMULATOR_VERSION, fleet })?;
+    for (name, text) in [(ground_truth_name, ground_truth.as_str()), ("task.toml", task_text)] {
+        let path = directory.join(name);
+        fs::write(&path, text).with_context(|| describe_failure(&path))?;
+    }
+    Ok(())
+}
+
+pub(crate) fn load_ground_truth<F: DeserializeOwned>(
+    directory: &Path,
+    ground_truth_name: &str,
+    count_sites: impl Fn(&F) -> usize,
+) -> Result<F> {
+    let path = directory.join(ground_truth_name);
+    let text = fs::read_to_string(&path).with_context(|| {
+        format!("{} is not a fleet from `pessimist generate`: cannot read {}", directory.display(), path.display())
+    })?;
+    let GroundTruth::<F> { simulator_version, fleet } =
+        serde_json::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
+    ensure!(
+        simulator_version == SIMULATOR_VERSION,
+        "{} has simulator version {simulator_version}, not {SIMULATOR_VERSION}; generate the fleet again",
+        path.display()
+    );
+    ensure!(count_sites(&fleet) > 0, "{} lists no sites", path.display());
+    Ok(fleet)
 }

@@ -113,6 +113,8 @@ pub(crate) struct Snapshot<'a, R> {
 pub(crate) struct Transition<R> {
     pub next_state: State<R>,
     pub avoidable_cost: R,
+    /// The part of `avoidable_cost` that is pumping.
+    pub pump_cost: R,
     /// The heat that customers lacked.
     pub unmet_demand: R,
 }
@@ -188,7 +190,7 @@ impl<'a, R: Real> Snapshot<'a, R> {
             pressure,
             storage_level,
         };
-        Transition { next_state, avoidable_cost, unmet_demand }
+        Transition { next_state, avoidable_cost, pump_cost, unmet_demand }
     }
 
     /// Returns the cost of producing exactly the load, which no action changes.

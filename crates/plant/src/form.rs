@@ -1,4 +1,4 @@
-//! The two ways in which the simulator is presented as a task.
+//! The ways in which a fleet is presented as a task.
 
 use anyhow::{Result, bail, ensure};
 use pessimist_nn::Policy;
@@ -39,8 +39,9 @@ const OBSERVATIONS: [(&str, f32, f32, Role); STANDARD_OBSERVATION_COUNT] = [
 ];
 /// The observations that the standard form gives relative to the heating curve.
 const MARGIN_INDICES: std::ops::Range<usize> = 7..10;
+pub(crate) const PRESSURE_INDICES: std::ops::Range<usize> = 12..14;
 
-/// How the same physics is presented to the learner. Scores are comparable between forms.
+/// `Standard` and `Hard` present the same physics, so their scores are comparable. `Field` has its own simulator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Form {
@@ -49,6 +50,8 @@ pub enum Form {
     Standard,
     /// Absolute setpoints, sensors that echo them, no roles, total cost as reward, and a 20,000-row reference log
     Hard,
+    /// Unlike plants with absolute setpoints that barely vary, raw logs, and no simulator as the reference check
+    Field,
 }
 
 impl Form {
@@ -87,6 +90,7 @@ impl Form {
                 let names = ["supply_setpoint", "pressure_setpoint", "storage_rate"];
                 ("heating-hard", create_variables(names, SETPOINT_LIMITS))
             }
+            Self::Field => return crate::field::create_task(),
         };
         Task {
             name: name.into(),
@@ -110,6 +114,7 @@ impl Form {
         match self {
             Self::Standard => STANDARD_OBSERVATION_COUNT,
             Self::Hard => STANDARD_OBSERVATION_COUNT + ACTION_COUNT,
+            Self::Field => crate::field::OBSERVATION_COUNT,
         }
     }
 
@@ -152,7 +157,7 @@ impl Form {
                 let [supply, pressure, storage_rate] = clamp_action(action, OFFSET_LIMITS);
                 [supply + snapshot.conditions.required_temperature, pressure + snapshot.required_pressure, storage_rate]
             }
-            Self::Hard => action,
+            Self::Hard | Self::Field => action,
         };
         clamp_action(setpoints, SETPOINT_LIMITS)
     }
@@ -160,7 +165,7 @@ impl Form {
     pub(crate) fn get_action_limits(self) -> [(f32, f32); ACTION_COUNT] {
         match self {
             Self::Standard => OFFSET_LIMITS,
-            Self::Hard => SETPOINT_LIMITS,
+            Self::Hard | Self::Field => SETPOINT_LIMITS,
         }
     }
 }

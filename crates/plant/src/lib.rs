@@ -2,11 +2,13 @@
 //!
 //! A [`Fleet`] is the ground truth of a simulated alliance. It generates the sites' logs, an [`Evaluator`] scores
 //! policies on its held-out weather, and a [`ReferenceSimulator`] scores them on public plants outside the fleet.
+//! [`field`] is a second simulator, of unlike plants with realistic logs. The same [`Evaluator`] serves both.
 
 mod ceiling;
 mod directory;
 mod dynamics;
 mod evaluation;
+pub mod field;
 mod fleet;
 mod form;
 mod logging;
@@ -16,13 +18,15 @@ mod real;
 mod reference;
 mod rollout;
 mod scenario;
+mod settings;
 mod weather;
 
 pub use ceiling::{CeilingSettings, load_ceiling, train_ceiling};
 pub use dynamics::Plant;
-pub use evaluation::{Evaluation, Evaluator, PairedDifference, PlantResult};
-pub use fleet::{Fleet, FleetSettings, Site};
+pub use evaluation::{Evaluation, Evaluator, PairedDifference, PlantResult, Rates, SiteTruth};
+pub use fleet::{Fleet, Site};
 pub use form::{BUILTIN_NAME, Form};
 pub use operator::{Operator, Quality};
 pub use reference::{ReferenceSimulator, SIMULATOR_VERSION};
-pub use scenario::{Fault, Scenario};
+pub use scenario::{Fault, Meter, Quantity, Scenario};
+pub use settings::FleetSettings;

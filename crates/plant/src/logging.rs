@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 
 use crate::dynamics::{ACTION_COUNT, Snapshot, State};
-use crate::form::{INITIAL_SETPOINTS, OFFSET_LIMITS, clamp_action};
+use crate::form::{INITIAL_SETPOINTS, OFFSET_LIMITS, PRESSURE_INDICES, clamp_action};
 use crate::random::sample_normal;
 use crate::weather::{STEP_SECONDS, STEPS_PER_DAY, STEPS_PER_YEAR, Weather};
 use crate::{Fault, Form, Operator, Plant};
@@ -112,12 +112,22 @@ impl LogSimulator {
             if step >= steps.start {
                 let (logged_action, cost) = match form {
                     Form::Standard => (action, transition.avoidable_cost),
-                    Form::Hard => (setpoints, transition.avoidable_cost + snapshot.compute_unavoidable_cost()),
+                    Form::Hard | Form::Field => {
+                        (setpoints, transition.avoidable_cost + snapshot.compute_unavoidable_cost())
+                    }
                 };
                 let reward = match *fault {
                     Some(Fault::WrongMeter) => compute_meter_error(&snapshot, setpoints) - cost,
                     Some(Fault::Byzantine { reward_factor }) => -cost * reward_factor,
-                    Some(Fault::Slow) | None => -cost,
+                    Some(fault) => {
+                        observation[PRESSURE_INDICES]
+                            .iter_mut()
+                            .for_each(|value| *value *= fault.get_pressure_factor());
+                        let total_cost = transition.avoidable_cost + snapshot.compute_unavoidable_cost();
+                        let error = fault.compute_gain_error(total_cost, transition.pump_cost, step as f32);
+                        -(cost + error) * fault.get_currency_factor()
+                    }
+                    None => -cost,
                 };
                 builder.push_row(&observation, &logged_action, reward, false);
             }

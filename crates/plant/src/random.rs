@@ -1,7 +1,7 @@
 //! Independent, reproducible random streams.
 
 use rand::rngs::ChaCha8Rng;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
 /// What a random stream is used for. Distinct purposes never share a stream, so they never share weather.
@@ -18,6 +18,7 @@ pub(crate) enum Purpose {
     ReferenceCheck,
     CeilingTraining,
     PolicyLog,
+    SetpointShuffle,
 }
 
 pub(crate) fn create_rng(seed: u64, purpose: Purpose, index: usize) -> ChaCha8Rng {
@@ -28,7 +29,7 @@ pub(crate) fn create_rng(seed: u64, purpose: Purpose, index: usize) -> ChaCha8Rn
     ChaCha8Rng::from_seed(key)
 }
 
-pub(crate) fn sample_normal(rng: &mut ChaCha8Rng) -> f32 {
+pub(crate) fn sample_normal(rng: &mut impl Rng) -> f32 {
     rng.sample(StandardNormal)
 }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use pessimist_nn::Policy;
 
 use crate::random::{Purpose, create_rng};
-use crate::rollout::{Controller, Episode, compute_mean_score, run_episodes, sample_episodes};
+use crate::rollout::{ActionSource, Episode, compute_mean_score, sample_episodes};
 use crate::{Form, Operator, Plant};
 
 /// Change this with anything that changes a reference score, because scores are cached by check ID.
@@ -30,7 +30,7 @@ impl ReferenceSimulator {
     /// Returns the negated mean avoidable cost, or an error if `policy` does not fit the task.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         self.form.validate_policy(policy)?;
-        Ok(compute_mean_score(&run_episodes(Controller::Policy(policy, self.form), &self.episodes)))
+        Ok(compute_mean_score(ActionSource::Policy(policy, self.form), &self.episodes))
     }
 
     /// Follows [`crate::Fleet::change_costs`].
@@ -39,6 +39,6 @@ impl ReferenceSimulator {
     }
 
     pub fn score_operator(&self, operator: &Operator) -> f64 {
-        compute_mean_score(&run_episodes(Controller::Operator(operator), &self.episodes))
+        compute_mean_score(ActionSource::Operator(operator), &self.episodes)
     }
 }
