@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView, Phase};
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
+use pessimist_ledger::{ClusterVersion, Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::runtime::convert_to_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
@@ -157,6 +157,7 @@ impl Coordinator {
         NodeHealth {
             name: self.config.name.clone(),
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            supported_version: ClusterVersion { ledger: pessimist_ledger::FORMAT_VERSION, learner: Some(1) },
             is_ready: detail.is_none(),
             detail,
             leader: leader.map(|member| member.peer.name.clone()),

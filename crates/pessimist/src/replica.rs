@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use pessimist_coordinator::{CoordinatorConfig, configure_allocator, run_coordinator};
-use tokio::signal::unix::{SignalKind, signal};
+use pessimist_protocol::runtime::listen_for_termination;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,16 +22,8 @@ pub fn run_command(Command::Coordinator { config, bootstrap }: Command) -> anyho
     let config = CoordinatorConfig::load_file(&config)?;
     configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let shutdown = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
-        run_coordinator(config, bootstrap, shutdown).await
-    });
+    let result = runtime
+        .block_on(async { run_coordinator(config, bootstrap, listen_for_termination()?.cancelled_owned()).await });
     // A merge or a reference command may still be running. The next leader repeats it.
     runtime.shutdown_background();
     result

@@ -1,9 +1,11 @@
-//! The clock and the blocking pool, as every process uses them.
+//! The clock, termination signals and the blocking pool, as every process uses them.
 
 use std::sync::RwLock;
 use std::time::Instant;
 
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
 
 /// The last Unix time that `set_cluster_time` received, and when.
 static CLUSTER_TIME: RwLock<Option<(u64, Instant)>> = RwLock::new(None);
@@ -41,4 +43,17 @@ pub async fn run_blocking<T: Send + 'static, E: From<JoinError> + Send + 'static
     operation: impl FnOnce() -> Result<T, E> + Send + 'static,
 ) -> Result<T, E> {
     tokio::task::spawn_blocking(operation).await?
+}
+
+/// Returns a token that SIGTERM or SIGINT cancels.
+pub fn listen_for_termination() -> std::io::Result<CancellationToken> {
+    let token = CancellationToken::new();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut receiver, token) = (signal(kind)?, token.clone());
+        tokio::spawn(async move {
+            receiver.recv().await;
+            token.cancel();
+        });
+    }
+    Ok(token)
 }

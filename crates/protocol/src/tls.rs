@@ -32,8 +32,9 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const ALERT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 /// Presents the current certificate of `credentials`, and accepts any node of the same cluster under any host name.

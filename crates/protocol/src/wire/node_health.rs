@@ -1,5 +1,6 @@
 //! What a node reports about itself and its peers.
 
+use pessimist_ledger::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -9,6 +10,8 @@ use utoipa::ToSchema;
 pub struct NodeHealth {
     pub name: String,
     pub software_version: String,
+    /// The newest formats that the node's build supports.
+    pub supported_version: ClusterVersion,
     /// True if the node has recovered and knows a leader.
     pub is_ready: bool,
     /// Why the node is not ready, including whom it waits for.
