@@ -13,7 +13,6 @@ from simulation import (
     Noise,
     Simulator,
     compute_returns,
-    create_rule_controller,
     get_bounds,
     run_episode,
 )
@@ -33,7 +32,7 @@ def optimise_rule(simulator_type: type[Simulator]) -> Array:
     mean, deviation = np.array(simulator_type.average_rule), np.array(simulator_type.rule_deviations)
     for iteration in range(40):
         rules = generator.normal(mean, deviation, (POPULATION_SIZE, len(mean)))
-        controller = create_rule_controller(simulator_type, np.repeat(rules.T, PLANT_COUNT, axis=1))
+        controller = simulator_type.create_rule_controller(np.repeat(rules.T, PLANT_COUNT, axis=1))
         elite = rules[np.argsort(-score_population(simulator_type, controller, iteration))[:24]]
         mean, deviation = elite.mean(axis=0), 0.7 * deviation + 0.3 * elite.std(axis=0)
     return mean
@@ -41,7 +40,7 @@ def optimise_rule(simulator_type: type[Simulator]) -> Array:
 
 def optimise_ceiling(simulator_type: type[Simulator], rule: Array) -> Controller:
     """Trains a neural correction to `rule` with antithetic evolution strategies and Adam."""
-    generator, rule_controller = np.random.default_rng(0), create_rule_controller(simulator_type, rule)
+    generator, rule_controller = np.random.default_rng(0), simulator_type.create_rule_controller(rule)
     noise = Noise(TUNING_SEED, 256)
     steps = run_episode(simulator_type(noise.draw_plants(), noise), rule_controller)
     observations = np.hstack([step.observation[:, step.is_running] for step in steps])
@@ -51,6 +50,7 @@ def optimise_ceiling(simulator_type: type[Simulator], rule: Array) -> Controller
     first_size = input_width * HIDDEN_WIDTH
 
     def create_controller(population: Array) -> Controller:
+        rule_controller = simulator_type.create_rule_controller(rule)
         first = population[:, :first_size].reshape(-1, input_width, HIDDEN_WIDTH).astype(np.float32)
         second = population[:, first_size:].reshape(len(population), -1, action_count).astype(np.float32)
 

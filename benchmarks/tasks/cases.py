@@ -35,6 +35,8 @@ CASES |= {
     name: replace(CASES[name.split("-")[0]], **changes)  # type: ignore[arg-type]
     for name, changes in {
         "district-large": {"site_count": 30, "row_count": 100_000},
+        "district-60": {"site_count": 60, "row_count": 40_000},
+        "district-60-held": {"site_count": 60, "row_count": 40_000, "hold_step_count": 12},
         "district-held": {"hold_step_count": 12},
         "district-white-noise": {"noise_correlation": 0.0},
         "district-no-noise": {"exploration": 0.0},
@@ -60,5 +62,6 @@ CASES |= {
         "tank-random": {"exploration": 0.3, "noise_correlation": 0.0},
         "greenhouse-small": {"site_count": 5, "row_count": 4000, "round_count": 10},
         "crane-small": {"site_count": 5, "row_count": 4000, "round_count": 10},
+        "masses-pid": {"site_count": 10, "row_count": 10_000, "exploration": 0.0},
     }.items()
 }

@@ -6,10 +6,10 @@ import json
 import numpy as np
 import onnxruntime
 from energy import Battery, Building, District, Greenhouse
-from machines import Crane, Mill, Reactor, Tank
+from machines import Crane, Masses, Mill, Reactor, Tank
 from simulation import HELD_OUT_SEED, REFERENCE_SEED, Array, Controller, Noise, Simulator, compute_returns
 
-SIMULATOR_TYPES: list[type[Simulator]] = [District, Building, Battery, Reactor, Mill, Tank, Greenhouse, Crane]
+SIMULATOR_TYPES: list[type[Simulator]] = [District, Building, Battery, Reactor, Mill, Tank, Greenhouse, Crane, Masses]
 SIMULATORS = {simulator_type.__name__.lower(): simulator_type for simulator_type in SIMULATOR_TYPES}
 
 

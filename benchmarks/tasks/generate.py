@@ -1,5 +1,6 @@
-"""Writes a case's task directory."""
+"""Writes a case's task directory: generate.py CASE DIRECTORY --seed SEED."""
 
+import argparse
 import json
 import sys
 from pathlib import Path
@@ -10,9 +11,9 @@ import pyarrow
 import pyarrow.csv
 import pyarrow.parquet
 from calibrate import CALIBRATION_PATH
-from cases import Case
+from cases import CASES, Case
 from check import SIMULATORS, compute_held_out_returns
-from simulation import LOG_SEED, Array, Noise, create_rule_controller, get_bounds, run_episode
+from simulation import LOG_SEED, Array, Noise, get_bounds, run_episode
 
 
 class Operator(NamedTuple):
@@ -39,7 +40,7 @@ def simulate_log(case: Case, operator: Operator, row_count: int, generator: np.r
     plant = Noise(int(generator.integers(LOG_SEED, 2**62)), 1, episode_count).draw_plants()
     simulator = simulator_type(plant, Noise(int(generator.integers(LOG_SEED, 2**62)), episode_count))
     low, high = get_bounds(simulator.action_limits)
-    rule_controller = create_rule_controller(simulator_type, operator.rule)
+    rule_controller = simulator_type.create_rule_controller(operator.rule)
     noise = action = generator.normal(size=(len(low), episode_count))
 
     def compute_action(observation: Array) -> Array:
@@ -100,8 +101,18 @@ def write_task_directory(case: Case, directory: Path, seed: int) -> Array:
     score_offset = case.reward_offset * simulator_type.episode_step_count
     task = format_task(case, [*command, f"--scale={case.reward_scale}", f"--offset={score_offset}"])
     (directory / "task.toml").write_text(task)
-    controllers = (create_rule_controller(simulator_type, operator.rule) for operator in operators)
+    controllers = (simulator_type.create_rule_controller(operator.rule) for operator in operators)
     best_returns = max((compute_held_out_returns(simulator_type, rule) for rule in controllers), key=np.sum)
-    held_out = {"command": [*command, "--held-out"], "best_logging_policy": best_returns.tolist()}
+    ceiling = json.loads(CALIBRATION_PATH.read_text())[case.simulator]["ceiling"]
+    held_out = {"command": [*command, "--held-out"], "best_logging_policy": best_returns.tolist(), "ceiling": ceiling}
     (directory / "held-out.json").write_text(json.dumps(held_out))
     return best_returns
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    write_task_directory(CASES[arguments.case], arguments.directory, arguments.seed)

@@ -1,7 +1,7 @@
 """Fast plants with short episodes."""
 
 import numpy as np
-from simulation import Array, Simulator
+from simulation import Array, Controller, Simulator
 
 
 class Reactor(Simulator):
@@ -173,3 +173,43 @@ class Crane(Simulator):
     def apply_rule(rule: Array, observation: Array) -> list[Array]:
         distance, speed, angle, angular_speed, _ = observation
         return [-rule[0] * distance - rule[1] * speed + rule[2] * angle + rule[3] * angular_speed]
+
+
+class Masses(Simulator):
+    """Two masses, coupled by springs, are moved to targets by PID controllers whose integrals are not logged."""
+
+    step_seconds, discount, episode_step_count = 0.2, 0.97, 100
+    observation_limits = {f"{name}_{index}": (-8, 8) for name in ["position", "speed", "target"] for index in range(2)}
+    action_limits = {"force_0": (-4, 4), "force_1": (-4, 4)}
+    average_rule = (3, 0.25, 2.5)
+    poor_rule = (1, 0.1, 0.8)
+    rule_deviations = (3, 0.2, 1.5)
+
+    def reset_state(self) -> None:
+        self.position, self.target = (np.stack([self.noise.draw_uniform(-1, 1) for _ in range(2)]) for _ in range(2))
+        self.speed = np.zeros_like(self.position)
+
+    def get_observation(self) -> list[Array]:
+        return [*self.position, *self.speed, *self.target]
+
+    def apply_action(self, action: Array) -> Array:
+        for _ in range(4):
+            springs = (1 + 0.1 * self.plant[:2]) * self.position + 0.8 * (self.position - self.position[::-1])
+            self.speed = self.speed + 0.05 * (action - springs - 0.2 * self.speed) / (1.5 + 0.15 * self.plant[2:4])
+            self.position = self.position + 0.05 * self.speed
+        return np.asarray(np.exp(-4 * np.linalg.norm(self.position - self.target, axis=0)))
+
+    @staticmethod
+    def apply_rule(rule: Array, observation: Array) -> list[Array]:
+        return list(rule[0] * (observation[4:] - observation[:2]) - rule[2] * observation[2:4])
+
+    @classmethod
+    def create_rule_controller(cls, rule: Array) -> Controller:
+        integral: Array = np.zeros(1)
+
+        def compute_action(observation: Array) -> Array:
+            nonlocal integral
+            integral = integral + rule[1] * (observation[4:] - observation[:2])
+            return np.stack(cls.apply_rule(rule, observation)) + integral
+
+        return compute_action

@@ -69,6 +69,11 @@ class Simulator(ABC):
     @abstractmethod
     def apply_rule(rule: Array, observation: Array) -> list[Array]: ...
 
+    @classmethod
+    def create_rule_controller(cls, rule: Array) -> Controller:
+        """Returns a controller for one episode."""
+        return lambda observation: np.stack(cls.apply_rule(rule, observation))
+
     def get_hour(self) -> Array:
         return self.zeros + self.step_index * self.step_seconds / 3600 % 24
 
@@ -108,7 +113,3 @@ def run_episode(simulator: Simulator, controller: Controller) -> Iterator[Step]:
 def compute_returns(simulator_type: type[Simulator], controller: Controller, noise: Noise) -> Array:
     steps = run_episode(simulator_type(noise.draw_plants(), noise), controller)
     return sum((step.reward for step in steps), np.zeros(1))
-
-
-def create_rule_controller(simulator_type: type[Simulator], rule: Array) -> Controller:
-    return lambda observation: np.stack(simulator_type.apply_rule(rule, observation))
