@@ -2,7 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Error, Matrix, Mlp, Tape, are_all_finite};
+
+/// The fraction of a step by which the last grid value may exceed `action_max` through rounding errors.
+const STEP_TOLERANCE: f32 = 1e-3;
 
 /// Maps observations to actions, both in raw units:
 ///
@@ -19,8 +24,35 @@ pub struct Policy {
     network: Mlp,
     observation_offset: Vec<f32>,
     observation_scale: Vec<f32>,
-    action_min: Vec<f32>,
-    action_max: Vec<f32>,
+    action_space: ActionSpace,
+}
+
+/// The limits of each action, and the step of its grid from `min`. A step of 0 means continuous.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ActionSpace {
+    pub min: Vec<f32>,
+    pub max: Vec<f32>,
+    pub steps: Vec<f32>,
+}
+
+impl ActionSpace {
+    /// Clamps one row of actions to the limits, and rounds it to the steps.
+    pub fn limit_actions(&self, actions: &mut [f32]) {
+        for (index, value) in actions.iter_mut().enumerate() {
+            let (min, max) = (self.min[index], self.max[index]);
+            *value = value.clamp(min, max);
+            if let Some((inverse_step, max_index)) = self.get_grid(index) {
+                let step_index = ((*value - min) * inverse_step + 0.5).floor().min(max_index);
+                *value = (min + step_index * self.steps[index]).min(max);
+            }
+        }
+    }
+
+    /// Returns the inverse step and the highest grid index of a stepped action.
+    pub(crate) fn get_grid(&self, index: usize) -> Option<(f32, f32)> {
+        let inverse_step = (self.steps[index] > 0.0).then(|| self.steps[index].recip())?;
+        Some((inverse_step, ((self.max[index] - self.min[index]) * inverse_step + STEP_TOLERANCE).floor()))
+    }
 }
 
 impl Policy {
@@ -50,7 +82,23 @@ impl Policy {
         if let Some((min, max)) = action_min.iter().zip(&action_max).find(|(min, max)| min > max) {
             return Err(Error::InvalidPolicy(format!("action_min {min} exceeds action_max {max}")));
         }
-        Ok(Self { metadata: BTreeMap::new(), network, observation_offset, observation_scale, action_min, action_max })
+        let action_space = ActionSpace { steps: vec![0.0; action_min.len()], min: action_min, max: action_max };
+        Ok(Self { metadata: BTreeMap::new(), network, observation_offset, observation_scale, action_space })
+    }
+
+    /// Rounds each action to the nearest `action_min + n * step` within its limits. A step of 0 means continuous.
+    pub fn with_action_steps(self, steps: Vec<f32>) -> Result<Self, Error> {
+        let action_count = self.get_action_count();
+        if steps.len() != action_count || steps.iter().any(|&step| step != 0.0 && !(step > 0.0 && step.is_normal())) {
+            let message =
+                format!("the action steps are {steps:?}, expected {action_count} finite values of at least 0");
+            return Err(Error::InvalidPolicy(message));
+        }
+        Ok(Self { action_space: ActionSpace { steps, ..self.action_space }, ..self })
+    }
+
+    pub fn get_action_space(&self) -> &ActionSpace {
+        &self.action_space
     }
 
     pub fn get_network(&self) -> &Mlp {
@@ -62,7 +110,7 @@ impl Policy {
     }
 
     pub fn get_action_count(&self) -> usize {
-        self.action_min.len()
+        self.action_space.min.len()
     }
 
     pub fn get_observation_offset(&self) -> &[f32] {
@@ -74,14 +122,14 @@ impl Policy {
     }
 
     pub fn get_action_min(&self) -> &[f32] {
-        &self.action_min
+        &self.action_space.min
     }
 
     pub fn get_action_max(&self) -> &[f32] {
-        &self.action_max
+        &self.action_space.max
     }
 
-    /// Returns one row of actions for each row of `observations`. A row with a NaN gives NaN actions.
+    /// Returns one row of actions for each row of `observations`. A non-finite value gives NaN actions.
     pub fn compute_actions(&self, observations: &Matrix) -> Matrix {
         self.compute_actions_with_tape(observations, &mut Tape::default())
     }
@@ -96,10 +144,14 @@ impl Policy {
             }
         }
         let mut actions = self.network.predict_output(&input, tape).clone();
-        for row in actions.iterate_rows_mut() {
-            for ((value, &min), &max) in row.iter_mut().zip(&self.action_min).zip(&self.action_max) {
+        for (row, observation) in actions.iterate_rows_mut().zip(observations.iterate_rows()) {
+            for ((value, &min), &max) in row.iter_mut().zip(&self.action_space.min).zip(&self.action_space.max) {
                 let (center, half_range) = compute_center_and_half_range(min, max);
-                *value = (*value * half_range + center).clamp(min, max);
+                *value = *value * half_range + center;
+            }
+            self.action_space.limit_actions(row);
+            if !observation.iter().fold(true, |are_finite, value| are_finite & value.is_finite()) {
+                row.fill(f32::NAN);
             }
         }
         actions

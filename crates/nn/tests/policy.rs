@@ -28,6 +28,16 @@ fn actions_are_scaled_and_clamped() {
 }
 
 #[test]
+fn stepped_actions_are_rounded_within_their_limits() {
+    let identity = Mlp::from_parameters(Architecture::new(1, &[], 2), vec![1.0, 1.0, 0.0, 0.0]).unwrap();
+    let policy = Policy::new(identity, vec![5.0], vec![0.25], vec![1.0; 2], vec![9.0; 2]).unwrap();
+    let policy = policy.with_action_steps(vec![3.0, 0.0]).unwrap();
+    let actions = policy.compute_actions(&Matrix::from_slice(3, 1, &[2.0, 3.0, 100.0]));
+    assert_eq!(actions.as_slice(), [1.0, 2.0, 4.0, 3.0, 7.0, 9.0]);
+    assert_eq!(Policy::from_onnx(&policy.to_onnx()).unwrap(), policy);
+}
+
+#[test]
 fn invalid_policies_are_refused() {
     let get_message = |weight, scale: &[f32], min| {
         let network = Mlp::from_parameters(Architecture::new(1, &[], 1), vec![weight, 0.0]).unwrap();
@@ -71,7 +81,7 @@ fn modified_onnx_files_are_refused() {
         (&b"Relu"[..], &b"Tanh"[..], "graph was modified"),
         (b"[4]", b"[9]", "26 parameters, expected 56"),
         (b"pessimist.architecture", b"pessimist.xxxxxxxxxxxx", "is missing"),
-        (b"pessimist\x28\x01", b"pessimist\x28\x02", "model_version is 2"),
+        (b"pessimist\x28\x02", b"pessimist\x28\x03", "model_version is 3"),
         (&45.0_f32.to_le_bytes(), &f32::NAN.to_le_bytes(), "action_max holds a non-finite value"),
     ] {
         let message = Policy::from_onnx(&replace_bytes(bytes.clone(), from, to)).unwrap_err().to_string();

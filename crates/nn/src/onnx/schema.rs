@@ -6,6 +6,8 @@ use prost::Message;
 
 /// `TensorProto.DataType.FLOAT`.
 pub const DATA_TYPE_FLOAT: i32 = 1;
+/// `AttributeProto.AttributeType.INT`.
+pub const ATTRIBUTE_TYPE_INT: i32 = 2;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Model {
@@ -61,6 +63,18 @@ pub struct Node {
     pub output: Vec<String>,
     #[prost(string, tag = "4")]
     pub op_type: String,
+    #[prost(message, repeated, tag = "5")]
+    pub attribute: Vec<Attribute>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Attribute {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(int64, tag = "3")]
+    pub i: i64,
+    #[prost(int32, tag = "20")]
+    pub attribute_type: i32,
 }
 
 #[derive(Clone, PartialEq, Message)]
