@@ -1,1 +1,31 @@
-//! Site policies, their estimated gain, and the fleet check.
+//! Site policies, their estimated gain, and the fleet check. Nothing here opens a socket or a file.
+//!
+//! A plant's *baseline* is a fit of its own controller, and an *offset* is an action minus the baseline's. A
+//! [`SiteModel`] measures how the reward and the sensors respond to logged offsets. Its [`Evaluator`] goes to the
+//! coordinator, where a [`FleetCheck`] scores candidates and pools a [`FleetPrior`]. With that prior the site bounds a
+//! released policy to its trust region, estimates the gain, and writes a [`SitePolicy`]. `docs/site-policies.md`
+//! explains the method.
+
+mod fleet;
+mod model;
+mod policy;
+mod region;
+mod statistics;
+
+pub use fleet::{Evaluator, FleetCheck, FleetPrior, SiteGains};
+pub use model::{SiteModel, Variation, measure_variation};
+pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Network(#[from] pessimist_nn::Error),
+}
+
+/// Compares the observation and action counts of `subject` with the task's.
+fn check_shape(subject: &str, actual: (usize, usize), expected: (usize, usize)) -> Result<(), Error> {
+    let describe_mismatch = || format!("{subject} has {actual:?} observations and actions, expected {expected:?}");
+    if actual == expected { Ok(()) } else { Err(Error::Invalid(describe_mismatch())) }
+}

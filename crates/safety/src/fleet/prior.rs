@@ -1,0 +1,207 @@
+//! What the plants with usable variation have shown, in a form that another plant can apply to its own conditions.
+
+use pessimist_nn::{Matrix, TensorMap};
+use pessimist_task::Task;
+
+use super::Evaluator;
+use super::record::{Record, implement_record};
+use crate::Error;
+use crate::model::invert_scale;
+use crate::statistics::{compute_dot_product, compute_quantile, copy_column, fit_least_squares};
+
+const FORMAT_VERSION: f32 = 1.0;
+const MAX_PEER_COUNT: usize = 24;
+const MIN_PEER_COUNT: usize = 4;
+/// An action's peers must be this fraction of the sites that have it, so that a few sites cannot define the prior.
+const MIN_PEER_FRACTION: f32 = 1.0 / 3.0;
+/// A sensor depends on the plant's size if the quartiles of its standard deviation differ by this factor.
+const SIZE_RATIO: f32 = 1.6;
+/// A peer's curves are not extrapolated beyond this many of its standard deviations.
+const MAX_DEVIATIONS: f32 = 3.0;
+
+/// Evidence from other plants. The default has none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FleetPrior {
+    pub(crate) sensors: Vec<FleetSensor>,
+    peers: Vec<Peer>,
+}
+
+/// Medians over the peers. For a size-dependent sensor, they are in units of a site's root mean square.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct FleetSensor {
+    is_size_dependent: bool,
+    pub has_range: bool,
+    pub range: [f32; 2],
+    pub responses: Vec<f32>,
+}
+
+/// An anonymous site.
+#[derive(Clone, Debug, PartialEq)]
+struct Peer {
+    means: Vec<f32>,
+    /// 0 for a sensor that the curves do not use.
+    scales: Vec<f32>,
+    actions: Vec<PeerAction>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct PeerAction {
+    is_usable: bool,
+    support: [f32; 2],
+    /// Coefficients of [`expand_state`].
+    baseline: Vec<f32>,
+    /// Coefficients of its constant and linear terms.
+    gradient: Vec<f32>,
+}
+
+/// One peer's action in each of a site's clusters.
+pub(crate) struct PeerPrediction {
+    pub support: [f32; 2],
+    pub baselines: Vec<f32>,
+    pub gradients: Vec<f32>,
+}
+
+implement_record!(FleetPrior: sensors, peers);
+implement_record!(FleetSensor: is_size_dependent, has_range, range, responses);
+implement_record!(Peer: means, scales, actions);
+implement_record!(PeerAction: is_usable, support, baseline, gradient);
+
+impl FleetPrior {
+    pub const TENSOR_NAME: &str = "fleet_prior";
+
+    /// The evaluators must belong to one task.
+    pub fn from_evaluators(evaluators: &[Evaluator]) -> Self {
+        let is_peer = |site: &&Evaluator| site.is_usable && site.actions.iter().any(|action| action.is_usable);
+        let sites: Vec<&Evaluator> = evaluators.iter().filter(is_peer).collect();
+        if sites.len() < MIN_PEER_COUNT {
+            return Self::default();
+        }
+        let sensors = (0..sites[0].sensors.len()).map(|sensor| pool_sensor(&sites, sensor)).collect();
+        let mut prior = Self { sensors, peers: Vec::new() };
+        let count = sites.len().min(MAX_PEER_COUNT);
+        prior.peers = (0..count).map(|index| prior.fit_peer(sites[index * sites.len() / count])).collect();
+        for action in 0..sites[0].actions.len() {
+            let has_action = |site: &&Evaluator| site.actions[action].limits[0] < site.actions[action].limits[1];
+            let peer_count = sites.iter().filter(|site| site.actions[action].is_usable).count();
+            if (peer_count as f32) < MIN_PEER_FRACTION * evaluators.iter().filter(has_action).count() as f32 {
+                prior.peers.iter_mut().for_each(|peer| peer.actions[action].is_usable = false);
+            }
+        }
+        prior.limit_values();
+        prior
+    }
+
+    pub fn insert_tensor(&self, tensors: &mut TensorMap) {
+        tensors.insert_vector(Self::TENSOR_NAME, self.encode_values(FORMAT_VERSION));
+    }
+
+    /// Returns the default if `tensors` has no prior.
+    pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
+        let Some(tensor) = tensors.get_tensors().get(Self::TENSOR_NAME) else { return Ok(Self::default()) };
+        let (sensor_count, action_count) = (task.observations.len() + task.constraints.len(), task.actions.len());
+        let [baseline, gradient] = [2, 1].map(|degree| vec![0.0; 1 + degree * sensor_count]);
+        let actions = vec![PeerAction { baseline, gradient, ..Default::default() }; action_count];
+        let peer = Peer { means: vec![0.0; sensor_count], scales: vec![0.0; sensor_count], actions };
+        let sensor = FleetSensor { responses: vec![0.0; action_count], ..Default::default() };
+        let mut prior = Self { sensors: vec![sensor; sensor_count], peers: Vec::new() };
+        match tensor.get_values().len().checked_sub(prior.encode_values(FORMAT_VERSION).len()) {
+            Some(count) => prior.peers.resize(count / (peer.encode_values(FORMAT_VERSION).len() - 1), peer),
+            None => prior = Self::default(),
+        }
+        prior.decode_values(Self::TENSOR_NAME, tensor, FORMAT_VERSION)
+    }
+
+    /// Returns the factor from a sensor's pooled values to the raw units of `site`.
+    pub(crate) fn get_unit(&self, site: &Evaluator, sensor: usize) -> f32 {
+        select_unit(site, sensor, self.sensors[sensor].is_size_dependent)
+    }
+
+    /// Evaluates the peers' curves for `action` in the clusters of `site`. Returns nothing for too few peers.
+    pub(crate) fn predict_peers(&self, site: &Evaluator, action: usize) -> Vec<PeerPrediction> {
+        let predict_peer = |peer: &Peer| {
+            let (terms, curves) = (self.expand_clusters(site, peer), &peer.actions[action]);
+            let evaluate_curve = |curve| terms.iterate_rows().map(|row| compute_dot_product(row, curve)).collect();
+            let (baselines, gradients) = (evaluate_curve(&curves.baseline), evaluate_curve(&curves.gradient));
+            PeerPrediction { support: curves.support, baselines, gradients }
+        };
+        let peers: Vec<_> = self.peers.iter().filter(|peer| peer.actions[action].is_usable).map(predict_peer).collect();
+        if peers.len() < MIN_PEER_COUNT { Vec::new() } else { peers }
+    }
+
+    fn fit_peer(&self, site: &Evaluator) -> Peer {
+        let convert_moments = |(index, sensor): (usize, &super::SensorSummary)| {
+            let factor = invert_scale(self.get_unit(site, index)) * f32::from(sensor.is_context);
+            (sensor.mean * factor, sensor.scale * factor)
+        };
+        let (means, scales) = site.sensors.iter().enumerate().map(convert_moments).unzip();
+        let mut peer = Peer { means, scales, actions: Vec::new() };
+        let terms = self.expand_clusters(site, &peer);
+        let fit_curve = |term_count: usize, get_value: &dyn Fn(usize) -> f32| {
+            let (mean, cluster_count) = (site.average_clusters(get_value), site.clusters.len());
+            let get_weight = |row: usize| f32::from(site.clusters[row].weight > 0.0);
+            let features = Matrix::from_fn(cluster_count, term_count, |row, term| get_weight(row) * terms[(row, term)]);
+            let targets = Matrix::from_fn(cluster_count, 1, |row, _| get_weight(row) * (get_value(row) - mean));
+            let mut coefficients = copy_column(&fit_least_squares(&features, &targets, 0.02), 0);
+            coefficients[0] += mean;
+            coefficients
+        };
+        for (action, summary) in site.actions.iter().enumerate() {
+            let get_local = |cluster: usize| &site.clusters[cluster].actions[action];
+            peer.actions.push(PeerAction {
+                is_usable: summary.is_usable,
+                support: [0, 1].map(|side| site.average_clusters(|cluster| get_local(cluster).support[side])),
+                baseline: fit_curve(terms.get_column_count(), &|cluster| get_local(cluster).baseline),
+                gradient: fit_curve(1 + site.sensors.len(), &|cluster| get_local(cluster).gradient),
+            });
+        }
+        peer
+    }
+
+    /// Returns [`expand_state`] of each cluster of `site`, in the standardization of `peer`.
+    fn expand_clusters(&self, site: &Evaluator, peer: &Peer) -> Matrix {
+        let count = site.sensors.len();
+        let inverse_units: Vec<f32> = (0..count).map(|sensor| invert_scale(self.get_unit(site, sensor))).collect();
+        let terms = site.clusters.iter().flat_map(|cluster| {
+            let standardize_sensor = |sensor: usize| {
+                let deviation = cluster.sensors[sensor].mean * inverse_units[sensor] - peer.means[sensor];
+                let factor = invert_scale(peer.scales[sensor]) * f32::from(site.sensors[sensor].is_context);
+                (deviation * factor).clamp(-MAX_DEVIATIONS, MAX_DEVIATIONS)
+            };
+            expand_state(&(0..count).map(standardize_sensor).collect::<Vec<_>>())
+        });
+        Matrix::from_vec(site.clusters.len(), 1 + 2 * count, terms.collect())
+    }
+}
+
+/// Returns 1, the values and their squares.
+fn expand_state(state: &[f32]) -> Vec<f32> {
+    [1.0].into_iter().chain(state.iter().copied()).chain(state.iter().map(|value| value * value)).collect()
+}
+
+fn select_unit(site: &Evaluator, sensor: usize, is_size_dependent: bool) -> f32 {
+    if is_size_dependent { site.sensors[sensor].mean.hypot(site.sensors[sensor].scale) } else { 1.0 }
+}
+
+fn pool_sensor(sites: &[&Evaluator], sensor: usize) -> FleetSensor {
+    let action_count = sites[0].actions.len();
+    let sites: Vec<&Evaluator> = sites.iter().copied().filter(|site| site.sensors[sensor].scale > 0.0).collect();
+    let [small, large] =
+        [0.25, 0.75].map(|level| compute_quantile(sites.iter().map(|site| site.sensors[sensor].scale), level));
+    let is_size_dependent = large > SIZE_RATIO * small;
+    let convert_value = |site, value: f32| value * invert_scale(select_unit(site, sensor, is_size_dependent));
+    let pool_bound = |side: usize| {
+        compute_quantile(sites.iter().map(|site| convert_value(site, site.sensors[sensor].range[side])), 0.5)
+    };
+    let pool_response = |action: usize| {
+        let responses = sites.iter().filter(|site| site.actions[action].is_usable).map(|site| {
+            convert_value(site, site.average_clusters(|index| site.clusters[index].sensors[sensor].responses[action]))
+        });
+        compute_quantile(responses, 0.5)
+    };
+    FleetSensor {
+        is_size_dependent,
+        has_range: sites.len() >= MIN_PEER_COUNT && !is_size_dependent,
+        range: [0, 1].map(pool_bound),
+        responses: (0..action_count).map(pool_response).collect(),
+    }
+}

@@ -1,0 +1,79 @@
+//! The gain of a site policy over the baseline, with its uncertainty.
+
+use super::SiteModel;
+use super::effects::REWARD;
+use super::sample::invert_scale;
+use crate::region::TrustRegion;
+use crate::statistics::{compute_dot_product, compute_jackknife_error, compute_robust_moments, copy_column};
+use crate::{GainEstimate, SitePolicy};
+
+/// The 95% quantile of Student's t for the jackknife's 15 degrees of freedom.
+const INTERVAL_QUANTILE: f32 = 1.75;
+/// The standard deviation of the model's bias, as a fraction of the gain.
+const MODEL_ERROR: f32 = 0.15;
+/// Returns diminish, so this fraction of the linear gain beyond the logged offsets is not expected.
+pub const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
+/// The standard deviation of that fraction.
+const EXTRAPOLATION_ERROR: f32 = 0.2;
+
+/// A gain as a fraction of today's cost.
+#[derive(Clone, Copy, Debug)]
+pub struct Gain {
+    mean: f32,
+    /// Independent between actions.
+    sampling_error: f32,
+    /// Common to the actions.
+    systematic_error: f32,
+}
+
+impl Gain {
+    pub fn sum_actions(gains: &[Self]) -> Self {
+        Self {
+            mean: gains.iter().map(|gain| gain.mean).sum(),
+            sampling_error: gains.iter().fold(0.0, |sum, gain| gain.sampling_error.hypot(sum)),
+            systematic_error: gains.iter().map(|gain| gain.systematic_error).sum(),
+        }
+    }
+
+    pub fn is_probable(&self) -> bool {
+        self.mean > self.sampling_error.hypot(self.systematic_error)
+    }
+
+    pub fn to_estimate(self, reward_scale: f32) -> GainEstimate {
+        let margin = INTERVAL_QUANTILE * self.sampling_error.hypot(self.systematic_error);
+        let [mean, lower, upper] = [0.0, -margin, margin].map(|shift| f64::from((self.mean + shift) * reward_scale));
+        GainEstimate { mean, lower, upper }
+    }
+}
+
+/// Returns the gain from each action: a precision-weighted mean of what the site's effects and its peers' predict.
+pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegion) -> Vec<Gain> {
+    let effects = &model.effects;
+    let trajectory = model.replay.run_policy(policy, effects, region);
+    let estimate_gain = |action: usize| {
+        let count = effects.filters[action].count_features();
+        let predict_gain = |coefficients: &pessimist_nn::Matrix| {
+            let features = action * count..(action + 1) * count;
+            let terms = features.map(|feature| trajectory.features[feature] * coefficients[(feature, REWARD)]);
+            terms.sum::<f32>() * invert_scale(model.reward_scale)
+        };
+        let own_error = compute_jackknife_error(&effects.replicates.iter().map(predict_gain).collect::<Vec<_>>());
+        let offsets = copy_column(&trajectory.offsets, action);
+        let peer_gains: Vec<f32> =
+            region.peers[action].iter().map(|peer| compute_dot_product(&peer.gradients, &offsets)).collect();
+        let (fleet_gain, fleet_error) = compute_robust_moments(&peer_gains);
+        let extrapolated_gain = compute_dot_product(
+            &copy_column(&region.gradients, action),
+            &copy_column(&trajectory.extrapolations, action),
+        );
+        let own_weight = region.own_weights[action];
+        let mean = own_weight * predict_gain(&effects.coefficients) + (1.0 - own_weight) * fleet_gain
+            - EXTRAPOLATION_DISCOUNT * extrapolated_gain.abs();
+        Gain {
+            mean,
+            sampling_error: (own_weight * own_error).hypot((1.0 - own_weight) * fleet_error),
+            systematic_error: (MODEL_ERROR * mean).hypot(EXTRAPOLATION_ERROR * extrapolated_gain),
+        }
+    };
+    (0..effects.filters.len()).map(estimate_gain).collect()
+}

@@ -1,0 +1,172 @@
+//! What a site learns from its own log, independently of the critics.
+
+mod baseline;
+mod clusters;
+mod effects;
+mod estimate;
+mod familiarity;
+mod features;
+mod network;
+mod replay;
+mod sample;
+mod summary;
+mod variation;
+
+use pessimist_learn::SiteProfile;
+use pessimist_nn::{ActionSpace, Policy};
+use pessimist_task::{Log, Segment, Task};
+
+use self::baseline::Baseline;
+pub(crate) use self::clusters::{CLUSTER_COUNT, compute_memberships};
+use self::effects::Effects;
+use self::estimate::{Gain, estimate_gains};
+use self::features::Basis;
+use self::replay::Replay;
+use self::sample::Sample;
+pub(crate) use self::sample::{invert_scale, standardize_rows};
+pub use self::variation::{Variation, measure_variation};
+use crate::policy::{Parameters, StateTests};
+use crate::region::TrustRegion;
+use crate::statistics::compute_standard_deviation;
+use crate::{Error, Evaluator, FleetPrior, SitePolicy, Verdict, check_shape};
+
+const MIN_HORIZON_COUNT: f32 = 20.0;
+/// The t-statistic that an action's effect on some outcome needs. It allows for the number of outcomes and lags.
+const MIN_SIGNIFICANCE: f32 = 6.5;
+/// If offsets without any effect are this fraction of an action's standard deviation, the log does not show what the
+/// plant's controller does.
+const MAX_UNEXPLAINED_FRACTION: f32 = 0.5;
+/// The lower bound of the gain that adoption needs, as a fraction of today's cost.
+const MIN_GAIN: f32 = 1e-4;
+
+/// The baseline, the effects of the actions and the familiar states of one plant.
+pub struct SiteModel {
+    baselines: Vec<Policy>,
+    effects: Effects,
+    replay: Replay,
+    state_tests: StateTests,
+    action_space: ActionSpace,
+    is_disturbance: Vec<bool>,
+    reward_scale: f32,
+    evaluator: Evaluator,
+    /// Why no policy can be adopted on this log.
+    log_defect: Option<String>,
+}
+
+impl SiteModel {
+    /// Fits the model on one thread. It keeps only a bounded part of `log`.
+    pub fn from_log(task: &Task, log: &Log) -> Result<Self, Error> {
+        Self::from_trial_log(task, log, &|_, _| true)
+    }
+
+    /// [`Self::from_log`] for a log in which a policy acted part of the time. `is_own_controller(series,
+    /// unix_microseconds)` tells the rows in which the plant's own controller certainly acted.
+    pub fn from_trial_log(
+        task: &Task,
+        log: &Log,
+        is_own_controller: &dyn Fn(&str, i64) -> bool,
+    ) -> Result<Self, Error> {
+        let sample = Sample::from_log(task, log)?;
+        let mark_rows = |segment: &Segment| {
+            let (series, start) = (&log.series_names[segment.series_index], segment.start_microseconds);
+            let times =
+                (0..segment.get_rows().len()).map(move |step| start + (step as f64 * task.step_seconds * 1e6) as i64);
+            times.map(move |time| is_own_controller(series, time))
+        };
+        let is_own_row: Vec<bool> = sample.log.segments.iter().flat_map(mark_rows).collect();
+        let baseline = Baseline::from_sample(&sample, &is_own_row)?;
+        let mut variations = variation::summarize_offsets(&sample, &baseline.offsets);
+        let is_usable: Vec<bool> = variations.iter().map(|variation| variation.is_usable).collect();
+        let basis = Basis::new(&sample, clusters::fit_clusters(&sample));
+        let mut effects = Effects::from_sample(&sample, basis, &baseline.offsets, &is_usable);
+
+        let own_row_count = is_own_row.iter().filter(|&&is_own| is_own).count();
+        let min_row_count = (MIN_HORIZON_COUNT * sample.horizon).round() as usize;
+        let mut log_defect = (own_row_count < min_row_count).then(|| {
+            format!("the log has {own_row_count} rows of the plant's own controller, and {min_row_count} are needed")
+        });
+        for (action, variation) in variations.iter_mut().enumerate() {
+            if variation.is_usable && effects.measure_significance(action) < MIN_SIGNIFICANCE {
+                let action_scale = compute_standard_deviation(&sample.copy_action(action));
+                if MAX_UNEXPLAINED_FRACTION * action_scale * effects.filters[action].inverse_scale < 1.0 {
+                    let name = &variation.action;
+                    log_defect.get_or_insert(format!("neither the reward nor a sensor responds to the logged {name}"));
+                }
+                (variation.is_usable, effects.filters[action].inverse_scale) = (false, 0.0);
+            }
+        }
+        let mut evaluator = summary::summarize_site(&sample, &baseline, &effects, &variations);
+        evaluator.profile = SiteProfile::from_log(log).to_values();
+        evaluator.is_usable = log_defect.is_none();
+        Ok(Self {
+            replay: Replay::new(&sample, &baseline.offsets, &effects),
+            baselines: baseline.policies,
+            effects,
+            state_tests: familiarity::fit_state_tests(&sample),
+            action_space: sample.get_action_space(),
+            is_disturbance: (0..log.observation_count).map(|index| !sample.controlled.contains(&index)).collect(),
+            reward_scale: sample.compute_reward_scale(),
+            evaluator,
+            log_defect,
+        })
+    }
+
+    pub fn get_evaluator(&self) -> &Evaluator {
+        &self.evaluator
+    }
+
+    /// Bounds `policy`, which is in this site's raw units, estimates the gain, and decides whether the plant adopts it.
+    pub fn derive_site_policy(&self, policy: &Policy, prior: &FleetPrior) -> Result<SitePolicy, Error> {
+        let shape = (self.is_disturbance.len(), self.baselines.len());
+        check_shape("the policy", (policy.get_observation_count(), policy.get_action_count()), shape)?;
+        let mut region = TrustRegion::new(&self.evaluator, prior);
+        let mut site_policy = self.bound_policy(policy, &region);
+        if let Some(reason) = &self.log_defect {
+            site_policy.verdict.reason = reason.clone();
+            return Ok(site_policy);
+        }
+        if region.contradicts_fleet {
+            site_policy.verdict.reason = "the reward responds to a setpoint in the opposite way to the other plants'; \
+                                          check the meters"
+                .into();
+            return Ok(site_policy);
+        }
+        let mut gains = estimate_gains(self, &site_policy, &region);
+        // An action that probably loses stays at the baseline, so that it does not veto the others.
+        let rejected: Vec<usize> = (0..gains.len()).filter(|&action| !gains[action].is_probable()).collect();
+        if !rejected.is_empty() && rejected.len() < gains.len() {
+            rejected.iter().for_each(|&action| region.freeze_action(action));
+            site_policy = self.bound_policy(policy, &region);
+            gains = estimate_gains(self, &site_policy, &region);
+        }
+        let estimate = Gain::sum_actions(&gains).to_estimate(self.reward_scale);
+        let is_adopted = estimate.lower > f64::from(MIN_GAIN * self.reward_scale);
+        let reason = match (is_adopted, region.has_evidence) {
+            (true, _) => "the lower bound of the estimated gain is positive",
+            (false, true) => "the estimated gain is not significantly above 0",
+            (false, false) => "neither this log nor similar plants' have usable variation in the setpoints",
+        };
+        let estimated_gain = (region.has_evidence && estimate.lower.is_finite()).then_some(estimate);
+        site_policy.verdict = Verdict { is_adopted, reason: reason.into(), estimated_gain, ..site_policy.verdict };
+        Ok(site_policy)
+    }
+
+    fn bound_policy(&self, policy: &Policy, region: &TrustRegion) -> SitePolicy {
+        let mut shared = policy.clone();
+        let parameters = Parameters {
+            state_tests: familiarity::widen_state_tests(&self.state_tests, &region.list_sensor_shifts()),
+            clusters: self.effects.basis.clusters.clone(),
+            offset_bounds: region.bounds.each_ref().map(|bounds| bounds.as_slice().to_vec()),
+            gradients: region.gradients.as_slice().iter().map(|gradient| gradient * self.reward_scale).collect(),
+            action_space: self.action_space.clone(),
+            is_disturbance: self.is_disturbance.clone(),
+        };
+        SitePolicy {
+            metadata: std::mem::take(&mut shared.metadata),
+            verdict: Verdict { reward_scale: self.reward_scale.into(), ..Verdict::default() },
+            shared,
+            baselines: self.baselines.clone(),
+            parameters,
+        }
+    }
+}

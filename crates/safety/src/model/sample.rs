@@ -1,0 +1,155 @@
+//! The bounded, standardized part of a log that the site model is fitted to.
+
+use std::ops::Range;
+
+use pessimist_learn::infer_roles;
+use pessimist_nn::{ActionSpace, Matrix, are_all_finite};
+use pessimist_task::{Log, Role, Segment, Task};
+
+use crate::statistics::{compute_mean, compute_standard_deviation, copy_column, select_columns};
+use crate::{Error, check_shape};
+
+const MAX_ROW_COUNT: usize = 220_000;
+const WINDOW_ROW_COUNT: usize = 4096;
+/// The newest rows are always kept, since trials are there.
+const RECENT_ROW_COUNT: usize = MAX_ROW_COUNT / 3;
+
+pub struct Sample {
+    pub task: Task,
+    /// Its segments are sorted by start time.
+    pub log: Log,
+    pub means: Vec<f32>,
+    /// Standard deviations. That of a constant observation is 0.
+    pub scales: Vec<f32>,
+    /// Standardized observations.
+    pub states: Matrix,
+    /// Indices of the varying observations that no action influences.
+    pub disturbances: Vec<usize>,
+    /// Indices of the other varying observations.
+    pub controlled: Vec<usize>,
+    /// The number of steps within which an action has most of its effect.
+    pub horizon: f32,
+}
+
+impl Sample {
+    pub fn from_log(task: &Task, log: &Log) -> Result<Self, Error> {
+        let shape = (task.observations.len(), task.actions.len());
+        check_shape("the log", (log.observation_count, log.action_count), shape)?;
+        let log = log.copy_segments(&select_windows(log, task.step_seconds));
+        if log.segments.is_empty() || ![&log.observations, &log.actions, &log.rewards].iter().all(|v| are_all_finite(v))
+        {
+            return Err(Error::Invalid("the log has no transition, or a non-finite value".into()));
+        }
+        let mut states = Matrix::from_slice(log.count_rows(), shape.0, &log.observations);
+        let measure_column = |index| {
+            let values = copy_column(&states, index);
+            let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
+            (mean, if scale > 1e-6 * mean.abs() + 1e-20 { scale } else { 0.0 })
+        };
+        let (means, scales): (Vec<f32>, Vec<f32>) = (0..shape.0).map(measure_column).unzip();
+        standardize_rows(&mut states, &means, &scales);
+        let declared_roles: Option<Vec<Role>> = task.observations.iter().map(|variable| variable.role).collect();
+        let roles = declared_roles.unwrap_or_else(|| infer_roles(task, &log));
+        let varying = (0..shape.0).filter(|&index| scales[index] > 0.0);
+        let (disturbances, controlled) = varying.partition(|&index| roles[index] == Role::Disturbance);
+        let horizon = (1.0 / (1.0 - task.discount)).clamp(12.0, 200.0) as f32;
+        Ok(Self { task: task.clone(), log, means, scales, states, disturbances, controlled, horizon })
+    }
+
+    /// Returns the observations that the trust region and the effects depend on.
+    pub fn get_context_indices(&self) -> &[usize] {
+        if self.disturbances.is_empty() { &self.controlled } else { &self.disturbances }
+    }
+
+    pub fn copy_contexts(&self) -> Matrix {
+        select_columns(&self.states, self.get_context_indices())
+    }
+
+    pub fn copy_action(&self, action: usize) -> Vec<f32> {
+        self.log.actions.iter().skip(action).step_by(self.log.action_count).copied().collect()
+    }
+
+    /// Returns today's cost per step, of which gains are given as fractions.
+    pub fn compute_reward_scale(&self) -> f32 {
+        compute_mean(self.log.rewards.iter().map(|reward| reward.abs()))
+    }
+
+    pub fn get_action_space(&self) -> ActionSpace {
+        let limits = &self.log.action_limits;
+        let ranges = limits.iter().map(|limits| limits.shrink_to_steps((limits.range.min, limits.range.max)));
+        let (min, max) = ranges.map(|(min, max)| (min.min(max) as f32, max as f32)).unzip();
+        ActionSpace { min, max, steps: limits.iter().map(|limits| limits.step.unwrap_or(0.0) as f32).collect() }
+    }
+
+    /// Returns the rows that have a successor.
+    pub fn list_linked_rows(&self) -> Vec<usize> {
+        self.log.segments.iter().flat_map(|segment| segment.start_row..segment.end_row - 1).collect()
+    }
+
+    /// Returns at most `count` rows. A multiplicative sequence, because a fixed stride can alias with the daily cycle.
+    pub fn spread_rows(&self, count: usize) -> Vec<usize> {
+        let row_count = self.log.count_rows();
+        let select_row = |index| ((index as f64 * 0.618_033_988_749_895).fract() * row_count as f64) as usize;
+        (0..count.min(row_count)).map(select_row).collect()
+    }
+
+    /// Returns runs of consecutive transitions, each about a twelfth of the horizon long, in order.
+    pub fn list_blocks(&self) -> Vec<Range<usize>> {
+        let length = (self.horizon / 12.0).round() as usize;
+        let split_rows = |rows: Range<usize>| {
+            (0..rows.len() / length).map(move |index| rows.start + index * length..rows.start + (index + 1) * length)
+        };
+        self.log.segments.iter().flat_map(|segment| split_rows(segment.get_transition_rows())).collect()
+    }
+
+    /// Returns the exponential moving average of each column, which restarts with each segment.
+    pub fn smooth_rows(&self, values: &Matrix, time_constant: f32) -> Matrix {
+        let mut averages = values.clone();
+        for row in self.list_linked_rows() {
+            for column in 0..values.get_column_count() {
+                let previous = averages[(row, column)];
+                averages[(row + 1, column)] = previous + (values[(row + 1, column)] - previous) / (1.0 + time_constant);
+            }
+        }
+        averages
+    }
+}
+
+/// Returns 0 for a `scale` of 0, which hides a constant observation.
+pub fn invert_scale(scale: f32) -> f32 {
+    if scale > 0.0 { scale.recip() } else { 0.0 }
+}
+
+pub fn standardize_rows(observations: &mut Matrix, means: &[f32], scales: &[f32]) {
+    for row in observations.iterate_rows_mut() {
+        for ((value, mean), &scale) in row.iter_mut().zip(means).zip(scales) {
+            *value = (*value - mean) * invert_scale(scale);
+        }
+    }
+}
+
+/// Keeps the newest windows, and evenly spaced older ones.
+fn select_windows(log: &Log, step_seconds: f64) -> Vec<Segment> {
+    let length = if log.count_rows() > MAX_ROW_COUNT { WINDOW_ROW_COUNT } else { MAX_ROW_COUNT };
+    let mut windows = Vec::new();
+    for segment in &log.segments {
+        for start_row in segment.get_transition_rows().step_by(length) {
+            let elapsed_microseconds = ((start_row - segment.start_row) as f64 * step_seconds * 1e6) as i64;
+            let start_microseconds = segment.start_microseconds + elapsed_microseconds;
+            let is_terminal = segment.is_terminal && start_row + length >= segment.end_row;
+            let end_row = segment.end_row.min(start_row + length + 1);
+            windows.push(Segment { start_microseconds, start_row, end_row, is_terminal, ..*segment });
+        }
+    }
+    windows.sort_by_key(|window| window.start_microseconds);
+    let old_row_count = log.count_rows().saturating_sub(RECENT_ROW_COUNT);
+    let fraction = (MAX_ROW_COUNT - RECENT_ROW_COUNT) as f64 / old_row_count.max(1) as f64;
+    let (mut seen_count, mut kept_count) = (0, 0);
+    windows.retain(|window| {
+        let is_kept = seen_count >= old_row_count || kept_count as f64 <= fraction * seen_count as f64;
+        seen_count += window.get_rows().len();
+        kept_count += if is_kept { window.get_rows().len() } else { 0 };
+        is_kept
+    });
+    windows
+}

@@ -1,0 +1,116 @@
+//! Reduces a site's fitted models to the per-cluster tables of its [`Evaluator`].
+
+use pessimist_nn::Matrix;
+
+use super::baseline::Baseline;
+use super::clusters::compute_memberships;
+use super::effects::{Effects, REWARD, collect_outcomes};
+use super::features::LAG_COUNT;
+use super::sample::{Sample, invert_scale};
+use super::variation::Variation;
+use crate::fleet::{ActionSummary, Evaluator, SensorSummary};
+use crate::region::SIGNS;
+use crate::statistics::{
+    compute_dot_product, compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows,
+};
+
+/// A cluster with fewer rows is left empty, so that no uploaded mean is close to a logged row.
+const MIN_CLUSTER_ROW_COUNT: usize = 16;
+/// A row belongs to every cluster with at least this membership, since each of them shapes its trust region.
+const MIN_MEMBERSHIP: f32 = 0.3;
+const MAX_ROW_COUNT: usize = 60_000;
+/// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
+const SUPPORT_HORIZON_COUNT: f32 = 0.5;
+const RANGE_TAIL: f32 = 0.005;
+const CLUSTER_TAIL: f32 = 0.03;
+
+pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, variations: &[Variation]) -> Evaluator {
+    let Sample { task, log, .. } = sample;
+    let mut evaluator = Evaluator::create_empty(task);
+    let rows = sample.spread_rows(MAX_ROW_COUNT);
+    let outcomes = select_rows(&collect_outcomes(sample), &rows);
+    evaluator.sensors = (0..evaluator.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
+    let space = sample.get_action_space();
+    for (index, (summary, variable)) in evaluator.actions.iter_mut().zip(&task.actions).enumerate() {
+        *summary = ActionSummary {
+            limits: [space.min[index], space.max[index]],
+            task_range: variable.max - variable.min,
+            is_usable: variations[index].is_usable,
+        };
+    }
+
+    let states = select_rows(&sample.states, &rows);
+    let memberships = compute_memberships(&effects.basis.clusters, &states);
+    let functions = effects.basis.evaluate_functions(&states);
+    let offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 64.0), &rows);
+    let held_offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 2.0), &rows);
+    let largest: Vec<f32> = memberships.iterate_rows().map(|row| row.iter().copied().fold(0.0, f32::max)).collect();
+    let support_row_count = SUPPORT_HORIZON_COUNT * sample.horizon * rows.len() as f32 / log.count_rows() as f32;
+    let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
+    for (index, cluster) in evaluator.clusters.iter_mut().enumerate() {
+        let is_member = |&row: &usize| memberships[(row, index)] >= MIN_MEMBERSHIP * largest[row];
+        let members: Vec<usize> = (0..rows.len()).filter(is_member).collect();
+        if members.len() < MIN_CLUSTER_ROW_COUNT {
+            continue;
+        }
+        let average_members =
+            |get_value: &dyn Fn(usize) -> f32| compute_mean(members.iter().map(|&row| get_value(row)));
+        cluster.weight = compute_mean(copy_column(&memberships, index));
+        let mean_functions: Vec<f32> =
+            (0..functions.get_column_count()).map(|column| average_members(&|row| functions[(row, column)])).collect();
+        for (action, local) in cluster.actions.iter_mut().enumerate() {
+            let values: Vec<f32> = members.iter().map(|&row| offsets[(row, action)]).collect();
+            let level = 1.0 - (support_row_count / members.len() as f32).clamp(0.01, 0.5);
+            local.support = SIGNS.map(|sign| compute_quantile(values.iter().map(|value| sign * value), level).max(0.0));
+            local.offset_scale = compute_standard_deviation(&values);
+            local.baseline =
+                average_members(&|row| log.get_action(rows[row])[action] - baseline.offsets[(rows[row], action)]);
+            let (gradient, error) = effects.estimate_effect(&mean_functions, action, REWARD, LAG_COUNT);
+            (local.gradient, local.gradient_error) = (gradient * inverse_reward_scale, error * inverse_reward_scale);
+        }
+        for (sensor, local) in cluster.sensors.iter_mut().enumerate() {
+            for (action, response) in local.responses.iter_mut().enumerate() {
+                *response = effects.estimate_effect(&mean_functions, action, 1 + sensor, LAG_COUNT).0;
+            }
+            let compute_shift = |row: usize| compute_dot_product(&local.responses, held_offsets.get_row(row));
+            let values: Vec<f32> =
+                members.iter().map(|&row| outcomes[(row, 1 + sensor)] - compute_shift(row)).collect();
+            if sensor < log.observation_count {
+                local.mean = average_members(&|row| log.get_observation(rows[row])[sensor] - compute_shift(row));
+            }
+            local.range = find_range(&values, CLUSTER_TAIL);
+        }
+    }
+    evaluator
+}
+
+fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorSummary {
+    let values = copy_column(outcomes, 1 + index);
+    let mut range = find_range(&values, RANGE_TAIL);
+    if let Some(variable) = sample.task.observations.get(index) {
+        // A store, such as a tank, is routinely both empty and full, so its range is no margin of safety.
+        let is_store = range[1] - range[0] > 0.95 * (variable.max - variable.min);
+        return SensorSummary {
+            mean: sample.means[index],
+            scale: sample.scales[index],
+            range,
+            is_context: sample.get_context_indices().contains(&index),
+            is_guarded: sample.controlled.contains(&index) && !is_store,
+        };
+    }
+    let name = &sample.task.constraints[index - sample.means.len()].name;
+    let logged = sample.log.constraints.iter().find(|logged| logged.name == *name);
+    if let Some(logged) = logged {
+        range = [range[0].max(logged.min), range[1].min(logged.max)];
+    }
+    let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
+    SensorSummary { mean, scale, range, is_context: false, is_guarded: logged.is_some() }
+}
+
+/// Returns the means of the lowest and highest `2 * tail` of `values`, which are near those quantiles but not logged.
+fn find_range(values: &[f32], tail: f32) -> [f32; 2] {
+    let mut values = values.to_vec();
+    values.sort_unstable_by(f32::total_cmp);
+    let count = ((2.0 * tail * values.len() as f32) as usize).max(MIN_CLUSTER_ROW_COUNT).min(values.len());
+    [&values[..count], &values[values.len() - count..]].map(|part| compute_mean(part.iter().copied()))
+}

@@ -1,0 +1,91 @@
+//! How much each action varies for reasons other than the state.
+
+use std::fmt;
+
+use pessimist_nn::Matrix;
+use pessimist_task::{Log, Task};
+use serde::Serialize;
+
+use super::baseline::Baseline;
+use super::sample::Sample;
+use crate::Error;
+use crate::statistics::{
+    add_scaled, compute_mean, compute_quantile, compute_standard_deviation, copy_column, fit_least_squares,
+    multiply_matrices, select_columns,
+};
+
+/// An offset counts from this many standard deviations of the action, which is above the baseline's error.
+const MIN_OFFSET_DEVIATIONS: f32 = 0.05;
+/// It must also exceed this fraction of the action's range.
+const MIN_OFFSET_FRACTION: f32 = 0.006;
+const MIN_CHANGE_COUNT: usize = 8;
+
+/// The variation of one action that its usual dependence on the state does not explain.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Variation {
+    pub action: String,
+    /// In the task's unit.
+    pub standard_deviation: f32,
+    /// How often the unexplained part moved to a clearly different value.
+    pub independent_change_count: usize,
+    /// Whether the log can show the action's effect.
+    pub is_usable: bool,
+}
+
+impl fmt::Display for Variation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { action, standard_deviation, independent_change_count, is_usable } = self;
+        let conclusion = if *is_usable { "usable" } else { "too little to show its effect; a trial can add more" };
+        let precision = (1.0 - standard_deviation.log10().floor()).clamp(0.0, 4.0) as usize;
+        write!(
+            formatter,
+            "{action}: varies by {standard_deviation:.precision$} around its usual value, in \
+             {independent_change_count} changes: {conclusion}"
+        )
+    }
+}
+
+/// Returns the usable variation of each action that the site has.
+pub fn measure_variation(task: &Task, log: &Log) -> Result<Vec<Variation>, Error> {
+    let sample = Sample::from_log(task, log)?;
+    let baseline = Baseline::from_sample(&sample, &vec![true; sample.log.count_rows()])?;
+    let variations = summarize_offsets(&sample, &baseline.offsets).into_iter().zip(&log.is_action_absent);
+    Ok(variations.filter(|(_, is_absent)| !**is_absent).map(|(variation, _)| variation).collect())
+}
+
+pub fn summarize_offsets(sample: &Sample, offsets: &Matrix) -> Vec<Variation> {
+    // A block's median ignores the baseline's brief errors at the edges of a timer.
+    let blocks = sample.list_blocks();
+    let mut medians = Matrix::from_fn(blocks.len(), sample.log.action_count, |block, action| {
+        compute_quantile(blocks[block].clone().map(|row| offsets[(row, action)]), 0.5)
+    });
+    // A controller that follows a filtered disturbance is deterministic too.
+    let disturbances = select_columns(&sample.states, &sample.disturbances);
+    let history = [0.0, 0.1, 1.0].map(|fraction| sample.smooth_rows(&disturbances, fraction * sample.horizon));
+    let features = Matrix::from_fn(blocks.len(), 3 * sample.disturbances.len(), |block, column| {
+        compute_mean(blocks[block].clone().map(|row| history[column % 3][(row, column / 3)]))
+    });
+    let explained = multiply_matrices(&features, &fit_least_squares(&features, &medians, 1e-6));
+    add_scaled(medians.as_mut_slice(), -1.0, explained.as_slice());
+
+    let summarize_action = |(action, variable): (usize, &pessimist_task::Variable)| {
+        let values = copy_column(&medians, action);
+        let standard_deviation = compute_standard_deviation(&values);
+        let threshold = (MIN_OFFSET_DEVIATIONS * compute_standard_deviation(&sample.copy_action(action)))
+            .max(MIN_OFFSET_FRACTION * (variable.max - variable.min));
+        let mut level = 0.0;
+        let is_change = |&&value: &&f32| {
+            let has_changed = (value - level).abs() > threshold.max(0.5 * standard_deviation);
+            level = if has_changed { value } else { level };
+            has_changed
+        };
+        let independent_change_count = values.iter().filter(is_change).count();
+        // A trial may be a small part of the log, so the period with the most variation decides.
+        let compute_magnitude = |period: &[f32]| compute_quantile(period.iter().map(|value| value.abs()), 0.7);
+        let magnitude =
+            values.rchunks(256).filter(|period| period.len() >= 64).map(compute_magnitude).fold(0.0, f32::max);
+        let is_usable = magnitude > threshold && independent_change_count >= MIN_CHANGE_COUNT;
+        Variation { action: variable.name.clone(), standard_deviation, independent_change_count, is_usable }
+    };
+    sample.task.actions.iter().enumerate().map(summarize_action).collect()
+}

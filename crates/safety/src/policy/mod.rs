@@ -1,0 +1,199 @@
+//! The policy that a plant runs: the shared policy, bounded to a trust region around the plant's baseline.
+
+mod onnx;
+
+use std::collections::BTreeMap;
+
+use pessimist_nn::{ActionSpace, Matrix, Policy};
+use serde::{Deserialize, Serialize};
+
+use crate::model::{compute_memberships, standardize_rows};
+use crate::statistics::{add_scaled, compute_dot_product, multiply_matrices};
+
+/// An observation this many standard deviations from its mean is treated like a non-finite one, so nothing overflows.
+const MAX_DEVIATIONS: f32 = 1e3;
+
+/// A gain over the plant's own controller and its 90% interval, in reward units per step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GainEstimate {
+    pub mean: f64,
+    pub lower: f64,
+    pub upper: f64,
+}
+
+/// Whether a plant adopts its site policy, and why.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub is_adopted: bool,
+    pub reason: String,
+    /// `None` if the logs hold no evidence.
+    pub estimated_gain: Option<GainEstimate>,
+    /// The mean absolute logged reward per step.
+    pub reward_scale: f64,
+}
+
+/// The contents of a site's `policy.onnx`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SitePolicy {
+    pub metadata: BTreeMap<String, String>,
+    pub verdict: Verdict,
+    pub(crate) shared: Policy,
+    /// One policy with a single output for each action.
+    pub(crate) baselines: Vec<Policy>,
+    pub(crate) parameters: Parameters,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parameters {
+    pub state_tests: StateTests,
+    /// From standardized observations to the clusters' logits.
+    pub clusters: AffineMap,
+    /// The lowest and the highest offset, each row-major `[clusters, actions]`.
+    pub offset_bounds: [Vec<f32>; 2],
+    /// Row-major `[clusters, actions]`.
+    pub gradients: Vec<f32>,
+    pub action_space: ActionSpace,
+    pub is_disturbance: Vec<bool>,
+}
+
+/// A state is familiar if `lower <= map(standardized state) <= upper`. Test `i` is about observation `i % count`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StateTests {
+    pub means: Vec<f32>,
+    /// 0 for an observation that the site lacks.
+    pub scales: Vec<f32>,
+    pub map: AffineMap,
+    pub lower: Vec<f32>,
+    pub upper: Vec<f32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AffineMap {
+    /// Row-major `[inputs, outputs]`.
+    pub weights: Vec<f32>,
+    pub bias: Vec<f32>,
+}
+
+impl AffineMap {
+    pub fn create_zeros(input_count: usize, output_count: usize) -> Self {
+        Self { weights: vec![0.0; input_count * output_count], bias: vec![0.0; output_count] }
+    }
+
+    pub fn transform_rows(&self, inputs: &Matrix) -> Matrix {
+        let weights = Matrix::from_slice(inputs.get_column_count(), self.bias.len(), &self.weights);
+        let mut outputs = multiply_matrices(inputs, &weights);
+        outputs.iterate_rows_mut().for_each(|row| add_scaled(row, 1.0, &self.bias));
+        outputs
+    }
+}
+
+/// What a site policy computes for a batch of states, whether or not it is adopted. Matrices are `[rows, actions]`.
+#[derive(Clone, Debug)]
+pub struct Assessment {
+    /// The mean action of the plant's own controller. It is not rounded to the action's step.
+    pub baseline: Matrix,
+    /// The trust region, before the plant's limits.
+    pub lower: Matrix,
+    pub upper: Matrix,
+    /// The shared policy's action.
+    pub shared: Matrix,
+    /// `shared` within the trust region and the plant's limits.
+    pub action: Matrix,
+    /// The steady-state change of the reward per step, per unit of the action.
+    pub gradient: Matrix,
+    /// For each row, the index of an observation that is non-finite, out of range, or unusual given the others.
+    pub unfamiliar_observations: Vec<Option<usize>>,
+    /// The same among the disturbances only.
+    pub unfamiliar_disturbances: Vec<Option<usize>>,
+}
+
+impl Assessment {
+    /// Returns the first-order gain of taking `action` in `row` instead of the baseline's, in reward units per step.
+    pub fn estimate_gain(&self, row: usize, action: &[f32]) -> f32 {
+        let offsets: Vec<f32> = action.iter().zip(self.baseline.get_row(row)).map(|(new, old)| new - old).collect();
+        compute_dot_product(self.gradient.get_row(row), &offsets)
+    }
+}
+
+impl SitePolicy {
+    pub fn get_observation_count(&self) -> usize {
+        self.shared.get_observation_count()
+    }
+
+    pub fn get_action_count(&self) -> usize {
+        self.shared.get_action_count()
+    }
+
+    /// Returns whether no action influences the observation, as the task declares or the log shows.
+    pub fn is_disturbance(&self, observation_index: usize) -> bool {
+        self.parameters.is_disturbance[observation_index]
+    }
+
+    /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
+    pub fn compute_actions(&self, observations: &Matrix) -> (Matrix, Vec<bool>) {
+        let Assessment { baseline, mut action, unfamiliar_observations, .. } = self.assess_states(observations);
+        let is_valid: Vec<bool> =
+            unfamiliar_observations.iter().map(|index| self.verdict.is_adopted && index.is_none()).collect();
+        for row in (0..is_valid.len()).filter(|&row| !is_valid[row]) {
+            action.get_row_mut(row).copy_from_slice(baseline.get_row(row));
+            self.parameters.action_space.limit_actions(action.get_row_mut(row));
+        }
+        (action, is_valid)
+    }
+
+    /// A non-finite or absent observation is replaced by its logged mean.
+    pub fn assess_states(&self, observations: &Matrix) -> Assessment {
+        self.assess_with_memberships(observations).0
+    }
+
+    pub(crate) fn assess_with_memberships(&self, observations: &Matrix) -> (Assessment, Matrix) {
+        let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space, .. } = &self.parameters;
+        let (row_count, count, action_count) = (observations.get_row_count(), tests.means.len(), self.baselines.len());
+        assert_eq!(observations.get_column_count(), count, "observation count");
+        let is_usable = |row, column: usize| {
+            (observations[(row, column)] - tests.means[column]).abs() < MAX_DEVIATIONS * tests.scales[column]
+        };
+        let inputs = Matrix::from_fn(row_count, count, |row, column| {
+            if is_usable(row, column) { observations[(row, column)] } else { tests.means[column] }
+        });
+        let mut states = inputs.clone();
+        standardize_rows(&mut states, &tests.means, &tests.scales);
+
+        let memberships = compute_memberships(clusters, &states);
+        let interpolate_table = |table: &[f32]| {
+            multiply_matrices(&memberships, &Matrix::from_slice(clusters.bias.len(), action_count, table))
+        };
+        let columns: Vec<Matrix> = self.baselines.iter().map(|baseline| baseline.compute_actions(&inputs)).collect();
+        let baseline = Matrix::from_fn(row_count, action_count, |row, action| columns[action][(row, 0)]);
+        let [lower, upper] = offset_bounds.each_ref().map(|table| {
+            let mut bounds = interpolate_table(table);
+            add_scaled(bounds.as_mut_slice(), 1.0, baseline.as_slice());
+            bounds
+        });
+        let shared = self.shared.compute_actions(&inputs);
+        let bound_action = |row, action| shared[(row, action)].max(lower[(row, action)]).min(upper[(row, action)]);
+        let mut action = Matrix::from_fn(row_count, action_count, bound_action);
+        action.iterate_rows_mut().for_each(|row| action_space.limit_actions(row));
+
+        let values = tests.map.transform_rows(&states);
+        let find_unfamiliar = |row: usize, is_selected: &dyn Fn(usize) -> bool| {
+            let unusable = (0..count).filter(|&column| tests.scales[column] > 0.0 && !is_usable(row, column));
+            let has_failed = |&test: &usize| !(tests.lower[test]..=tests.upper[test]).contains(&values[(row, test)]);
+            let failed = (0..tests.lower.len()).filter(has_failed).map(|test| test % count);
+            unusable.chain(failed).find(|&column| is_selected(column))
+        };
+        let assessment = Assessment {
+            baseline,
+            lower,
+            upper,
+            shared,
+            action,
+            gradient: interpolate_table(gradients),
+            unfamiliar_observations: (0..row_count).map(|row| find_unfamiliar(row, &|_| true)).collect(),
+            unfamiliar_disturbances: (0..row_count)
+                .map(|row| find_unfamiliar(row, &|column| self.is_disturbance(column)))
+                .collect(),
+        };
+        (assessment, memberships)
+    }
+}

@@ -1,0 +1,133 @@
+//! ONNX export and import of a [`SitePolicy`]. The graph mirrors [`SitePolicy::compute_actions`].
+
+use pessimist_nn::{Architecture, OnnxFile, OnnxGraph, Policy};
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_DEVIATIONS, Parameters, SitePolicy, Verdict};
+use crate::Error;
+use crate::model::invert_scale;
+
+const FORMAT_VERSION: i64 = 1;
+const HEADER_KEY: &str = "pessimist.site_policy";
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    verdict: Verdict,
+    /// Of the shared policy, and then of each baseline.
+    architectures: Vec<Architecture>,
+    parameters: Parameters,
+}
+
+impl SitePolicy {
+    /// Serializes the policy with input `observation` `[N, observations]`, and outputs `action` `[N, actions]` and
+    /// `is_valid` `[N]`, all float32.
+    pub fn to_onnx(&self) -> Vec<u8> {
+        let architectures = self.iterate_policies().map(|policy| policy.get_network().get_architecture().clone());
+        let header = Header {
+            verdict: self.verdict.clone(),
+            architectures: architectures.collect(),
+            parameters: self.parameters.clone(),
+        };
+        let header = serde_json::to_string(&header).expect("plain data serializes");
+        OnnxFile { graph: self.build_graph(), format_version: FORMAT_VERSION, metadata: self.metadata.clone(), header }
+            .encode_model(HEADER_KEY)
+    }
+
+    /// Returns whether `bytes` claim to be a site policy of any version, as opposed to a shared policy.
+    pub fn is_site_policy(bytes: &[u8]) -> bool {
+        OnnxFile::decode_model(bytes, HEADER_KEY, i64::MAX).is_ok()
+    }
+
+    /// Parses untrusted bytes. Only the graphs that [`Self::to_onnx`] writes are accepted.
+    pub fn from_onnx(bytes: &[u8]) -> Result<Self, Error> {
+        let file = OnnxFile::decode_model(bytes, HEADER_KEY, FORMAT_VERSION)?;
+        let Header { verdict, architectures, parameters } =
+            serde_json::from_str(&file.header).map_err(|error| Error::Invalid(format!("{HEADER_KEY}: {error}")))?;
+        let read_policy = |(index, architecture)| file.graph.read_policy(&format!("network{index}."), architecture);
+        let mut policies = architectures.iter().enumerate().map(read_policy);
+        let shared = policies.next().ok_or_else(|| Error::Invalid(format!("{HEADER_KEY} lists no network")))??;
+        let baselines = policies.collect::<Result<_, _>>()?;
+        let policy = Self { metadata: file.metadata, verdict, shared, baselines, parameters };
+        if !policy.has_consistent_shapes() || policy.build_graph() != file.graph {
+            return Err(Error::Invalid("the site policy was modified after export".into()));
+        }
+        Ok(policy)
+    }
+
+    fn iterate_policies(&self) -> impl Iterator<Item = &Policy> {
+        [&self.shared].into_iter().chain(&self.baselines)
+    }
+
+    fn has_consistent_shapes(&self) -> bool {
+        let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space: space, is_disturbance } =
+            &self.parameters;
+        let (count, action_count) = (self.get_observation_count(), self.get_action_count());
+        let have_length = |length: usize, vectors: &[&Vec<f32>]| vectors.iter().all(|vector| vector.len() == length);
+        have_length(count, &[&tests.means, &tests.scales])
+            && have_length(2 * count, &[&tests.lower, &tests.upper, &tests.map.bias])
+            && have_length(2 * count * count, &[&tests.map.weights])
+            && have_length(count * clusters.bias.len(), &[&clusters.weights])
+            && have_length(clusters.bias.len() * action_count, &[&offset_bounds[0], &offset_bounds[1], gradients])
+            && have_length(action_count, &[&space.min, &space.max, &space.steps])
+            && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
+            && !clusters.bias.is_empty()
+            && (is_disturbance.len(), self.baselines.len()) == (count, action_count)
+            && self
+                .baselines
+                .iter()
+                .all(|policy| (policy.get_observation_count(), policy.get_action_count()) == (count, 1))
+    }
+
+    fn build_graph(&self) -> OnnxGraph {
+        let Parameters { state_tests: tests, clusters, offset_bounds, action_space, .. } = &self.parameters;
+        let (count, action_count) = (self.get_observation_count(), self.get_action_count());
+        let mut graph = OnnxGraph::new(count);
+        let [zero, one] = [("zero", 0.0), ("one", 1.0)].map(|(name, value)| graph.add_constant(name, &[1], &[value]));
+
+        // Only a comparison, which is false for NaN, sees the raw input. Runtimes differ on NaN in other operators.
+        let centered = graph.apply_vector("Sub", OnnxGraph::INPUT_NAME, "mean", &tests.means);
+        let distance = graph.apply_operator("Abs", &[&centered]);
+        let max_distances: Vec<f32> = tests.scales.iter().map(|scale| MAX_DEVIATIONS * scale).collect();
+        let is_usable = graph.apply_vector("Less", &distance, "max_distance", &max_distances);
+        let input = graph.apply_operator("Where", &[&is_usable, OnnxGraph::INPUT_NAME, "mean"]);
+        let centered = graph.apply_operator("Sub", &[&input, "mean"]);
+        let inverse_scales: Vec<f32> = tests.scales.iter().copied().map(invert_scale).collect();
+        let state = graph.apply_vector("Mul", &centered, "inverse_scale", &inverse_scales);
+
+        let apply_policy = |(index, policy)| graph.apply_policy(&format!("network{index}."), policy, &input);
+        let outputs: Vec<String> = self.iterate_policies().enumerate().map(apply_policy).collect();
+        let baseline = graph.concatenate_columns(&outputs[1..]);
+        let logits = graph.apply_affine_map(&state, "clusters", &clusters.weights, &clusters.bias);
+        let memberships = graph.apply_operator("Softmax", &[&logits]);
+        let mut action = outputs[0].clone();
+        for ((operator, name), table) in [("Max", "lowest_offset"), ("Min", "highest_offset")].iter().zip(offset_bounds)
+        {
+            let offset = graph.apply_affine_map(&memberships, name, table, &vec![0.0; action_count]);
+            let bound = graph.apply_operator("Add", &[&offset, &baseline]);
+            action = graph.apply_operator(operator, &[&action, &bound]);
+        }
+
+        // The veto, each unusable observation that the site has, and each failed test add 1 to the failure count.
+        let is_present: Vec<f32> = tests.scales.iter().map(|&scale| f32::from(scale > 0.0)).collect();
+        let flags = graph.apply_operator("Where", &[&is_usable, &zero, &one]);
+        let mut failure_count =
+            graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.verdict.is_adopted)]);
+        let values = graph.apply_affine_map(&state, "tests", &tests.map.weights, &tests.map.bias);
+        for (operator, name, bounds) in [("Less", "test_min", &tests.lower), ("Greater", "test_max", &tests.upper)] {
+            let has_failed = graph.apply_vector(operator, &values, name, bounds);
+            let flags = graph.apply_operator("Where", &[&has_failed, &one, &zero]);
+            let sum = graph.apply_affine_map(&flags, &format!("{name}_sum"), &vec![1.0; bounds.len()], &[0.0]);
+            failure_count = graph.apply_operator("Add", &[&failure_count, &sum]);
+        }
+        let is_valid = graph.apply_vector("Less", &failure_count, "max_failure_count", &[0.5]);
+
+        let action = graph.apply_operator("Where", &[&is_valid, &action, &baseline]);
+        graph.limit_actions("site.", action_space, &action);
+        graph.declare_output("action", Some(action_count));
+        let column = graph.apply_operator("Where", &[&is_valid, &one, &zero]);
+        // A product with a vector removes the last axis.
+        graph.apply_operator("MatMul", &[&column, &one]);
+        graph.declare_output("is_valid", None);
+        graph
+    }
+}
