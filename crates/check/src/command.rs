@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -15,6 +15,10 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 /// How much of the end of each output stream is read.
 const OUTPUT_TAIL_BYTES: u64 = 1024;
+
+/// Calls share the task directory, where a simulator may keep a scratch file. The lock is global because a cancelled
+/// run's call can outlast the start of the next run.
+static COMMAND_LOCK: Mutex<()> = Mutex::new(());
 
 pub(crate) struct ExternalCommand {
     /// The program, then its arguments.
@@ -53,6 +57,7 @@ impl ExternalCommand {
             ["policy.onnx", "stdout", "stderr"].map(|name| scratch_directory.path().join(name));
         fs::write(&policy_path, policy.to_onnx()).with_context(|| format!("cannot write {}", policy_path.display()))?;
         let description = format!("the reference command {:?}", self.arguments);
+        let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let child = self
             .spawn_process(&policy_path, &stdout_path, &stderr_path)
             .with_context(|| format!("cannot start {description}"))?;

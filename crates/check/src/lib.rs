@@ -1,21 +1,22 @@
 //! Reference checks: the shared score by which candidate policies are gated and ranked.
 
 mod command;
-mod log_model;
 
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use pessimist_nn::Policy;
 use pessimist_plant::{BUILTIN_NAME, Form, ReferenceSimulator, SIMULATOR_VERSION};
-use pessimist_task::{Task, import_reference_log};
+use pessimist_task::Task;
 
 use crate::command::ExternalCommand;
-use crate::log_model::LogModel;
 
-/// The value of `reference.builtin` that selects the check learned from `reference.log`.
-const LOG_BUILTIN_NAME: &str = "log";
+const FLEET_NAME: &str = "fleet";
+/// Changes with the meaning of the fleet check's scores.
+const FLEET_VERSION: u32 = 1;
+/// Version 0.1.0 had a check of this name, so its stored schedules may name it. They get the fleet check.
+const REMOVED_LOG_NAME: &str = "log";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The check that a task's `[reference]` section selects.
@@ -27,21 +28,18 @@ pub struct ReferenceCheck {
 enum Scorer {
     Heating(ReferenceSimulator),
     Command(ExternalCommand),
-    Log(Box<LogModel>),
+    Fleet,
 }
 
 impl ReferenceCheck {
     pub fn from_task(task: &Task, task_directory: &Path) -> Result<Self> {
-        match (task.reference.builtin.as_deref(), &task.reference.command) {
+        match (task.reference.get_builtin(), &task.reference.command) {
             (Some(BUILTIN_NAME), None) => {
                 let scorer = Scorer::Heating(ReferenceSimulator::new(Form::from_task(task)?));
                 Ok(Self { id: format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"), scorer })
             }
-            (Some(LOG_BUILTIN_NAME), None) => {
-                let log = import_reference_log(task, task_directory)?
-                    .context("reference.builtin = \"log\" needs reference.log")?;
-                let model = Box::new(LogModel::from_log(task, &log)?);
-                Ok(Self { id: model.compute_id(), scorer: Scorer::Log(model) })
+            (Some(FLEET_NAME | REMOVED_LOG_NAME), None) => {
+                Ok(Self { id: format!("{FLEET_NAME}-{FLEET_VERSION}"), scorer: Scorer::Fleet })
             }
             (None, Some(arguments)) => {
                 let timeout =
@@ -50,11 +48,9 @@ impl ReferenceCheck {
                 Ok(Self { id: command.compute_id()?, scorer: Scorer::Command(command) })
             }
             (Some(name), None) => {
-                bail!(
-                    "reference.builtin is {name:?}, but the built-in checks are {BUILTIN_NAME:?} and {LOG_BUILTIN_NAME:?}"
-                )
+                bail!("reference.builtin is {name:?}, but the built-in checks are {FLEET_NAME:?} and {BUILTIN_NAME:?}")
             }
-            _ => bail!("the task needs exactly one of reference.command and reference.builtin"),
+            _ => bail!("[reference] takes either command or builtin, not both"),
         }
     }
 
@@ -63,16 +59,20 @@ impl ReferenceCheck {
         &self.id
     }
 
-    /// Returns false for the check that is learned from a log.
-    pub fn is_independent(&self) -> bool {
-        !matches!(self.scorer, Scorer::Log(_))
+    /// Returns whether policies are scored from the sites' evaluators, and not by [`Self::score_policy`].
+    pub fn is_fleet(&self) -> bool {
+        matches!(self.scorer, Scorer::Fleet)
     }
 
-    /// Returns a finite score; higher is better. Blocks for at most `reference.timeout_seconds` on a command.
+    pub fn is_independent(&self) -> bool {
+        !self.is_fleet()
+    }
+
+    /// Returns a finite score; higher is better. Commands run one at a time, each for at most `reference.timeout_seconds`.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let score = match &self.scorer {
             Scorer::Heating(simulator) => simulator.score_policy(policy)?,
-            Scorer::Log(model) => model.score_policy(policy)?,
+            Scorer::Fleet => bail!("the fleet check cannot score a policy without the sites' evaluators"),
             Scorer::Command(command) => command.score_policy(policy)?,
         };
         ensure!(score.is_finite(), "the reference check returned {score}, which is not a finite score");

@@ -51,6 +51,27 @@ fn command_gets_the_policy_in_the_task_directory() {
 }
 
 #[test]
+fn fleet_check_is_the_default_and_replaces_the_log_check() {
+    for builtin in [None, Some("fleet"), Some("log")] {
+        let reference = Reference { builtin: builtin.map(String::from), ..Reference::default() };
+        let check = create_check(reference, Path::new("absent")).unwrap();
+        assert_eq!((check.is_fleet(), check.get_id()), (true, "fleet-1"));
+    }
+}
+
+#[test]
+fn concurrent_calls_do_not_share_a_scratch_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = "echo $$ > scratch; sleep 0.05; echo $(($(cat scratch) - $$))";
+    let checks = [(); 4].map(|_| create_script_check(directory.path(), script, None));
+    std::thread::scope(|scope| {
+        for check in &checks {
+            scope.spawn(|| assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 0.0));
+        }
+    });
+}
+
+#[test]
 fn relative_program_is_found_in_the_task_directory() {
     let directory = tempfile::tempdir().unwrap();
     // A link, because executing a newly written file can fail while another test's fork holds it open.
