@@ -90,10 +90,6 @@ impl Benchmark {
         }
     }
 
-    pub fn is_check_independent(&self) -> bool {
-        !matches!(&self.source, Source::Directory { check, .. } if !check.is_independent())
-    }
-
     pub fn get_fault(&self, site_index: usize) -> Option<Fault> {
         self.get_fleet()?.sites[site_index].fault
     }

@@ -116,8 +116,7 @@ impl<'a> Coordinator<'a> {
             let position = RoundPosition { index_in_run, round_count };
             self.round += 1;
             self.train_sites(&benchmark.task, &mut sites, position)?;
-            let (site_indices, candidate) =
-                self.merge_uploads(benchmark, &mut sites, position, step_scale, baselines.previous_score)?;
+            let (site_indices, candidate) = self.merge_uploads(benchmark, &mut sites, position, step_scale)?;
             let policy = candidate.model.get_policy();
             let score = self.score_policy(benchmark, &policy)?;
             let is_published = check_gate(score, &baselines).is_ok();
@@ -209,7 +208,6 @@ impl<'a> Coordinator<'a> {
         sites: &mut [SimulatedSite],
         position: RoundPosition,
         step_scale: f64,
-        parent_score: f64,
     ) -> Result<(Vec<usize>, pessimist_learn::Candidate)> {
         let (site_indices, uploads): (Vec<usize>, Vec<Upload>) = (sites.iter_mut().enumerate())
             .filter_map(|(index, site)| {
@@ -230,13 +228,9 @@ impl<'a> Coordinator<'a> {
             .collect();
         let score_candidate = |policy: &Policy| self.score_policy(benchmark, policy).ok();
         let candidate = merge_contributions(MergeInput {
-            probes: &probes,
-            contributions: &contributions,
             step_scale: step_scale as f32,
-            position,
             check: (!self.options.no_check).then_some(&score_candidate),
-            independent_parent_score: (!self.options.no_check && benchmark.is_check_independent())
-                .then_some(parent_score),
+            ..MergeInput::new(&probes, &contributions, position)
         })?;
         Ok((site_indices, candidate))
     }

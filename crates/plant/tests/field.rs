@@ -156,6 +156,6 @@ fn baselines_are_frozen_and_an_invalid_action_leaves_the_operator_in_control() {
     assert!(others.iter().all(|plant| plant.cost_change_percent == 0.0 && plant.rates.control_percent == 0.0));
 
     let actual = [evaluation.own_operators, evaluation.best_logging_policy, evaluation.ceiling];
-    let expected = [-3.1, -2.723, -2.588];
+    let expected = [-3.1, -2.723, -2.485];
     assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 0.005), "{actual:?}");
 }

@@ -1,8 +1,9 @@
 //! Generated fleets, their logs and their scenarios.
 
 use clap::ValueEnum;
-use pessimist_plant::{Fault, Fleet, FleetSettings, Form, Quality, Scenario, Site, load_ceiling};
-use pessimist_task::{Log, LogFormat, Task, import_log};
+use pessimist_plant::field::FieldFleet;
+use pessimist_plant::{Fault, Fleet, FleetSettings, Form, Meter, Quality, Quantity, Scenario, Site, load_ceiling};
+use pessimist_task::{Log, PlantConfig, Task, import_log};
 
 fn create_fleet(settings: FleetSettings) -> Fleet {
     Fleet::new(FleetSettings { scale: 0.02, ..settings }).unwrap()
@@ -151,7 +152,7 @@ fn task_directory_round_trips_and_is_never_overwritten() {
     assert_eq!(Fleet::load_directory(path).unwrap(), fleet);
     let task = Task::load_file(path.join("task.toml")).unwrap();
     assert_eq!(task, fleet.create_task());
-    let (log, _) = import_log(&task, &[path.join("sites/site-001.parquet")], &LogFormat::default()).unwrap();
+    let (log, _) = import_log(&task, &[path.join("sites/site-001.parquet")], &PlantConfig::default()).unwrap();
     assert_eq!(log, fleet.generate_site_log(1));
     assert!(fleet.write_directory(path).unwrap_err().to_string().contains("is not empty"));
 }
@@ -168,4 +169,49 @@ fn invalid_settings_are_refused_by_name() {
     ] {
         assert!(Fleet::new(settings).unwrap_err().to_string().starts_with(expected));
     }
+}
+
+#[test]
+fn meter_faults_distort_the_logged_cost_by_their_gain() {
+    let mut fleet = create_fleet(FleetSettings { site_count: 1, form: Form::Hard, ..FleetSettings::default() });
+    let true_rewards = fleet.generate_site_log(0).rewards;
+    // Returns the relative error of the first and of the last row, which are about two years apart.
+    let mut compute_errors = |fault| {
+        fleet.sites[0].fault = Some(fault);
+        let rewards = fleet.generate_site_log(0).rewards;
+        [0, rewards.len() - 1].map(|row| rewards[row] / true_rewards[row] - 1.0)
+    };
+    let mut assert_errors = |create_fault: fn(Meter) -> Fault, expected: [f32; 2]| {
+        // The two meters together count the whole cost.
+        let [fuel, pump] = [Meter::Fuel, Meter::Pump].map(|meter| compute_errors(create_fault(meter)));
+        assert!((0..2).all(|row| (fuel[row] + pump[row] - expected[row]).abs() < 0.01), "{fuel:?} and {pump:?}");
+        assert!(pump[1] > 0.0 && pump[1] < fuel[1]);
+    };
+    assert_errors(|meter| Fault::GainError { meter, gain: 1.2 }, [0.2, 0.2]);
+    assert_errors(|meter| Fault::Drift { meter, gain: 1.2 }, [0.0, 0.2]);
+    assert_errors(|meter| Fault::StepChange { meter, gain: 1.2, start_years: 1.5 }, [0.0, 0.2]);
+    assert!((compute_errors(Fault::WrongUnit { quantity: Quantity::Cost })[0] - 6.46).abs() < 1e-3);
+}
+
+#[test]
+fn every_measurement_fault_changes_a_field_log_but_not_the_plant() {
+    let (form, scenario) = (Form::Field, Scenario::MixedFaults);
+    let settings =
+        FleetSettings { form, scenario, site_count: 10, poor_count: Some(10), scale: 0.01, ..Default::default() };
+    let mut fleet = FieldFleet::new(settings).unwrap();
+    for index in 0..10 {
+        let faulty_rows = fleet.generate_rows(index);
+        let fault = fleet.sites[index].fault.take().unwrap();
+        let true_rows = fleet.generate_rows(index);
+        assert!(faulty_rows.iter().zip(&true_rows).all(|(faulty, row)| faulty.action == row.action), "{fault:?}");
+        assert_ne!(format!("{:?}", faulty_rows.last()), format!("{:?}", true_rows.last()), "{fault:?}");
+    }
+}
+
+#[test]
+fn dominant_faults_have_skilled_operators_and_the_largest_logs() {
+    let fleet = create_fleet(FleetSettings { scenario: Scenario::Drift, dominant_faults: true, ..Default::default() });
+    let (faulty, honest): (Vec<&Site>, Vec<&Site>) = fleet.sites.iter().partition(|site| site.fault.is_some());
+    assert_eq!(faulty.iter().filter(|site| site.operator.quality == Quality::Skilled).count(), 30);
+    assert!(faulty.iter().map(|site| site.row_count).min() > honest.iter().map(|site| site.row_count).max());
 }
