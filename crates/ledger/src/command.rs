@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::codec::since_format_2;
 use crate::{
-    Baselines, Blob, EnrolmentToken, Evidence, Hash, Node, NodeId, RefusalReason, Rejection, Release, Round,
-    RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, Site, SiteCertificate, SiteHistory, SiteId, SiteStatus,
-    Upload, UploadHeader, Version,
+    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, RefusalReason, Rejection, Release,
+    Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site,
+    SiteCertificate, SiteHistory, SiteId, SiteStatus, Upload, UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -77,7 +78,7 @@ pub enum Command {
         version: u64,
         baselines: Baselines,
     },
-    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best if it scores at
+    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best trained version if it scores at
     /// least as high as the released policy. Returns `Run`.
     FinishRun {
         run: u64,
@@ -104,7 +105,7 @@ pub enum Command {
         round: u64,
         now_ms: u64,
     },
-    /// Returns `Version`.
+    /// Publishes a trained candidate that is known to pass the gate of an external check. Returns `Version`.
     Publish(Publication),
     /// Refuses a round that still has the status `expected_status`. An open round keeps its uploads pending. A sealed
     /// round rejects them, with `round_refused` unless `rejected` gives another reason. Returns `Round`.
@@ -121,7 +122,7 @@ pub enum Command {
     SetReleaseHold {
         held: bool,
     },
-    /// Releases any version, even during a hold. `release` must be the next release number. Returns `Release`.
+    /// Releases any trained version, even during a hold. `release` must be the next release number. Returns `Release`.
     ReleaseVersion {
         release: u64,
         version: u64,
@@ -169,6 +170,66 @@ pub enum Command {
     ForgetModel {
         hash: Hash,
     },
+
+    /// Moves the cluster from the version `previous` to `version`, which every node must implement, and cancels the
+    /// active run. `schedule_spec` replaces the schedule's.
+    Upgrade {
+        previous: ClusterVersion,
+        // The attribute makes a build of format 1 report a newer format instead of corrupt data.
+        #[serde(with = "since_format_2")]
+        version: ClusterVersion,
+        schedule_spec: Option<RunSpec>,
+        now_ms: u64,
+    },
+    /// Does nothing if the ledger has a key.
+    SetSigningKey {
+        key: SigningKey,
+    },
+    /// Applies the gate to the candidate of the sealed round. Returns `Version`, or the refused `Round`.
+    SubmitCandidate(Submission),
+    /// Repeats the release `target`, which `Queries::list_rollback_targets` names, and holds it. Returns `Release`.
+    RollBackRelease {
+        release: u64,
+        target: u64,
+        now_ms: u64,
+    },
+    /// Returns the plants to their own controllers, and holds releases. Returns `Release`.
+    WithdrawRelease {
+        release: u64,
+        now_ms: u64,
+    },
+    /// Records a failed run for a scheduled start that did not happen. Returns `Run`.
+    RecordMissedStart {
+        local_time: String,
+        detail: String,
+        now_ms: u64,
+    },
+    /// Revokes the certificates of an operator or a node for good.
+    RevokeIdentity {
+        identity: String,
+    },
+    /// During a restore, repeats the revocations in a list from `Queries::get_signed_revocations`.
+    AdoptRevocations {
+        list: String,
+    },
+}
+
+impl Command {
+    /// Returns the lowest `ClusterVersion::ledger` under which the command may be proposed. A replica stops at a
+    /// command that it cannot decode.
+    pub fn get_required_version(&self) -> u8 {
+        match self {
+            Self::IfUnchanged { command, .. } => command.get_required_version(),
+            Self::SetSigningKey { .. }
+            | Self::SubmitCandidate(_)
+            | Self::RollBackRelease { .. }
+            | Self::WithdrawRelease { .. }
+            | Self::RecordMissedStart { .. }
+            | Self::RevokeIdentity { .. }
+            | Self::AdoptRevocations { .. } => 2,
+            _ => 1,
+        }
+    }
 }
 
 /// A value that operators overwrite.
@@ -192,6 +253,34 @@ pub struct Publication {
     pub used: Vec<(SiteId, Evidence)>,
     pub rejected: Vec<(SiteId, Rejection)>,
     pub now_ms: u64,
+}
+
+/// A merged and checked candidate. `used` and `rejected` must partition the sealed uploads.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    pub round: u64,
+    pub parent_hash: Hash,
+    pub model: Blob,
+    pub is_trained: bool,
+    /// The merge state after a publication.
+    pub merge_state: Option<Blob>,
+    /// The merge state after a refusal, if it differs from the current one.
+    pub refusal_state: Option<Blob>,
+    pub check_id: String,
+    /// The candidate's score, or why the check failed.
+    pub score: Result<f64, String>,
+    /// The scores of `SealedRound::compared_versions`. For the fleet check, the same sites gave all scores.
+    pub compared_scores: Vec<ScoredVersion>,
+    pub used: Vec<UsedUpload>,
+    pub rejected: Vec<(SiteId, Rejection)>,
+    pub now_ms: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct UsedUpload {
+    pub site: SiteId,
+    pub evidence: Evidence,
+    pub diagnosis: Option<String>,
 }
 
 /// The result of a command.

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! run:    StartRun -> (PublishInitialVersion) -> RecordBaselines -> rounds -> FinishRun -> release
-//! round:  OpenRound -> RecordUpload ... -> SealRound -> Publish or RefuseRound
+//! round:  OpenRound -> RecordUpload ... -> SealRound -> SubmitCandidate or RefuseRound
 //! upload: pending -> merged or rejected
 //! ```
 
@@ -21,6 +21,7 @@ mod queries;
 mod records;
 mod rules;
 mod schedule;
+mod signing;
 mod store;
 mod tables;
 
@@ -31,8 +32,9 @@ pub use export::export_ledger;
 pub use ids::*;
 pub use manifest::ManifestError;
 pub use planner::*;
-pub use queries::Queries;
+pub use queries::{Queries, SealedRound};
 pub use records::*;
 pub use rules::*;
 pub use schedule::ScheduledStart;
+pub use signing::SigningKey;
 pub use store::*;

@@ -1,13 +1,27 @@
 //! Typed reads. The cost of each depends on its `limit` or on the roster, never on the length of the history.
 
+use std::collections::BTreeSet;
+
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec,
-    Schedule, Site, SiteId, StoreError, StoreResult, Subject, Upload, Version, is_stale,
+    Blob, BlobKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Revocation, Round,
+    RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError, StoreResult, Subject, Upload, Version,
+    is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
     Version::parse_manifest(bytes).map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+/// The inputs of a merge.
+#[derive(Debug, Clone)]
+pub struct SealedRound {
+    pub run: Run,
+    pub round: Round,
+    /// Sorted by site.
+    pub receipts: Vec<Receipt>,
+    /// The versions to score together with the candidate. Only a released one that has no other role may be omitted.
+    pub compared_versions: Vec<Version>,
 }
 
 /// The ledger's queries, available on every `ReadStore`.
@@ -112,6 +126,22 @@ pub trait Queries: ReadStore {
         tables::SEALED.list_all(self)
     }
 
+    fn get_sealed_round(&self) -> StoreResult<Option<SealedRound>> {
+        let state = self.get_state()?;
+        let Some(round) = self.get_round(state.last_round)?.filter(|round| round.status == RoundStatus::Sealed) else {
+            return Ok(None);
+        };
+        let run = tables::RUNS.get_existing(self, &round.run)?;
+        let mut numbers = list_rescored_versions(&state, &run);
+        let scored_release = run.released_baseline.filter(|_| numbers.is_empty()).map(|scored| scored.version);
+        numbers.extend(
+            self.get_release()?.map(|release| release.version).filter(|&number| Some(number) != scored_release),
+        );
+        let compared_versions =
+            numbers.into_iter().map(|number| get_existing_version(self, number)).collect::<StoreResult<_>>()?;
+        Ok(Some(SealedRound { run, round, receipts: self.list_sealed_uploads()?, compared_versions }))
+    }
+
     /// Returns the bytes whose hash identifies the version.
     fn get_manifest_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
         tables::MANIFESTS.get_record(self, &version)
@@ -154,13 +184,54 @@ pub trait Queries: ReadStore {
         get_blob_table(kind).list_after(self, after.as_ref(), limit)
     }
 
-    fn get_cached_score(&self, check_id: &str, model_hash: Hash) -> StoreResult<Option<f64>> {
-        tables::SCORES.get_record(self, &(Hash::digest_bytes(check_id.as_bytes()), model_hash))
+    /// Returns the release that plants should use now. There is none after a withdrawal.
+    fn get_release(&self) -> StoreResult<Option<Release>> {
+        Ok(self.list_releases(None, 1)?.pop().filter(|release| !release.is_withdrawal))
     }
 
-    /// Returns the release that plants should use now.
-    fn get_release(&self) -> StoreResult<Option<Release>> {
-        Ok(self.list_releases(None, 1)?.pop())
+    /// Returns the withdrawal that is in effect.
+    fn get_withdrawal(&self) -> StoreResult<Option<Release>> {
+        Ok(self.list_releases(None, 1)?.pop().filter(|release| release.is_withdrawal))
+    }
+
+    /// Lists what was in effect before the current release, latest first. It omits releases that were rolled back, so
+    /// a second rollback goes further back instead of undoing the first.
+    fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
+        let Some(current) = self.list_releases(None, 1)?.pop() else { return Ok(Vec::new()) };
+        let mut origin = current.get_origin();
+        let mut targets = Vec::new();
+        while targets.len() < limit
+            && let Some(release) = self.list_releases(Some(origin), 1)?.pop()
+        {
+            origin = release.get_origin();
+            if (release.version, release.is_withdrawal) != (current.version, current.is_withdrawal)
+                && (release.is_withdrawal || get_existing_version(self, release.version)?.manifest.is_releasable())
+            {
+                targets.push(release);
+            }
+        }
+        Ok(targets)
+    }
+
+    fn has_signing_key(&self) -> StoreResult<bool> {
+        Ok(tables::SIGNING_KEY.get_record(self, &())?.is_some())
+    }
+
+    fn list_revoked_identities(&self) -> StoreResult<Vec<String>> {
+        let get_identity = |revocation| match revocation {
+            Revocation::Identity(identity) => Some(identity),
+            Revocation::SiteKey { .. } => None,
+        };
+        let list = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default();
+        Ok(list.revocations.into_iter().filter_map(get_identity).collect())
+    }
+
+    /// Returns the text that sites keep for `Command::AdoptRevocations`.
+    fn get_signed_revocations(&self) -> StoreResult<Option<String>> {
+        let Some(list) = tables::REVOCATIONS.get_record(self, &())? else { return Ok(None) };
+        let bytes = serde_json::to_vec(&list).expect("a revocation list has no maps");
+        let signed = tables::SIGNING_KEY.get_record(self, &())?.map(|key| key.sign_json(bytes));
+        Ok(signed.map(|bytes| String::from_utf8(bytes).expect("JSON is UTF-8")))
     }
 
     /// Lists releases, newest first.
@@ -186,4 +257,11 @@ pub(crate) fn find_policy(
     let manifest = get_existing_version(store, latest)?.manifest;
     Ok((manifest.task_hash == run.task_hash && manifest.model_signature == run.model_signature)
         .then_some((latest, best)))
+}
+
+/// Returns the versions whose scores expire with each round of `run`: the latest, the best and the run's best.
+pub(crate) fn list_rescored_versions(state: &LedgerState, run: &Run) -> BTreeSet<u64> {
+    let is_fleet = run.baselines.as_ref().is_some_and(|baselines| is_fleet_check(&baselines.check_id));
+    let versions = [state.latest_version, state.best_version, run.best.map(|best| best.version)];
+    versions.into_iter().flatten().filter(|_| is_fleet).collect()
 }

@@ -8,6 +8,14 @@ pub const MAX_STALENESS: u64 = 2;
 /// The largest permitted relative drop of the score (P5).
 const GATE_TOLERANCE: f64 = 0.02;
 
+/// The fleet check's score of the plants' logged operation.
+pub const FLEET_BASELINE_SCORE: f64 = -1.0;
+
+/// Tells whether the sites of each round compute the check, so that scores from two rounds are not comparable.
+pub fn is_fleet_check(check_id: &str) -> bool {
+    check_id.starts_with("fleet")
+}
+
 /// Tells whether work trained from `base_version` can no longer be merged into a child of `latest_version` (P2).
 pub fn is_stale(base_version: u64, latest_version: u64) -> bool {
     latest_version.saturating_sub(base_version) > MAX_STALENESS

@@ -1,7 +1,7 @@
 //! Turns a nightly schedule into instants. The time zone database is compiled in, so this reads no files.
 
 use jiff::civil::{Date, Time};
-use jiff::tz::TimeZone;
+use jiff::tz::TimeZoneDatabase;
 use jiff::{Timestamp, ToSpan};
 
 use crate::{CommandError, Schedule};
@@ -50,7 +50,8 @@ impl Schedule {
     }
 
     fn list_nearby_starts(&self, now_ms: u64) -> Result<Vec<ScheduledStart>, CommandError> {
-        let time_zone = TimeZone::get(&self.time_zone).map_err(|_| {
+        // `TimeZone::get` prefers the system's database, which can differ between replicas and lack a zone.
+        let time_zone = TimeZoneDatabase::bundled().get(&self.time_zone).map_err(|_| {
             CommandError::InvalidArgument(format!(
                 "time_zone {:?} must be an IANA name, such as Europe/Helsinki",
                 self.time_zone
@@ -65,9 +66,12 @@ impl Schedule {
             let now = Timestamp::from_millisecond(now_ms.try_into().unwrap_or(i64::MAX))?;
             let date = time_zone.to_datetime(now).date().checked_add(day_offset.days())?;
             let start_at_ms = convert_to_ms(date, start_time)?;
-            let finish_by_ms = finish_by_time.map(|time| {
-                let same_day_ms = convert_to_ms(date, time)?;
-                if same_day_ms > start_at_ms { Ok(same_day_ms) } else { convert_to_ms(date.tomorrow()?, time) }
+            let finish_by_ms = finish_by_time.map(|time| -> Result<u64, jiff::Error> {
+                let finish_date = if time > start_time { date } else { date.tomorrow()? };
+                let finish_ms = convert_to_ms(finish_date, time)?;
+                // A start that daylight saving skips can move past the finish. The run then gets its usual duration.
+                let duration = finish_date.to_datetime(time).duration_since(date.to_datetime(start_time));
+                Ok(if finish_ms > start_at_ms { finish_ms } else { start_at_ms + duration.as_millis() as u64 })
             });
             let local_time = date.to_datetime(start_time).strftime("%Y-%m-%dT%H:%M").to_string();
             Ok(ScheduledStart { local_time, start_at_ms, finish_by_ms: finish_by_ms.transpose()? })

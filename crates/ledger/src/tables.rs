@@ -6,8 +6,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Round, Run, RunSpec, RunTrigger,
-    Schedule, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value, encode_value,
+    Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, RevocationList, Round, Run, RunSpec,
+    RunTrigger, Schedule, SigningKey, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value,
+    encode_value,
 };
 
 pub const STATE: Table<(), LedgerState> = Table::new(1);
@@ -27,11 +28,13 @@ pub const MANIFESTS: Table<u64, Vec<u8>> = Table::new(11);
 /// The exact bytes that were hashed, compressed with DEFLATE.
 pub const UPLOAD_LISTS: Table<u64, Vec<u8>> = Table::new(12);
 pub const RELEASES: Table<u64, Release> = Table::new(13);
-/// Keyed by the hash of the check ID and the hash of the model.
+/// Keyed by the hash of the check ID and the hash of the model. Only the rules of version 1 use it.
 pub const SCORES: Table<(Hash, Hash), f64> = Table::new(14);
 pub const ISSUED_TOKENS: Table<Hash, ()> = Table::new(15);
 /// The prefixes 16 to 18 belong to `get_blob_table`.
 pub const REVISIONS: Table<Subject, u64> = Table::new(19);
+pub const SIGNING_KEY: Table<(), SigningKey> = Table::new(20);
+pub const REVOCATIONS: Table<(), RevocationList> = Table::new(21);
 /// Keyed by round and site. This is the largest table, and it is last so that it grows at the end of the key space.
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 

@@ -291,6 +291,7 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         latest_hash: latest_manifest.as_deref().map(Hash::digest_bytes),
         release: store.get_release()?,
         last_upload: store.list_site_uploads(site, None, 1)?.pop(),
-        node_addresses: Vec::new(),
+        withdrawal: store.get_withdrawal()?,
+        ..SiteView::default()
     }))
 }

@@ -2,23 +2,30 @@
 //!
 //! Each handler finishes its checks before its first write, which is why a refused command changes nothing.
 
+mod candidates;
 mod nodes;
+mod releases;
 mod restore;
+mod revocations;
 mod roster;
 mod rounds;
 mod runs;
+mod upgrade;
 mod uploads;
 mod versions;
 
 pub use restore::describe_restore_gap;
 
-use crate::{Command, CommandError, LedgerState, Queries, Response, Store, StoreError, StoreResult, tables};
+use crate::{
+    Command, CommandError, HoldReason, LedgerState, Queries, Response, Store, StoreError, StoreResult, tables,
+};
 
 /// Applies one command. The result depends only on the store's contents and the command.
 ///
 /// After `Err`, discard the transaction and stop the replica. A refusal is `Ok(Response::Error(..))`.
 pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Response> {
     let previous_state = store.get_state()?;
+    upgrade::check_supported(previous_state.version)?;
     let mut ledger = Ledger { store, state: previous_state.clone() };
     match ledger.dispatch_command(command) {
         Ok(response) => {
@@ -64,7 +71,18 @@ fn truncate_detail(detail: Option<String>) -> Option<String> {
 }
 
 impl Ledger<'_> {
+    /// Tells whether a replica of the first release may be applying the same entries.
+    fn has_version_1_rules(&self) -> bool {
+        self.state.version.ledger == 1
+    }
+
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
+        let required_version = command.get_required_version();
+        require!(
+            required_version <= self.state.version.ledger,
+            Outdated,
+            "the command needs ledger version {required_version}"
+        );
         match command {
             Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
             Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
@@ -102,7 +120,7 @@ impl Ledger<'_> {
                 let refusal = rounds::Refusal { reason, detail, candidate_score, rejected };
                 return self.refuse_round(round, expected_status, refusal, now_ms).map(Response::Round);
             }
-            Command::SetReleaseHold { held } => self.state.release_held = held,
+            Command::SetReleaseHold { held } => self.set_release_hold(held.then_some(HoldReason::Operator)),
             Command::ReleaseVersion { release, version, now_ms } => {
                 return self.release_version(release, version, now_ms).map(Response::Release);
             }
@@ -114,6 +132,22 @@ impl Ledger<'_> {
             Command::ForgetModel { hash } => self.forget_model(hash)?,
             Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
             Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
+            Command::Upgrade { previous, version, schedule_spec, now_ms } => {
+                self.upgrade_cluster(previous, version, schedule_spec, now_ms)?
+            }
+            Command::SetSigningKey { key } => self.set_signing_key(key)?,
+            Command::SubmitCandidate(submission) => return self.submit_candidate(submission),
+            Command::RollBackRelease { release, target, now_ms } => {
+                return self.roll_back_release(release, target, now_ms).map(Response::Release);
+            }
+            Command::WithdrawRelease { release, now_ms } => {
+                return self.withdraw_release(release, now_ms).map(Response::Release);
+            }
+            Command::RecordMissedStart { local_time, detail, now_ms } => {
+                return self.record_missed_start(local_time, detail, now_ms).map(Response::Run);
+            }
+            Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
+            Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
             Command::IfUnchanged { subject, revision, command } => {
                 if self.store.get_revision(&subject)? != revision {
                     return Err(CommandError::ConcurrentUpdate.into());

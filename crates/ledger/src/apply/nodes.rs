@@ -2,10 +2,17 @@
 
 use super::{Ledger, Outcome};
 use crate::tables::{BLOB_KINDS, NODES, get_blob_table};
-use crate::{Blob, BlobKind, CommandError, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
+use crate::{
+    Blob, BlobKind, ClusterVersion, CommandError, FORMAT_VERSION, Hash, LedgerState, Node, NodeId, NodeRole, Queries,
+    count_required_copies,
+};
 
 impl Ledger<'_> {
     pub(super) fn set_replicas(&mut self, mut nodes: Vec<Node>) -> Outcome<()> {
+        // The first membership creates the cluster. Other nodes receive it in a snapshot, and never apply it.
+        if self.state == LedgerState::default() && NODES.get_record(self.store, &())?.is_none() {
+            self.state.version = ClusterVersion { ledger: FORMAT_VERSION, learner: None };
+        }
         nodes.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
         Ok(NODES.put_record(self.store, &(), &nodes)?)
     }

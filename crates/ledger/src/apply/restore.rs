@@ -5,10 +5,10 @@
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::tables::{SITES, get_blob_table};
+use crate::tables::{SIGNING_KEY, SITES, get_blob_table};
 use crate::{
-    Blob, BlobKind, CommandError, Hash, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory, SiteId,
-    SiteStatus, StoreResult, Version, VersionKind,
+    Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory,
+    SiteId, SiteStatus, StoreResult, Version, VersionKind,
 };
 
 /// A lower bound on the duration of a round, which needs four durable commits, a merge and a reference check.
@@ -74,6 +74,8 @@ impl Ledger<'_> {
         if let Some(existing) = &existing {
             require!(existing.hash == version.hash, InvalidArgument, "version {} has another hash", manifest.version);
         } else {
+            let is_signed = SIGNING_KEY.get_record(self.store, &())?.is_none_or(|key| key.verify_json(&bytes));
+            require!(is_signed, InvalidArgument, "the manifest of version {} has no valid signature", manifest.version);
             let parent = self.store.get_latest_version()?;
             version.check_parent(parent.as_ref()).map_err(|error| CommandError::Outdated(error.to_string()))?;
             let is_earlier = manifest.epoch < self.state.epoch
@@ -164,6 +166,9 @@ impl Ledger<'_> {
         // A lost release is not made again, because one site's report must not choose the policy of every plant.
         self.state.last_release = self.state.last_release.max(seen.release);
         self.state.restore = None;
+        if !self.has_version_1_rules() {
+            self.set_release_hold(Some(HoldReason::Restore));
+        }
         Ok(())
     }
 
@@ -171,13 +176,15 @@ impl Ledger<'_> {
     /// subtraction. If no model of the current policy survives, the next run starts a new policy.
     fn republish_best_version(&mut self, now_ms: u64) -> Outcome<()> {
         let Some(best) = self.state.best_version else { return Ok(()) };
+        let best = get_existing_version(self.store, best)?.manifest;
         let manifest = Manifest {
             kind: VersionKind::Restored,
+            is_untrained: !best.is_releasable() && !self.has_version_1_rules(),
             round: None,
             parent_score: None,
             best_score: None,
             roster_size: 0,
-            ..get_existing_version(self.store, best)?.manifest
+            ..best
         };
         self.append_version(manifest, &[], now_ms)?;
         self.state.best_version = self.state.latest_version;

@@ -53,6 +53,9 @@ impl Ledger<'_> {
         match site.token.take_if(|token| token.hash == token_hash) {
             Some(token) if now_ms > token.expires_at_ms => Err(CommandError::TokenExpired.into()),
             Some(_) => {
+                if site.certificate.is_some_and(|previous| previous.key_hash != certificate.key_hash) {
+                    self.revoke_site_key(&site)?;
+                }
                 site.certificate = Some(certificate);
                 site.previous_key_hash = None;
                 let status = if site.status == SiteStatus::Suspended { site.status } else { SiteStatus::Active };
@@ -83,7 +86,10 @@ impl Ledger<'_> {
         let mut site = self.load_site(id)?;
         require!(status != SiteStatus::Invited, InvalidArgument, "the status must be active, suspended or revoked");
         match (site.status, status) {
-            (_, SiteStatus::Revoked) => site.token = None,
+            (_, SiteStatus::Revoked) => {
+                self.revoke_site_key(&site)?;
+                site.token = None;
+            }
             (SiteStatus::Invited, _) => return Err(CommandError::UnknownSite(site.id).into()),
             (SiteStatus::Revoked, _) => return Err(CommandError::SiteRevoked(site.id).into()),
             _ => {}
@@ -92,7 +98,7 @@ impl Ledger<'_> {
     }
 
     /// Saves `site` with a new status, and updates the roster and the site's pending uploads to match.
-    fn save_site(&mut self, mut site: Site, status: SiteStatus) -> Outcome<Site> {
+    pub(super) fn save_site(&mut self, mut site: Site, status: SiteStatus) -> Outcome<Site> {
         let was_active = std::mem::replace(&mut site.status, status) == SiteStatus::Active;
         if status == SiteStatus::Active && !was_active {
             self.state.roster_size += 1;
@@ -102,6 +108,12 @@ impl Ledger<'_> {
         if was_active && let Some(reason) = find_status_rejection(status) {
             self.state.roster_size -= 1;
             self.reject_site_uploads(&site.id, reason)?;
+        }
+        if status == SiteStatus::Revoked
+            && !self.has_version_1_rules()
+            && let Some(restore) = &mut self.state.restore
+        {
+            restore.awaited_sites.retain(|awaited| *awaited != site.id);
         }
         self.load_site(&site.id)
     }

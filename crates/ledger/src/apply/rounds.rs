@@ -135,7 +135,9 @@ impl Ledger<'_> {
         };
         let mut rejections = BTreeMap::from_iter(refusal.rejected);
         for receipt in SEALED.list_all(self.store)? {
-            let rejection = rejections.remove(&receipt.site).unwrap_or(default_reason.into());
+            let rejection = rejections.remove(&receipt.site);
+            round.reported_count -= u32::from(rejection.is_some() && !self.has_version_1_rules());
+            let rejection = rejection.unwrap_or(default_reason.into());
             self.resolve_upload(SEALED, &receipt, Resolution::Rejected(rejection))?;
         }
         // Without a quorum there was no candidate, so the step was not at fault.

@@ -1,13 +1,13 @@
-//! Starting and finishing runs, and releases.
+//! Starting and finishing runs.
 
 use super::rounds::Refusal;
 use super::versions::validate_check_id;
 use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::{find_policy, get_existing_version};
-use crate::tables::{RELEASES, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
+use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
 use crate::{
-    Baselines, CommandError, Queries, RefusalReason, RejectionReason, Release, Run, RunSpec, RunStatus, RunTrigger,
-    Schedule, ScoredVersion,
+    Baselines, CommandError, Queries, RefusalReason, RejectionReason, ReleaseOutcome, Run, RunSpec, RunStatus,
+    RunTrigger, Schedule, ScoredVersion,
 };
 
 impl Ledger<'_> {
@@ -61,14 +61,9 @@ impl Ledger<'_> {
             timing: spec.timing,
             started_at_ms: now_ms,
             finish_by_ms,
-            finished_at_ms: None,
             first_round: self.state.last_round + 1,
-            published_count: 0,
-            refused_count: 0,
-            baselines: None,
             step_scale: 1.0,
-            best: None,
-            released_version: None,
+            ..Run::default()
         };
         RUNS.put_record(self.store, &run.run, &run)?;
         RUN_SPECS.put_record(self.store, &run.run, &spec)?;
@@ -96,9 +91,14 @@ impl Ledger<'_> {
         require!(is_finite, InvalidArgument, "the baseline scores {previous_score} and {best_score} must be finite");
         validate_check_id(&baselines.check_id)?;
 
+        let released_version = self.store.get_release()?.map(|release| release.version);
+        run.released_baseline = None;
         for (version, score) in [(best, best_score), (latest, previous_score)] {
             let model_hash = get_existing_version(self.store, version)?.manifest.model_hash;
             self.cache_score(&baselines.check_id, model_hash, score)?;
+            if Some(version) == released_version && !self.has_version_1_rules() {
+                run.released_baseline = Some(ScoredVersion { version, score });
+            }
         }
         if best == latest || previous_score > best_score {
             self.state.best_version = Some(latest);
@@ -148,55 +148,25 @@ impl Ledger<'_> {
         for receipt in WAITING.list_all(self.store)? {
             self.resolve_upload(WAITING, &receipt, RejectionReason::RunFinished.into())?;
         }
-        if matches!(status, RunStatus::Completed | RunStatus::DeadlineReached)
-            && !self.state.release_held
-            && let Some(best) = run.best
-            && self.find_released_score(&run)?.is_none_or(|released_score| best.score >= released_score)
-        {
-            self.append_release(self.state.last_release + 1, best.version, Some(number), now_ms)?;
-            run.released_version = Some(best.version);
-        }
         run.status = status;
         run.detail = truncate_detail(detail);
+        self.release_best_version(&mut run, now_ms)?;
+        if matches!(run.release_outcome, Some(ReleaseOutcome::Untrained | ReleaseOutcome::NothingPublished)) {
+            let last_rounds = ROUNDS.list_before(self.store, None, 2)?.into_iter().filter(|round| round.run == number);
+            run.detail = run.detail.or(last_rounds.filter_map(|round| round.detail).next());
+        }
         run.finished_at_ms = Some(now_ms);
         RUNS.put_record(self.store, &number, &run)?;
         self.state.active_run = None;
         Ok(run)
     }
 
-    /// Returns the released policy's score, if it is for the task of `run` and the run's check has scored it.
-    fn find_released_score(&self, run: &Run) -> Outcome<Option<f64>> {
-        let (Some(release), Some(baselines)) = (self.store.get_release()?, &run.baselines) else { return Ok(None) };
-        let manifest = get_existing_version(self.store, release.version)?.manifest;
-        let score = self.store.get_cached_score(&baselines.check_id, manifest.model_hash)?;
-        Ok(score.filter(|_| manifest.task_hash == run.task_hash))
-    }
-
-    pub(super) fn release_version(&mut self, number: u64, version: u64, now_ms: u64) -> Outcome<Release> {
-        if let Some(existing) = RELEASES.get_record(self.store, &number)?.filter(|release| release.version == version) {
-            return Ok(existing);
-        }
-        if self.state.restore.is_some() {
-            return Err(CommandError::Restoring.into());
-        }
-        require!(number == self.state.last_release + 1, Outdated, "release {number} is not the next release");
-        if !self.has_model(version)? {
-            return Err(CommandError::UnknownVersion(version).into());
-        }
-        self.append_release(number, version, None, now_ms)
-    }
-
-    pub(super) fn append_release(
-        &mut self,
-        number: u64,
-        version: u64,
-        run: Option<u64>,
-        now_ms: u64,
-    ) -> Outcome<Release> {
-        let hash = get_existing_version(self.store, version)?.hash;
-        let release = Release { release: number, version, hash, run, released_at_ms: now_ms };
-        RELEASES.put_record(self.store, &number, &release)?;
-        self.state.last_release = number;
-        Ok(release)
+    pub(super) fn record_missed_start(&mut self, local_time: String, detail: String, now_ms: u64) -> Outcome<Run> {
+        let trigger = RunTrigger::Scheduled { local_time };
+        require!(RUNS_BY_TRIGGER.get_record(self.store, &trigger)?.is_none(), Outdated, "the scheduled run exists");
+        let schedule =
+            self.store.get_schedule()?.ok_or_else(|| CommandError::Outdated("no run is scheduled".into()))?;
+        let run = self.start_run(trigger, schedule.spec, None, now_ms)?;
+        self.finish_run(run.run, RunStatus::Failed, Some(detail), now_ms)
     }
 }

@@ -164,6 +164,8 @@ impl Ledger<'_> {
                 upload.reason = Some(reason);
                 upload.detail = truncate_detail(detail);
                 statistics.rejected_count += 1;
+                let is_unused = matches!(reason, RejectionReason::RoundRefused | RejectionReason::RunFinished);
+                statistics.unused_count += u64::from(is_unused && !self.has_version_1_rules());
                 statistics.last_rejection = Some(reason);
             }
         }

@@ -6,11 +6,11 @@ use super::rounds::check_quorum;
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require};
 use crate::queries::{find_policy, get_existing_version};
-use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
+use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, SIGNING_KEY, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
     Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
-    Rejection, RejectionReason, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind, check_gate,
-    is_stale, update_step_scale,
+    Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind,
+    check_gate, is_stale, update_step_scale,
 };
 
 pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {
@@ -23,30 +23,20 @@ pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {
 fn create_manifest(kind: VersionKind, run: &Run, model: &Blob, check_id: String, score: f64) -> Manifest {
     Manifest {
         format_version: Manifest::FORMAT_VERSION,
-        version: 0,
         kind,
-        epoch: 0,
-        parent_version: None,
-        parent_hash: None,
         run: run.run,
-        round: None,
         task_hash: run.task_hash,
         model_signature: run.model_signature.clone(),
         model_hash: model.hash,
         model_size_bytes: model.size_bytes,
         check_id,
         score,
-        parent_score: None,
-        best_score: None,
-        roster_size: 0,
-        upload_count: 0,
-        upload_list_hash: Hash([0; 32]),
-        published_at_ms: 0,
+        ..Manifest::default()
     }
 }
 
 /// JSON cannot hold non-finite numbers, and faulty evidence is no reason to lose a good candidate.
-fn sanitize_evidence(evidence: Evidence) -> Evidence {
+pub(super) fn sanitize_evidence(evidence: Evidence) -> Evidence {
     let sanitize_value = |value: f32| if value.is_finite() { value } else { 0.0 };
     Evidence {
         weight: sanitize_value(evidence.weight),
@@ -83,37 +73,43 @@ impl Ledger<'_> {
         Ok(version)
     }
 
-    pub(super) fn publish_version(&mut self, publication: Publication) -> Outcome<Version> {
-        let Publication { round, parent_hash, model, merge_state, check_id, score, used, rejected, now_ms } =
-            publication;
-        let mut round = self.load_round(round)?;
-        if let Some(version) = round.version {
-            let existing = get_existing_version(self.store, version)?;
-            require!(
-                existing.manifest.model_hash == model.hash,
-                Outdated,
-                "round {} published another model",
-                round.round
-            );
-            return Ok(existing);
-        }
-        require!(
-            round.status == RoundStatus::Sealed,
-            Outdated,
-            "round {} has the status {:?}",
-            round.round,
-            round.status
-        );
-        require!(
-            parent_hash == round.base_hash,
-            Outdated,
-            "parent_hash is not the hash of version {}",
-            round.base_version
-        );
+    /// Returns the version that an earlier attempt of the same command published.
+    pub(super) fn find_published_version(&self, round: &Round, model: &Blob) -> Outcome<Option<Version>> {
+        let Some(version) = round.version else { return Ok(None) };
+        let existing = get_existing_version(self.store, version)?;
+        require!(existing.manifest.model_hash == model.hash, Outdated, "round {} published another model", round.round);
+        Ok(Some(existing))
+    }
+
+    /// Checks that a candidate is for the sealed round and its check. Returns the run, with its baselines taken out.
+    pub(super) fn load_gate(&self, round: &Round, parent_hash: Hash, check_id: &str) -> Outcome<(Run, Baselines)> {
+        let Round { round: number, status, base_version, .. } = round;
+        require!(*status == RoundStatus::Sealed, Outdated, "round {number} has the status {status:?}");
+        require!(parent_hash == round.base_hash, Outdated, "parent_hash is not the hash of version {base_version}");
         let mut run = RUNS.get_existing(self.store, &round.run)?;
         let baselines = run.baselines.take().filter(|baselines| baselines.check_id == check_id);
-        let baselines =
-            baselines.ok_or_else(|| CommandError::Outdated("the baselines come from another check".into()))?;
+        Ok((run, baselines.ok_or_else(|| CommandError::Outdated("the baselines come from another check".into()))?))
+    }
+
+    pub(super) fn publish_version(&mut self, publication: Publication) -> Outcome<Version> {
+        let round = self.load_round(publication.round)?;
+        if let Some(existing) = self.find_published_version(&round, &publication.model)? {
+            return Ok(existing);
+        }
+        let (run, baselines) = self.load_gate(&round, publication.parent_hash, &publication.check_id)?;
+        require!(!is_fleet_check(&publication.check_id), InvalidArgument, "the fleet check needs compared_scores");
+        self.save_publication(round, run, baselines, publication, true)
+    }
+
+    pub(super) fn save_publication(
+        &mut self,
+        mut round: Round,
+        mut run: Run,
+        baselines: Baselines,
+        publication: Publication,
+        is_trained: bool,
+    ) -> Outcome<Version> {
+        let Publication { model, merge_state, check_id, score, used, rejected, now_ms, .. } = publication;
         check_gate(score, &baselines).map_err(CommandError::GateFailed)?;
         let used_count = used.len() as u32;
         let resolutions = self.partition_sealed_uploads(used, rejected)?;
@@ -144,6 +140,7 @@ impl Ledger<'_> {
             parent_score: Some(baselines.previous_score),
             best_score: Some(baselines.best_score),
             roster_size: round.roster_size,
+            is_untrained: !is_trained,
             ..create_manifest(VersionKind::Merged, &run, &model, check_id, score)
         };
         let version = self.append_version(manifest, &uploads, now_ms)?;
@@ -153,7 +150,7 @@ impl Ledger<'_> {
         if score > baselines.best_score {
             self.state.best_version = Some(number);
         }
-        if run.best.is_none_or(|best| score >= best.score) {
+        if is_trained && run.best.is_none_or(|best| score >= best.score) {
             run.best = Some(ScoredVersion { version: number, score });
         }
         run.baselines =
@@ -164,6 +161,9 @@ impl Ledger<'_> {
         round.status = RoundStatus::Published;
         round.version = Some(number);
         round.candidate_score = Some(score);
+        if !self.has_version_1_rules() {
+            round.reported_count = used_count;
+        }
         self.close_round(round, now_ms)?;
         Ok(version)
     }
@@ -207,7 +207,10 @@ impl Ledger<'_> {
             published_at_ms: now_ms,
             ..manifest
         };
-        let bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
+        let mut bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
+        if let Some(key) = SIGNING_KEY.get_record(self.store, &())? {
+            bytes = key.sign_json(bytes);
+        }
         UPLOAD_LISTS.put_record(
             self.store,
             &manifest.version,
@@ -237,7 +240,10 @@ impl Ledger<'_> {
     }
 
     pub(super) fn cache_score(&mut self, check_id: &str, model_hash: Hash, score: f64) -> Outcome<()> {
-        Ok(SCORES.put_record(self.store, &(Hash::digest_bytes(check_id.as_bytes()), model_hash), &score)?)
+        if self.has_version_1_rules() {
+            SCORES.put_record(self.store, &(Hash::digest_bytes(check_id.as_bytes()), model_hash), &score)?;
+        }
+        Ok(())
     }
 
     pub(super) fn has_model(&self, version: u64) -> Outcome<bool> {

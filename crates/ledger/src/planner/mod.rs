@@ -18,6 +18,7 @@ use crate::{
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
 const REPLAN_INTERVAL_MS: u64 = 250;
+const DAY_MS: u64 = 86_400_000;
 
 /// What the driver does next. Afterwards it plans again, whether the action succeeded or not.
 #[derive(Debug, Clone, PartialEq)]
@@ -32,13 +33,13 @@ pub enum Action {
     CreateInitialVersion {
         run: u64,
     },
-    /// Score these two versions without the cache, then propose `RecordBaselines`. They may be the same version.
+    /// Score these two versions, then propose `RecordBaselines`. They may be the same version.
     ScoreBaselines {
         run: u64,
         previous: u64,
         best: u64,
     },
-    /// Merge the sealed uploads and score the candidate, then propose `Publish` or `RefuseRound`.
+    /// Merge the sealed uploads and score the candidate, then propose `SubmitCandidate` or `RefuseRound`.
     Merge {
         round: u64,
     },
@@ -68,6 +69,8 @@ struct RoundClock {
 #[derive(Debug, Clone, Default)]
 pub struct Planner {
     clock: RoundClock,
+    /// While true, `now_ms` measures only durations: no scheduled run starts, and no run ends at its finish-by time.
+    pub is_clock_unconfirmed: bool,
 }
 
 impl Planner {
@@ -81,17 +84,24 @@ impl Planner {
                 None => Action::Propose(Command::FinishRestore { force: false, now_ms }),
             });
         }
-        let Some(run) = state.active_run else { return plan_scheduled_run(store, now_ms) };
+        let Some(run) = state.active_run else {
+            return if self.is_clock_unconfirmed {
+                Ok(Action::Wait { until_ms: None })
+            } else {
+                plan_scheduled_run(store, now_ms)
+            };
+        };
         let run = RUNS.get_existing(store, &run)?;
         let finish_run = |status| Action::Propose(Command::FinishRun { run: run.run, status, detail: None, now_ms });
         if run.count_closed_rounds() == run.round_count {
             return Ok(finish_run(RunStatus::Completed));
         }
-        if run.finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
+        let finish_by_ms = run.finish_by_ms.filter(|_| !self.is_clock_unconfirmed);
+        if finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
             return Ok(finish_run(RunStatus::DeadlineReached));
         }
         Ok(match self.plan_run(store, &state, &run, input)? {
-            Action::Wait { until_ms } => Action::Wait { until_ms: until_ms.into_iter().chain(run.finish_by_ms).min() },
+            Action::Wait { until_ms } => Action::Wait { until_ms: until_ms.into_iter().chain(finish_by_ms).min() },
             action => action,
         })
     }
@@ -170,14 +180,30 @@ fn refuse_without_quorum(round: &Round, now_ms: u64) -> Command {
 
 fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreResult<Action> {
     let Some(schedule) = store.get_schedule()? else { return Ok(Action::Wait { until_ms: None }) };
-    // A schedule that fails `Schedule::validate_fields` has no starts.
-    if let Ok(Some(start)) = schedule.find_last_start(now_ms)
-        && start.is_due(now_ms)
-    {
-        let trigger = RunTrigger::Scheduled { local_time: start.local_time };
-        if RUNS_BY_TRIGGER.get_record(store, &trigger)?.is_none() {
+    let is_recorded = |local_time: &str| {
+        let trigger = RunTrigger::Scheduled { local_time: local_time.into() };
+        RUNS_BY_TRIGGER.get_record(store, &trigger).map(|run| run.is_some())
+    };
+    let record_miss = |local_time, detail| Action::Propose(Command::RecordMissedStart { local_time, detail, now_ms });
+    match schedule.find_last_start(now_ms) {
+        Ok(Some(start)) if !is_recorded(&start.local_time)? => {
+            if !start.is_due(now_ms) {
+                let detail = format!(
+                    "the start at {} was missed while the cluster was down, busy or restoring",
+                    start.local_time
+                );
+                return Ok(record_miss(start.local_time, detail));
+            }
+            let trigger = RunTrigger::Scheduled { local_time: start.local_time };
             let command = Command::StartRun { trigger, spec: schedule.spec, finish_by_ms: start.finish_by_ms, now_ms };
             return Ok(Action::Propose(command));
+        }
+        Ok(_) => {}
+        Err(error) => {
+            let day = format!("day {}", now_ms / DAY_MS);
+            if !is_recorded(&day)? {
+                return Ok(record_miss(day, format!("the schedule is invalid: {error}")));
+            }
         }
     }
     Ok(Action::Wait { until_ms: schedule.find_next_start(now_ms).ok().map(|start| start.start_at_ms) })

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, NodeId, SiteId};
+use crate::codec::since_format_2;
+use crate::{Hash, HoldReason, NodeId, SiteId};
 
 /// The ledger's counters and pointers. It has constant size.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +35,15 @@ pub struct LedgerState {
     pub release_held: bool,
     /// When a round number or a version number was last allocated.
     pub last_allocated_at_ms: u64,
+    /// Raised by `Upgrade`, once every node implements it.
+    #[serde(default, with = "since_format_2")]
+    pub version: ClusterVersion,
+    /// Why `release_held` is true.
+    #[serde(default, with = "since_format_2")]
+    pub hold_reason: Option<HoldReason>,
+    /// The length of the revocation list.
+    #[serde(default, with = "since_format_2")]
+    pub revocation_count: u64,
 }
 
 /// The formats and rules that a build implements, or that all nodes of a cluster have agreed to use.
@@ -63,6 +73,24 @@ pub struct Restore {
     /// Upper bounds on the numbers that the lost history can have used.
     pub version_bound: u64,
     pub round_bound: u64,
+}
+
+/// An entry of the list that sites keep for the cluster, so that a restore from an older backup undoes no revocation.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Revocation {
+    Identity(String),
+    /// The site was revoked, or enrolled with another key. The epoch and list index distinguish repeated revocations.
+    SiteKey {
+        site: SiteId,
+        key_hash: Option<Hash>,
+        epoch: u64,
+        index: u64,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RevocationList {
+    pub revocations: Vec<Revocation>,
 }
 
 /// The highest numbers that a site has seen.

@@ -1,6 +1,7 @@
 //! What the ledger stores. The same types appear as JSON in the HTTP API.
 
 mod cluster;
+mod release;
 mod round;
 mod run;
 mod site;
@@ -8,6 +9,7 @@ mod upload;
 mod version;
 
 pub use cluster::*;
+pub use release::*;
 pub use round::*;
 pub use run::*;
 pub use site::*;

@@ -43,7 +43,7 @@ pub struct Round {
     pub base_hash: Hash,
     pub roster_size: u32,
     pub quorum_size: u32,
-    /// The number of distinct sites with an eligible upload.
+    /// The number of distinct sites with an eligible upload. Uploads that the merge rejected do not count.
     pub reported_count: u32,
     pub step_scale: f64,
     pub opened_at_ms: u64,

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CommandError, Hash};
+use crate::codec::since_format_2;
+use crate::{CommandError, Hash, ReleaseOutcome};
 
 /// What a run trains, and how.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -124,7 +125,7 @@ pub struct Run {
     pub run: u64,
     pub trigger: RunTrigger,
     pub status: RunStatus,
-    /// Why the run failed or was cancelled.
+    /// Why the run failed or was cancelled, or else the last refusal of a run that published no trained policy.
     pub detail: Option<String>,
     pub task_hash: Hash,
     pub model_signature: String,
@@ -141,9 +142,15 @@ pub struct Run {
     pub baselines: Option<Baselines>,
     /// The factor on the merge's step, at most 1.
     pub step_scale: f64,
-    /// The best version that this run published.
+    /// The best trained version that this run published.
     pub best: Option<ScoredVersion>,
     pub released_version: Option<u64>,
+    /// The version that plants use, with a score that is comparable with that of `best`.
+    #[serde(default, with = "since_format_2")]
+    pub released_baseline: Option<ScoredVersion>,
+    /// Set when the run finishes.
+    #[serde(default, with = "since_format_2")]
+    pub release_outcome: Option<ReleaseOutcome>,
 }
 
 impl Run {
@@ -151,9 +158,43 @@ impl Run {
         self.published_count + self.refused_count
     }
 
-    /// Tells whether the run ended after its last round or at its finish-by time, and published a version.
+    /// Tells whether the run ended after its last round or at its finish-by time, with a usable policy.
     pub fn has_succeeded(&self) -> bool {
-        matches!(self.status, RunStatus::Completed | RunStatus::DeadlineReached) && self.published_count > 0
+        matches!(self.status, RunStatus::Completed | RunStatus::DeadlineReached)
+            && self.published_count > 0
+            && !matches!(self.release_outcome, Some(ReleaseOutcome::Untrained | ReleaseOutcome::NotCompared))
+    }
+
+    /// Says why a finished run has no usable policy, if it has none.
+    pub fn describe_failure(&self) -> Option<String> {
+        (self.status != RunStatus::Running && !self.has_succeeded()).then(|| self.describe_outcome())
+    }
+
+    /// Says what the run released, or why it released nothing.
+    pub fn describe_outcome(&self) -> String {
+        let Self { run, round_count, refused_count, .. } = self;
+        if let Some(version) = self.released_version {
+            return format!("run {run} released version {version}");
+        }
+        let best = self.best.map_or(0, |best| best.version);
+        let closed_count = self.count_closed_rounds();
+        let rounds = format!("{closed_count} of {round_count} rounds ran, and {refused_count} were refused");
+        let cause = match (self.status, self.release_outcome) {
+            (RunStatus::Running, _) => return format!("run {run} is running"),
+            (RunStatus::Cancelled, _) => "it was cancelled".into(),
+            (RunStatus::Failed, _) => "it failed".into(),
+            (_, Some(ReleaseOutcome::NotBetter)) => format!("its best version, {best}, does not beat the released one"),
+            (_, Some(ReleaseOutcome::Held)) => format!("releases are held; its best version is {best}"),
+            (_, Some(ReleaseOutcome::NotCompared)) => format!(
+                "the reference check could not compare version {best} with the released policy, as after a change of \
+                 the task's columns; `pessimist releases create {best}` releases it"
+            ),
+            (_, Some(ReleaseOutcome::Untrained)) => format!("it published no trained policy ({rounds})"),
+            _ if self.published_count == 0 => format!("it published no version ({rounds})"),
+            _ => "releases were held, or the released version scores higher".into(),
+        };
+        let detail = self.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
+        format!("run {run} released nothing, because {cause}{detail}")
     }
 }
 

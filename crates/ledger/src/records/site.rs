@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::codec::since_format_2;
 use crate::{Evidence, Hash, RejectionReason, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -66,6 +67,13 @@ pub struct SiteStatistics {
     pub last_upload_round: Option<u64>,
     pub last_upload_at_ms: Option<u64>,
     pub last_merged_version: Option<u64>,
+    /// From the last merge that used the site, even if the gate refused its candidate.
     pub last_evidence: Option<Evidence>,
     pub last_rejection: Option<RejectionReason>,
+    /// The learner's explanation of `last_evidence`, such as `wrong_unit`.
+    #[serde(default, with = "since_format_2")]
+    pub last_diagnosis: Option<String>,
+    /// The part of `rejected_count` that the site did not cause: the round was refused, or the run ended.
+    #[serde(default, with = "since_format_2")]
+    pub unused_count: u64,
 }

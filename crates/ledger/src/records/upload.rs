@@ -54,6 +54,8 @@ pub enum RejectionReason {
     SiteSuspended,
     /// No node has a valid copy.
     BytesLost,
+    /// Trained by another version of the learner than the cluster uses.
+    WrongLearnerVersion,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,4 +1,4 @@
-//! Versions, their manifests, and releases.
+//! Versions and their manifests.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -41,6 +41,15 @@ pub struct Manifest {
     /// The hash of the stored JSON array of `MergedUpload`, which is sorted by site.
     pub upload_list_hash: Hash,
     pub published_at_ms: u64,
+    /// True if the version is not the initial one, but still has its policy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untrained: bool,
+}
+
+impl Manifest {
+    pub fn is_releasable(&self) -> bool {
+        self.kind != VersionKind::Initial && !self.is_untrained
+    }
 }
 
 /// A manifest with its hash.
@@ -67,16 +76,4 @@ pub struct MergedUpload {
     pub hash: Hash,
     pub base_version: u64,
     pub evidence: Evidence,
-}
-
-/// A decision that plants should use a version. Release numbers increase, even when the version is older.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Release {
-    pub release: u64,
-    pub version: u64,
-    /// The hash of the version's manifest.
-    pub hash: Hash,
-    /// The run that made the release, unless an operator or a restore did.
-    pub run: Option<u64>,
-    pub released_at_ms: u64,
 }

@@ -33,6 +33,11 @@ impl Client {
         self.get_json(&format!("/v1/runs/{run}/description"), &()).await
     }
 
+    /// Returns the text of the task that the next run would use.
+    pub async fn get_next_task(&self) -> Result<String> {
+        Ok(self.get_json::<NextTask>("/v1/next-task", &()).await?.task_text)
+    }
+
     pub async fn get_version(&self, version: u64) -> Result<Version> {
         self.get_json(&format!("/v1/versions/{version}"), &()).await
     }
@@ -86,6 +91,10 @@ impl Client {
         self.send_command(Method::POST, "/v1/restore/history", history).await
     }
 
+    pub async fn restore_revocations(&self, revocations: String) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/revocations", &RevocationsRequest { revocations }).await
+    }
+
     pub async fn restore_manifests(&self, manifests: Vec<String>) -> Result<()> {
         self.send_command(Method::POST, "/v1/restore/manifests", &ManifestList { manifests }).await
     }
@@ -116,9 +125,12 @@ impl Client {
         })
     }
 
+    /// `finish_by_ms` is on this machine's clock, which may differ from the cluster's.
     pub async fn start_run(&self, parameters: RunParameters, finish_by_ms: Option<u64>) -> Result<Run> {
         let request_id = format!("{:032x}", rand::random::<u128>());
-        self.send_json(Method::POST, "/v1/runs", &StartRunRequest { request_id, parameters, finish_by_ms }).await
+        let finish_within_ms = finish_by_ms.map(|time_ms| time_ms.saturating_sub(crate::runtime::get_now_ms()));
+        let request = StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms };
+        self.send_json(Method::POST, "/v1/runs", &request).await
     }
 
     /// Returns a run that has already finished unchanged.
@@ -181,6 +193,16 @@ impl Client {
         self.send_json(Method::POST, "/v1/releases", &ReleaseRequest { release, version }).await
     }
 
+    pub async fn roll_back_release(&self) -> Result<Release> {
+        let release = self.get_status().await?.state.last_release + 1;
+        self.send_json(Method::POST, "/v1/releases/rollback", &NextReleaseRequest { release }).await
+    }
+
+    pub async fn withdraw_release(&self) -> Result<Release> {
+        let release = self.get_status().await?.state.last_release + 1;
+        self.send_json(Method::POST, "/v1/releases/withdrawal", &NextReleaseRequest { release }).await
+    }
+
     pub async fn set_release_hold(&self, held: bool) -> Result<()> {
         self.send_command(Method::PUT, "/v1/release-hold", &HoldRequest { held }).await
     }
@@ -231,7 +253,7 @@ impl Client {
         .await
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
         self.call_for_json(Method::GET, path, |request| request.query(query)).await
     }
 
@@ -239,7 +261,7 @@ impl Client {
         self.call_for_json(method, path, |request| attach_json(request, body)).await
     }
 
-    async fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+    pub(crate) async fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
         self.call_for_bytes(method, path, |request| attach_json(request, body)).await.map(drop)
     }
 

@@ -92,6 +92,9 @@ pub struct StartRunRequest {
     pub parameters: RunParameters,
     #[serde(default)]
     pub finish_by_ms: Option<u64>,
+    /// Replaces `finish_by_ms` with a duration on the cluster's clock.
+    #[serde(default)]
+    pub finish_within_ms: Option<u64>,
 }
 
 /// The body of `PUT /v1/schedule`.
@@ -142,6 +145,13 @@ pub struct ReleaseRequest {
     /// The next release number, which makes a retry harmless.
     pub release: u64,
     pub version: u64,
+}
+
+/// The body of `POST /v1/releases/rollback` and `POST /v1/releases/withdrawal`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NextReleaseRequest {
+    /// The next release number, which makes a retry harmless.
+    pub release: u64,
 }
 
 /// The body of `PUT /v1/nodes/{name}`.

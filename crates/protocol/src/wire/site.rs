@@ -45,6 +45,15 @@ pub struct SiteView {
     /// The hash of the latest version's manifest.
     pub latest_hash: Option<Hash>,
     pub release: Option<Release>,
+    /// Present instead of `release` while the plants must use their own controllers.
+    #[serde(default)]
+    pub withdrawal: Option<Release>,
+    /// The learner version whose uploads the cluster accepts.
+    #[serde(default)]
+    pub learner_version: Option<u32>,
+    /// A signed text that the site keeps and returns in a restore. It is omitted while the revision is unchanged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocations: Option<String>,
     /// This site's most recently recorded upload.
     pub last_upload: Option<Upload>,
     /// The API addresses of all replicas and workers, sorted.
@@ -56,7 +65,7 @@ impl SiteView {
     pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
         let restored_version = state.restore.as_ref().map(|_| state.latest_version);
         let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
-        format!("{:.16}", Hash::digest_bytes(format!("{fields:?}{site_status:?}").as_bytes()))
+        format!("{:.16}", Hash::digest_bytes(format!("{fields:?}{site_status:?}{}", state.revocation_count).as_bytes()))
     }
 }
 
@@ -126,6 +135,19 @@ pub struct IssuedCertificate {
 pub struct ManifestList {
     /// The exact stored text of each manifest, oldest first. A version's hash is BLAKE3 of this text.
     pub manifests: Vec<String>,
+}
+
+/// The body of `POST /v1/restore/revocations`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RevocationsRequest {
+    /// The last `revocations` that a poll returned.
+    pub revocations: String,
+}
+
+/// The reply to `GET /v1/next-task`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NextTask {
+    pub task_text: String,
 }
 
 const UPLOAD_FORMAT_VERSION: &str = "1";

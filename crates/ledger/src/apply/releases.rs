@@ -1,0 +1,139 @@
+//! The release rule, and the operator's releases, rollbacks and withdrawals.
+
+use super::{Ledger, Outcome, require};
+use crate::queries::get_existing_version;
+use crate::tables::{RELEASES, SCORES};
+use crate::{
+    CommandError, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Run, RunStatus,
+    is_fleet_check,
+};
+
+impl Ledger<'_> {
+    pub(super) fn set_release_hold(&mut self, reason: Option<HoldReason>) {
+        self.state.release_held = reason.is_some();
+        self.state.hold_reason = reason.filter(|_| !self.has_version_1_rules());
+    }
+
+    /// Applies the release rule to `run`, which has its final status. The caller saves `run`.
+    pub(super) fn release_best_version(&mut self, run: &mut Run, now_ms: u64) -> Outcome<()> {
+        let outcome = self.decide_release(run)?;
+        if let (ReleaseOutcome::Released, Some(best)) = (outcome, run.best) {
+            self.append_release(Release { run: Some(run.run), ..self.create_release(best.version, now_ms)? })?;
+            run.released_version = Some(best.version);
+        }
+        run.release_outcome = Some(outcome).filter(|_| !self.has_version_1_rules());
+        Ok(())
+    }
+
+    fn decide_release(&self, run: &Run) -> Outcome<ReleaseOutcome> {
+        if !matches!(run.status, RunStatus::Completed | RunStatus::DeadlineReached) {
+            return Ok(ReleaseOutcome::Aborted);
+        }
+        let (Some(best), Some(baselines)) = (run.best, &run.baselines) else {
+            return Ok(if run.published_count > 0 {
+                ReleaseOutcome::Untrained
+            } else {
+                ReleaseOutcome::NothingPublished
+            });
+        };
+        if self.state.release_held {
+            return Ok(ReleaseOutcome::Held);
+        }
+        let Some(release) = self.store.get_release()? else { return Ok(ReleaseOutcome::Released) };
+        let released = get_existing_version(self.store, release.version)?.manifest;
+        let is_same_task = released.task_hash == run.task_hash;
+        let required_score = if self.has_version_1_rules() {
+            let key = (Hash::digest_bytes(baselines.check_id.as_bytes()), released.model_hash);
+            SCORES.get_record(self.store, &key)?.filter(|_| is_same_task).unwrap_or(f64::NEG_INFINITY)
+        } else if release.version == best.version {
+            return Ok(ReleaseOutcome::NotBetter);
+        } else if let Some(scored) = run.released_baseline.filter(|scored| scored.version == release.version) {
+            scored.score
+        } else if !is_same_task && is_fleet_check(&baselines.check_id) {
+            // The old policy cannot run on the new columns, but the logs show how the plants operate today.
+            FLEET_BASELINE_SCORE
+        } else {
+            return Ok(ReleaseOutcome::NotCompared);
+        };
+        Ok(if best.score >= required_score { ReleaseOutcome::Released } else { ReleaseOutcome::NotBetter })
+    }
+
+    pub(super) fn release_version(&mut self, number: u64, version: u64, now_ms: u64) -> Outcome<Release> {
+        let is_same = |release: &Release| release.version == version && !release.is_withdrawal;
+        if let Some(existing) = self.find_repeated_release(number, is_same)? {
+            return Ok(existing);
+        }
+        self.check_releasable(version)?;
+        self.append_release(self.create_release(version, now_ms)?)
+    }
+
+    pub(super) fn roll_back_release(&mut self, number: u64, target: u64, now_ms: u64) -> Outcome<Release> {
+        if let Some(existing) = self.find_repeated_release(number, |release| release.restored_release.is_some())? {
+            return Ok(existing);
+        }
+        let target = RELEASES
+            .get_record(self.store, &target)?
+            .ok_or_else(|| CommandError::InvalidArgument(format!("release {target} does not exist")))?;
+        if !target.is_withdrawal {
+            self.check_releasable(target.version)?;
+        }
+        self.set_release_hold(Some(HoldReason::Rollback));
+        self.append_release(Release {
+            is_withdrawal: target.is_withdrawal,
+            restored_release: Some(target.get_origin()),
+            ..self.create_release(target.version, now_ms)?
+        })
+    }
+
+    pub(super) fn withdraw_release(&mut self, number: u64, now_ms: u64) -> Outcome<Release> {
+        if let Some(existing) = self.find_repeated_release(number, |release| release.is_withdrawal)? {
+            return Ok(existing);
+        }
+        // After a restore, plants can hold a release whose record is lost.
+        let released_version = self.store.list_releases(None, 1)?.pop().map(|release| release.version);
+        let version = released_version
+            .or(self.state.latest_version)
+            .ok_or_else(|| CommandError::InvalidArgument("there is no version to withdraw".into()))?;
+        self.set_release_hold(Some(HoldReason::Withdrawal));
+        self.append_release(Release { is_withdrawal: true, ..self.create_release(version, now_ms)? })
+    }
+
+    /// Returns the result of an earlier attempt of an operator's command, or checks that `number` can be released now.
+    fn find_repeated_release(&self, number: u64, is_same: impl Fn(&Release) -> bool) -> Outcome<Option<Release>> {
+        if let Some(existing) = RELEASES.get_record(self.store, &number)?.filter(is_same) {
+            return Ok(Some(existing));
+        }
+        if self.state.restore.is_some() {
+            return Err(CommandError::Restoring.into());
+        }
+        require!(number == self.state.last_release + 1, Outdated, "release {number} is not the next release");
+        Ok(None)
+    }
+
+    fn check_releasable(&self, version: u64) -> Outcome<()> {
+        if !self.has_model(version)? {
+            return Err(CommandError::UnknownVersion(version).into());
+        }
+        let is_releasable =
+            self.has_version_1_rules() || get_existing_version(self.store, version)?.manifest.is_releasable();
+        require!(is_releasable, InvalidArgument, "version {version} is untrained and cannot be released");
+        Ok(())
+    }
+
+    fn create_release(&self, version: u64, now_ms: u64) -> Outcome<Release> {
+        let hash = get_existing_version(self.store, version)?.hash;
+        Ok(Release {
+            release: self.state.last_release + 1,
+            version,
+            hash,
+            released_at_ms: now_ms,
+            ..Release::default()
+        })
+    }
+
+    fn append_release(&mut self, release: Release) -> Outcome<Release> {
+        RELEASES.put_record(self.store, &release.release, &release)?;
+        self.state.last_release = release.release;
+        Ok(release)
+    }
+}

@@ -1,0 +1,49 @@
+//! Changing the cluster's version. It is an entry of the log, so all replicas change their rules at the same index.
+
+use super::{Ledger, Outcome, require};
+use crate::tables::{SCHEDULE, SIGNING_KEY};
+use crate::{
+    ClusterVersion, CommandError, FORMAT_VERSION, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
+    StoreResult,
+};
+
+/// A replica that lacks the rules of `version` must stop, not refuse the command.
+pub(super) fn check_supported(version: ClusterVersion) -> StoreResult<()> {
+    if version.ledger > FORMAT_VERSION {
+        return Err(StoreError::NewerFormat { found: version.ledger, supported: FORMAT_VERSION });
+    }
+    Ok(())
+}
+
+impl Ledger<'_> {
+    pub(super) fn upgrade_cluster(
+        &mut self,
+        previous: ClusterVersion,
+        version: ClusterVersion,
+        schedule_spec: Option<RunSpec>,
+        now_ms: u64,
+    ) -> Outcome<()> {
+        require!(previous == self.state.version, Outdated, "the cluster's version has changed");
+        require!(version.ledger >= previous.ledger, InvalidArgument, "the ledger version cannot decrease");
+        check_supported(version)?;
+        self.state.version = version;
+        if let Some(run) = self.state.active_run.filter(|_| previous.learner.is_some()) {
+            self.finish_run(run, RunStatus::Cancelled, Some("the cluster was upgraded".into()), now_ms)?;
+        }
+        if let Some((schedule, spec)) = self.store.get_schedule()?.zip(schedule_spec) {
+            SCHEDULE.put_record(self.store, &(), &Schedule { spec, ..schedule })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_signing_key(&mut self, key: SigningKey) -> Outcome<()> {
+        // A key that is newer than the backup would refuse every version that the sites hold.
+        if self.state.restore.is_some() {
+            return Err(CommandError::Restoring.into());
+        }
+        if !self.store.has_signing_key()? {
+            SIGNING_KEY.put_record(self.store, &(), &key)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! Releases, holds, and what a run released.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Hash;
+use crate::codec::since_format_2;
+
+/// A decision on what the plants use. Release numbers increase, even when the version is older.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Release {
+    pub release: u64,
+    pub version: u64,
+    /// The hash of the version's manifest.
+    pub hash: Hash,
+    /// The run that made the release, unless an operator did.
+    pub run: Option<u64>,
+    pub released_at_ms: u64,
+    /// If true, the plants stop using `version` and return to their own controllers.
+    #[serde(default, with = "since_format_2")]
+    pub is_withdrawal: bool,
+    /// For a rollback, the earlier release that it repeats.
+    #[serde(default, with = "since_format_2")]
+    pub restored_release: Option<u64>,
+}
+
+impl Release {
+    /// Returns the number of the release that first made this decision.
+    pub(crate) fn get_origin(&self) -> u64 {
+        self.restored_release.unwrap_or(self.release)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldReason {
+    Operator,
+    Rollback,
+    Withdrawal,
+    /// The lost history may have had a hold or a later release.
+    Restore,
+}
+
+/// What a finished run did about the release.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReleaseOutcome {
+    Released,
+    /// The released policy scores higher than the run's best.
+    NotBetter,
+    Held,
+    /// The run's check has no score for the released policy, as after a change of the task's columns.
+    NotCompared,
+    Untrained,
+    NothingPublished,
+    /// The run was cancelled or failed.
+    Aborted,
+}
