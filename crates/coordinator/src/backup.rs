@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use pessimist_consensus::{download_ledger, open_ledger_file, restore_ledger};
 use pessimist_ledger::{BlobKind, Hash, Node, Queries, ReadStore};
+use pessimist_protocol::files::inherit_owner;
 use pessimist_protocol::pki::Credentials;
 use serde::Serialize;
 
@@ -75,12 +76,16 @@ pub async fn restore_backup(config: &CoordinatorConfig, directory: &Path) -> any
         }
         _ => Ok(false),
     };
-    Ok(BackupSummary { epoch, ..copy_blobs(&open_ledger()?, &blobs, restore_blob).await? })
+    let summary = copy_blobs(&open_ledger()?, &blobs, restore_blob).await?;
+    inherit_owner(&config.data_directory)?;
+    Ok(BackupSummary { epoch, ..summary })
 }
 
 /// Starts a new epoch from the log of the stopped replica `config`, without a quorum. Returns the epoch.
 pub async fn override_quorum(config: &CoordinatorConfig) -> anyhow::Result<u64> {
-    Ok(pessimist_consensus::override_quorum(&load_voter_config(config)?).await?)
+    let epoch = pessimist_consensus::override_quorum(&load_voter_config(config)?).await?;
+    inherit_owner(&config.data_directory)?;
+    Ok(epoch)
 }
 
 fn load_consensus_config(config: &CoordinatorConfig) -> anyhow::Result<pessimist_consensus::Config> {

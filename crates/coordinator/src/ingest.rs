@@ -4,20 +4,20 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::Body;
-use pessimist_learn::validate_upload;
+use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
     Blob, Command, CommandError, Queries, Rejection, RejectionReason, SiteId, Upload, UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
-use pessimist_protocol::wire::{ErrorCode, UploadQuery, decode_upload_header};
+use pessimist_protocol::wire::{ErrorCode, LEARNER_VERSION_KEY, UploadQuery, decode_upload_header};
+use pessimist_round::create_rejection;
 
 use crate::api::find_authorized_site;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::run_context::RunContext;
-use crate::scoring::create_rejection;
 use crate::state::{Coordinator, propose_for};
 
 impl Coordinator {
@@ -38,6 +38,7 @@ impl Coordinator {
             None => {}
         }
         let round_record = round_record.ok_or(CommandError::UnknownRound(round))?;
+        self.require_own_version()?;
         let context = self.get_run_context(round_record.run).await?;
         let UploadQuery { hash, size_bytes, offset } = query;
         let max_bytes = context.get_max_upload_bytes();
@@ -92,6 +93,7 @@ fn inspect_upload(
     context: &Arc<RunContext>,
 ) -> Result<(UploadHeader, Option<Rejection>)> {
     let tensors = TensorMap::from_bytes(bytes).map_err(|error| error.to_string());
+    let learner_version = tensors.as_ref().ok().and_then(|tensors| tensors.metadata.get(LEARNER_VERSION_KEY).cloned());
     let header = match tensors.and_then(|tensors| decode_upload_header(&tensors.metadata)) {
         Ok(header) => header,
         Err(cause) => {
@@ -106,8 +108,23 @@ fn inspect_upload(
         let message = format!("the metadata names round {}, but the path names round {}", header.round, expected.round);
         return Err(Error::from_invalid_input(message));
     }
-    let defect = if header.task_hash == expected.task_hash {
-        validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error))
+    let defect = if let Some(version) =
+        learner_version.as_ref().filter(|version| version.parse() != Ok(LEARNER_VERSION))
+    {
+        let detail = format!(
+            "the upload has learner version {version:.20}, but the cluster has {LEARNER_VERSION}; upgrade the site"
+        );
+        Some(Rejection { reason: RejectionReason::WrongLearnerVersion, detail: Some(detail) })
+    } else if header.task_hash == expected.task_hash {
+        validate_upload(bytes, &context.layout).err().map(|error| {
+            let mut rejection = create_rejection(&error);
+            // Agents of learner version 1 state no version, send other tensors, and cannot parse a newer reason.
+            if learner_version.is_none() && rejection.reason == RejectionReason::Malformed {
+                rejection.detail =
+                    Some(format!("{error}; upgrade the site if it lacks learner version {LEARNER_VERSION}"));
+            }
+            rejection
+        })
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);
         Some(Rejection { reason: RejectionReason::WrongTask, detail: Some(detail) })

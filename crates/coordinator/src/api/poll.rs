@@ -53,10 +53,10 @@ async fn poll_cluster(
     coordinator.heartbeats.record_heartbeat(Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health }, true);
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
-    let mut view = read_site_view(&coordinator, &caller)?;
+    let mut view = read_site_view(&coordinator, &caller, revision.as_ref())?;
     while revision.as_ref() == Some(&view.revision) && Instant::now() < deadline {
         timeout_at(deadline, wait_for_change(&mut signal)).await.ok();
-        view = read_site_view(&coordinator, &caller)?;
+        view = read_site_view(&coordinator, &caller, revision.as_ref())?;
     }
     let latest = view.latest_version.map(|version| VersionMark { epoch: view.epoch, version });
     match highest_seen {
@@ -72,12 +72,14 @@ async fn poll_cluster(
     }
 }
 
-fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller) -> Result<SiteView> {
+fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, known_revision: Option<&String>) -> Result<SiteView> {
     let site_status = find_authorized_site(coordinator, &caller.certificate)?.status;
     coordinator.read_ledger(|ledger| {
         let state = ledger.get_state()?;
+        let revision = SiteView::compute_revision(&state, site_status);
         Ok(SiteView {
-            revision: SiteView::compute_revision(&state, site_status),
+            revocations: if known_revision == Some(&revision) { None } else { ledger.get_signed_revocations()? },
+            revision,
             epoch: state.epoch,
             is_restoring: state.restore.is_some(),
             site_status,
@@ -86,6 +88,8 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller) -> Result<Site
             latest_version: state.latest_version,
             latest_hash: ledger.get_latest_version()?.map(|version| version.hash),
             release: ledger.get_release()?,
+            withdrawal: ledger.get_withdrawal()?,
+            learner_version: state.version.learner,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger.list_nodes()?),
         })

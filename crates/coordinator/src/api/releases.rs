@@ -3,18 +3,23 @@
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Command, Queries, Release, Subject};
-use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{HoldRequest, PageQuery, ReleaseRequest};
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
+use pessimist_protocol::wire::{ErrorCode, HoldRequest, MAX_PAGE_SIZE, NextReleaseRequest, PageQuery, ReleaseRequest};
 use utoipa_axum::routes;
 
 use super::access::OperatorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
-use crate::error::Result;
-use crate::state::propose_for;
+use crate::error::{Error, Result};
+use crate::state::{Coordinator, propose_for};
 
 pub fn create_routes() -> Routes {
-    Routes::new().routes(routes!(list_releases, release_version)).routes(routes!(set_release_hold))
+    Routes::new()
+        .routes(routes!(list_releases, release_version))
+        .routes(routes!(roll_back_release))
+        .routes(routes!(withdraw_release))
+        .routes(routes!(set_release_hold))
 }
 
 /// List releases
@@ -33,7 +38,7 @@ async fn list_releases(
 
 /// Release a version
 ///
-/// Any version can be released, even during a hold. A rollback releases an earlier one.
+/// Any trained version can be released, even during a hold.
 #[utoipa::path(post, path = "/v1/releases", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn release_version(
     State(coordinator): CoordinatorState,
@@ -41,9 +46,61 @@ async fn release_version(
     Json(request): Json<ReleaseRequest>,
 ) -> Result<Json<Release>> {
     let ReleaseRequest { release, version } = request;
-    // After a restore, the ledger can name an earlier model that no node has.
-    coordinator.load_version_blob(coordinator.get_version(version)?.manifest.model_hash).await?;
+    check_releasable(&coordinator, version).await?;
     Ok(Json(propose_for!(Release, coordinator, Command::ReleaseVersion { release, version, now_ms: get_now_ms() })))
+}
+
+/// After a restore, the ledger can name a model that no node has. Manifests of ledger version 1 lack `is_untrained`.
+async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()> {
+    let bytes = coordinator.load_version_blob(coordinator.get_version(version)?.manifest.model_hash).await?;
+    let model = run_blocking(move || GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)).await?;
+    let describe_error = || Error::from_invalid_input(format!("version {version} is untrained and cannot be released"));
+    model.is_trained().then_some(()).ok_or_else(describe_error)
+}
+
+/// Undo the last release or withdrawal, and hold releases
+///
+/// A second rollback goes further back. Untrained versions and lost models are skipped.
+#[utoipa::path(post, path = "/v1/releases/rollback", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
+async fn roll_back_release(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
+) -> Result<Json<Release>> {
+    let (last_release, existing, targets) = coordinator.read_ledger(|ledger| {
+        let existing = ledger.list_releases(release.checked_add(1), 1)?.pop();
+        Ok((ledger.get_state()?.last_release, existing, ledger.list_rollback_targets(MAX_PAGE_SIZE)?))
+    })?;
+    if let Some(existing) =
+        existing.filter(|existing| existing.release == release && existing.restored_release.is_some())
+    {
+        return Ok(Json(existing));
+    }
+    if release != last_release + 1 {
+        return Err(Error::new(ErrorCode::Conflict, format!("release {release} is not the next release")));
+    }
+    for target in targets {
+        if !target.is_withdrawal {
+            match check_releasable(&coordinator, target.version).await {
+                Err(error) if !error.get_code().is_retryable() => continue,
+                result => result?,
+            }
+        }
+        let command = Command::RollBackRelease { release, target: target.release, now_ms: get_now_ms() };
+        return Ok(Json(propose_for!(Release, coordinator, command)));
+    }
+    let message = "no trained version was released before; `pessimist releases withdraw` returns the plants to their own controllers";
+    Err(Error::new(ErrorCode::Conflict, message))
+}
+
+/// Return all plants to their own controllers, and hold releases
+#[utoipa::path(post, path = "/v1/releases/withdrawal", tag = "operator", responses((status = OK, description = "The withdrawal", body = Release)))]
+async fn withdraw_release(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
+) -> Result<Json<Release>> {
+    Ok(Json(propose_for!(Release, coordinator, Command::WithdrawRelease { release, now_ms: get_now_ms() })))
 }
 
 /// Hold or resume automatic releases

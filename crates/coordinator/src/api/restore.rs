@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteHistory, Version};
-use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList};
+use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList, RevocationsRequest};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, SiteCaller};
@@ -22,6 +22,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(report_history))
         .routes(routes!(restore_manifests))
         .routes(routes!(restore_model))
+        .routes(routes!(restore_revocations))
         .routes(routes!(finish_restore))
 }
 
@@ -45,9 +46,21 @@ async fn report_history(
         .map(|_| StatusCode::NO_CONTENT)
 }
 
+/// Hand back the signed revocation list during a restore
+#[utoipa::path(post, path = "/v1/restore/revocations", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn restore_revocations(
+    State(coordinator): CoordinatorState,
+    _: SiteCaller,
+    Json(request): Json<RevocationsRequest>,
+) -> Result<StatusCode> {
+    require_restore(&coordinator)?;
+    coordinator.propose_command(Command::AdoptRevocations { list: request.revocations }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// Hand back manifests during a restore
 ///
-/// They are adopted in order. Each must be known already or be the child of the latest version.
+/// They are adopted in order. Each must be known already or be a signed child of the latest version.
 #[utoipa::path(post, path = "/v1/restore/manifests", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
 async fn restore_manifests(
     State(coordinator): CoordinatorState,

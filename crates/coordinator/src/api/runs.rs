@@ -5,13 +5,13 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule, Subject};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
+use pessimist_protocol::wire::{NextTask, PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
-use crate::run_context::create_run_spec;
+use crate::run_context::{create_run_spec, read_installed_task};
 use crate::state::propose_for;
 
 pub fn create_routes() -> Routes {
@@ -19,6 +19,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(start_run, list_runs))
         .routes(routes!(get_run))
         .routes(routes!(get_run_description))
+        .routes(routes!(get_next_task))
         .routes(routes!(cancel_run))
         .routes(routes!(list_rounds))
         .routes(routes!(set_schedule, clear_schedule))
@@ -34,7 +35,9 @@ async fn start_run(
     _: OperatorCaller,
     Json(request): Json<StartRunRequest>,
 ) -> Result<Json<Run>> {
-    let StartRunRequest { request_id, parameters, finish_by_ms } = request;
+    let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms } = request;
+    coordinator.require_own_version()?;
+    let finish_by_ms = finish_within_ms.map(|duration_ms| get_now_ms().saturating_add(duration_ms)).or(finish_by_ms);
     let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
     let command =
         Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
@@ -82,6 +85,18 @@ async fn get_run_description(
     }))
 }
 
+/// Get the task that the next run would use
+///
+/// It is the schedule's, or else the one in the answering node's task directory.
+#[utoipa::path(get, path = "/v1/next-task", tags = ["site", "operator"], responses((status = OK, description = "The task", body = NextTask)))]
+async fn get_next_task(State(coordinator): CoordinatorState, _: ReadCaller) -> Result<Json<NextTask>> {
+    let task_text = match coordinator.read_ledger(|ledger| ledger.get_schedule())? {
+        Some(schedule) => schedule.spec.task_text,
+        None => read_installed_task(&coordinator.config.task_directory)?,
+    };
+    Ok(Json(NextTask { task_text }))
+}
+
 /// Cancel a run
 ///
 /// Its pending uploads are rejected, and nothing is released. A finished run is returned unchanged.
@@ -119,6 +134,7 @@ async fn set_schedule(
 ) -> Result<Json<Schedule>> {
     let guard = coordinator.guard_subject(Subject::Schedule)?;
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
+    coordinator.require_own_version()?;
     let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
     schedule.validate_fields()?;

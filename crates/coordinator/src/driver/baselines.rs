@@ -7,8 +7,10 @@ use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Baselines, Command};
+use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::DriverPhase;
+use pessimist_round::Check;
 
 use super::Driver;
 use crate::error::{Error, Result};
@@ -59,7 +61,12 @@ pub(super) async fn create_initial_model(context: Arc<RunContext>) -> Result<Byt
 }
 
 pub(super) async fn score_model(check: Arc<ReferenceCheck>, model: Bytes) -> anyhow::Result<f64> {
-    run_blocking(move || check.score_policy(&GlobalModel::from_bytes(&model)?.get_policy())).await
+    run_blocking(move || use_check(&check, |check| check.score_baseline(&GlobalModel::from_bytes(&model)?))).await
+}
+
+pub(super) fn use_check<T>(check: &ReferenceCheck, run_job: impl FnOnce(Check) -> T) -> T {
+    let score_policy = |policy: &Policy| check.score_policy(policy);
+    run_job(Check::External(&score_policy))
 }
 
 async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {

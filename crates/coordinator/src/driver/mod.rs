@@ -6,6 +6,7 @@
 mod baselines;
 mod handover;
 mod merge;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use pessimist_ledger::{
     Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus, RunStatus,
 };
-use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
 pub use self::handover::TrialRequest;
@@ -26,6 +27,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The planner's times are on the wall clock, which can jump while the driver sleeps on the monotonic one.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+const MAX_CLOCK_STEP_MS: u64 = 2000;
 
 /// The driver of one leadership term.
 struct Driver {
@@ -60,7 +62,15 @@ impl Driver {
             tokio::time::sleep(MIN_RETRY_DELAY).await;
         }
         let (mut planner, mut retry_delay) = (Planner::default(), MIN_RETRY_DELAY);
+        let mut clock_origin = (get_now_ms(), Instant::now());
         loop {
+            // After a step of the clock, a new planner times the round from now, so that no timeout fires early.
+            let expected_ms = clock_origin.0 + clock_origin.1.elapsed().as_millis() as u64;
+            clock_origin = (get_now_ms(), Instant::now());
+            if clock_origin.0.abs_diff(expected_ms) > MAX_CLOCK_STEP_MS {
+                planner = Planner::default();
+            }
+            planner.is_clock_unconfirmed = !is_clock_confirmed();
             let Err(error) = self.execute_next_action(&mut planner).await else {
                 retry_delay = MIN_RETRY_DELAY;
                 continue;
@@ -72,6 +82,7 @@ impl Driver {
     }
 
     async fn execute_next_action(&self, planner: &mut Planner) -> Result<()> {
+        self.upgrade_ledger().await?;
         let active_run = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_run;
         let result = self.plan_and_execute(planner, active_run).await;
         match (result, active_run) {
@@ -145,7 +156,7 @@ impl Driver {
     async fn commit_command(&self, command: Command) -> Result<()> {
         match self.coordinator.propose_command(command).await? {
             Response::Run(run) => {
-                tracing::info!(run = run.run, status = ?run.status, detail = run.detail, "run updated")
+                tracing::info!(run = run.run, status = ?run.status, outcome = run.describe_outcome(), "run updated")
             }
             Response::Round(Round { round, status: RoundStatus::Refused, reason, detail, .. }) => {
                 tracing::warn!(round, ?reason, detail, "round refused");

@@ -11,6 +11,7 @@ use crate::state::Coordinator;
 
 impl Coordinator {
     pub async fn finish_restore(&self, force: bool) -> Result<()> {
+        self.require_own_version()?;
         while let Some(hash) = self.find_lost_model(force).await? {
             tracing::error!(%hash, "no node has a model that the restored ledger names");
             self.propose_command(Command::ForgetModel { hash }).await?;

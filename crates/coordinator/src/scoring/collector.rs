@@ -8,12 +8,12 @@ use futures::future::{BoxFuture, Either, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use pessimist_learn::Scores;
 use pessimist_ledger::{Hash, Queries, Receipt, Rejection, RejectionReason, Round};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_round::ScoredUpload;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ProbeKey, RoundScores, ScoreRequest};
+use super::{ProbeKey, RoundScores, ScoreRequest, get_software_version};
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::peers::{Peer, collect_successes};
@@ -27,7 +27,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout also passes while this process is paused, so several more attempts must fail after it.
 const MAX_OVERDUE_FAILURE_COUNT: u32 = 8;
 
-type Outcome = Result<Arc<Scores>, Rejection>;
+type Outcome = Result<Arc<ScoredUpload>, Rejection>;
 
 /// Gathers the scores for one round. Dropping it cancels the outstanding requests.
 pub struct ScoreCollector {
@@ -62,7 +62,7 @@ impl ScoreCollector {
             model_hash: parent.manifest.model_hash,
             merge_state_hash,
             reference_digest: coordinator.get_run_context(round.run).await?.get_reference_log().await?.digest,
-            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            software_version: get_software_version(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;
         Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), awaited_since: Arc::default() })
@@ -149,7 +149,7 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
                 Either::Right(peer.request_scores(request))
             };
             match call.await {
-                Ok(Ok(bytes)) => match Scores::from_bytes(&bytes) {
+                Ok(Ok(bytes)) => match ScoredUpload::from_bytes(&bytes) {
                     Ok(scores) => Ok(Ok(Arc::new(scores))),
                     Err(error) => Err(peer.create_error(ErrorCode::Unavailable, error)),
                 },

@@ -7,23 +7,24 @@ mod collector;
 
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
-use pessimist_learn::{GlobalModel, MergeState, Probes, Scores, score_upload};
-use pessimist_ledger::{Hash, Rejection, RejectionReason};
+use pessimist_learn::{EvaluationStates, GlobalModel, LEARNER_VERSION, MergeState};
+use pessimist_ledger::{Hash, Rejection};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_round::score_upload;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
 use crate::blob::{BlobKey, BufferPool};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
+use crate::run_context::RunContext;
 use crate::state::Coordinator;
 
 /// The nice value of scoring threads. An acknowledgement or a Raft heartbeat is more urgent than a score.
@@ -64,15 +65,13 @@ pub struct Scorer {
 
 /// A round's probes and this node's results, which a new leader gets without recomputation.
 pub struct RoundScores {
-    pub probes: Probes,
+    pub probes: EvaluationStates,
+    context: Arc<RunContext>,
     outcomes: Mutex<HashMap<Hash, Arc<OnceCell<ScoreOutcome>>>>,
 }
 
-/// Converts the learner's verdict on an upload into the ledger's.
-pub fn create_rejection(error: &pessimist_learn::Error) -> Rejection {
-    let is_non_finite = matches!(error, pessimist_learn::Error::NonFinite(_));
-    let reason = if is_non_finite { RejectionReason::NonFinite } else { RejectionReason::Malformed };
-    Rejection { reason, detail: Some(error.to_string()) }
+fn get_software_version() -> String {
+    format!("{} with learner {LEARNER_VERSION}", env!("CARGO_PKG_VERSION"))
 }
 
 impl Scorer {
@@ -105,7 +104,7 @@ impl Coordinator {
     async fn build_probes(&self, key: &ProbeKey) -> Result<Arc<RoundScores>> {
         let context = self.get_run_context(key.run).await?;
         let reference = context.get_reference_log().await?;
-        if (reference.digest, env!("CARGO_PKG_VERSION")) != (key.reference_digest, &key.software_version) {
+        if (reference.digest, &get_software_version()) != (key.reference_digest, &key.software_version) {
             let message = "its reference log or software version differs from the leader's";
             return Err(Error::new(ErrorCode::Conflict, message));
         }
@@ -115,13 +114,13 @@ impl Coordinator {
             None => None,
         };
         let round = key.round;
-        let build_probes = move || {
+        let build_probes = move || -> Result<_, pessimist_learn::Error> {
             let model = GlobalModel::from_bytes(&model)?;
-            let merge_state = merge_state.as_deref().map(MergeState::from_bytes).transpose()?.unwrap_or_default();
-            Probes::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)
+            let merge_state = merge_state.as_deref().map(MergeState::decode_or_reset).unwrap_or_default();
+            let probes = EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?;
+            Ok(Arc::new(RoundScores { probes, context, outcomes: Mutex::default() }))
         };
-        let probes = run_blocking(move || build_probes().map_err(Error::from_invalid_input)).await?;
-        Ok(Arc::new(RoundScores { probes, outcomes: Mutex::default() }))
+        run_blocking(move || build_probes().map_err(Error::from_invalid_input)).await
     }
 
     /// Scores an upload on this node, and fetches it first if this node has no valid copy.
@@ -153,14 +152,11 @@ impl Coordinator {
         let duration_histogram = self.metrics.scoring_seconds.clone();
         self.scorer.threads.spawn(move || {
             let start = Instant::now();
-            // An upload that crashes the scorer would do so on every node, so it is rejected like any other defect.
-            let result = catch_unwind(AssertUnwindSafe(|| score_upload(&bytes, &round.probes)))
-                .unwrap_or_else(|_| Err(pessimist_learn::Error::Malformed("scoring the upload panicked".into())));
+            let result = score_upload(&bytes, &round.probes, &round.context.task);
             duration_histogram.observe(start.elapsed().as_secs_f64());
             drop((bytes, own_copy, slot));
             // The copy drops the encoder's spare capacity, which would nearly double the memory of the cached results.
-            let encode_scores = |scores: Scores| Bytes::copy_from_slice(&scores.to_bytes());
-            sender.send(result.map(encode_scores).map_err(|error| create_rejection(&error))).ok();
+            sender.send(result.map(|upload| Bytes::copy_from_slice(&upload.to_bytes()))).ok();
         });
         receiver.await.map_err(|_| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
     }

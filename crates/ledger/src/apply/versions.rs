@@ -10,7 +10,7 @@ use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, SIGNING_KEY, UPLOAD_LISTS, 
 use crate::{
     Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
     Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind,
-    check_gate, is_stale, update_step_scale,
+    check_gate, is_fleet_check, is_stale, update_step_scale,
 };
 
 pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {

@@ -1,11 +1,11 @@
 //! `pessimist releases`.
 
-use anyhow::Context;
+use pessimist_ledger::{HoldReason, Release};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use serde_json::json;
 
-use crate::output::{Output, format_option, format_table, format_time};
+use crate::output::{Output, format_table, format_time};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,10 +19,12 @@ pub enum Command {
     Hold,
     /// End a hold: the next run releases its best version
     Resume,
-    /// Release a version, even during a hold
+    /// Release a trained version, even during a hold
     Create { version: u64 },
-    /// Release the previously released version again, and hold it
+    /// Undo the last release or withdrawal, and hold releases
     Rollback,
+    /// Return all plants to their own controllers, and hold releases
+    Withdraw,
 }
 
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
@@ -31,25 +33,28 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             let releases = client.list_releases(PageQuery { from: None, limit: Some(limit) }).await?;
             let rows = releases.iter().map(|release| {
                 let time = format_time(release.released_at_ms);
-                [release.release.to_string(), release.version.to_string(), time, format_option(release.run)]
+                [release.release.to_string(), release.version.to_string(), time, describe_origin(release)]
             });
-            return output.print_result(&releases, || format_table(["release", "version", "time", "by run"], rows));
+            return output.print_result(&releases, || format_table(["release", "version", "time", "origin"], rows));
         }
         Command::Hold => client.set_release_hold(true).await?,
         Command::Resume => client.set_release_hold(false).await?,
         Command::Create { version } => _ = client.release_version(version).await?,
-        Command::Rollback => {
-            let releases = client.list_releases(PageQuery::default()).await?;
-            // Comparing versions makes a second rollback go further back, instead of undoing the first.
-            let previous = releases.iter().find(|release| release.version < releases[0].version);
-            let previous = previous.context("no earlier version was released; use `releases create VERSION`")?;
-            client.set_release_hold(true).await?;
-            client.release_version(previous.version).await?;
-        }
+        Command::Rollback => _ = client.roll_back_release().await?,
+        Command::Withdraw => _ = client.withdraw_release().await?,
     }
     let status = client.get_status().await?;
     let result = json!({"release": status.release, "held": status.state.release_held});
     output.print_result(&result, || describe_release(&status))
+}
+
+fn describe_origin(release: &Release) -> String {
+    match (release.is_withdrawal, release.restored_release, release.run) {
+        (true, ..) => "withdrawal".into(),
+        (_, Some(target), _) => format!("rollback to release {target}"),
+        (.., Some(run)) => format!("run {run}"),
+        _ => "operator".into(),
+    }
 }
 
 pub fn describe_release(status: &ClusterStatus) -> String {
@@ -57,5 +62,15 @@ pub fn describe_release(status: &ClusterStatus) -> String {
         let time = format_time(release.released_at_ms);
         format!("Release {} is version {}, since {time}.", release.release, release.version)
     });
-    release + if status.state.release_held { " Releases are held until `pessimist releases resume`." } else { "" }
+    let cause = match status.state.hold_reason {
+        Some(HoldReason::Withdrawal) => " The plants were told to use their own controllers.",
+        Some(HoldReason::Restore) => {
+            " The cluster was restored. Check that it lacks no later release, hold, suspension or revocation: \
+             `pessimist sites list` shows each site's status and release."
+        }
+        _ => "",
+    };
+    release
+        + cause
+        + if status.state.release_held { " Releases are held until `pessimist releases resume`." } else { "" }
 }

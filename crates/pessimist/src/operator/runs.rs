@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow};
 use pessimist_ledger::{RoundTiming, Run, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
@@ -24,7 +24,7 @@ pub enum Command {
         /// Stop after this long and release the best version so far
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         finish_within: Option<Duration>,
-        /// Wait for the end of the run, and fail unless it published a version
+        /// Wait for the end of the run, and fail unless it produced a usable policy
         #[arg(long)]
         wait: bool,
     },
@@ -38,7 +38,7 @@ pub enum Command {
         /// [default: the last run]
         run: Option<u64>,
     },
-    /// Wait for the end of a run, which may not have started yet, and fail unless it published a version
+    /// Wait for the end of a run, which may not have started yet, and fail unless it produced a usable policy
     Wait {
         /// [default: the active run, or else the next one]
         run: Option<u64>,
@@ -164,6 +164,9 @@ fn find_next_start_ms(schedule: &Schedule) -> Option<u64> {
 
 pub fn describe_schedule(schedule: Option<&Schedule>) -> String {
     let Some(schedule) = schedule else { return "No run is scheduled.".into() };
+    if let Err(error) = schedule.validate_fields() {
+        return format!("The schedule starts no run: {error}.");
+    }
     format!(
         "{} rounds run daily from {}{} in {}. The next start is {}.",
         schedule.spec.round_count,
@@ -187,14 +190,9 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     let run = client.get_run(number).await?;
-    let (has_succeeded, status, published_count) = (run.has_succeeded(), run.status, run.published_count);
+    let failure = run.describe_failure();
     print_run(client, run, output).await?;
-    ensure!(
-        has_succeeded,
-        "run {number} ended as {} with {published_count} published versions",
-        format_variant(status)
-    );
-    Ok(())
+    failure.map_or(Ok(()), |failure| Err(anyhow!(failure)))
 }
 
 async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<()> {
@@ -214,7 +212,7 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
     let header = ["round", "status", "sites", "seconds", "score", "version", "reason"];
     output.print_result(&json!({"run": run, "rounds": rounds}), || {
         let table = if rounds.is_empty() { String::new() } else { format_table(header, rows) };
-        format!("{}\n{table}", format_runs(std::slice::from_ref(&run)))
+        format!("{}\n{table}Outcome: {}.", format_runs(std::slice::from_ref(&run)), run.describe_outcome())
     })
 }
 
@@ -226,7 +224,10 @@ pub fn format_runs(runs: &[Run]) -> String {
             format!("{}/{}", run.count_closed_rounds(), run.round_count),
             run.refused_count.to_string(),
             format_option(run.best.map(|best| format_score(best.score))),
-            format_option(run.released_version),
+            match (run.released_version, run.release_outcome) {
+                (None, Some(outcome)) => format!("none ({})", format_variant(outcome)),
+                (version, _) => format_option(version),
+            },
             format_reason(run.status, run.detail.as_ref()),
         ]
     });

@@ -79,7 +79,7 @@ impl Client {
 
     /// Renews and stores this client's certificate if that is due. Returns whether it did.
     pub async fn renew_certificate_if_due(&self) -> Result<bool> {
-        if jiff::Timestamp::now() < self.credentials.get_certificate_info().get_renewal_time() {
+        if !self.credentials.is_renewal_due() {
             return Ok(false);
         }
         let reply: IssuedCertificate = self.send_json(Method::POST, "/v1/renew", &()).await?;

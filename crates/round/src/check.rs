@@ -1,0 +1,38 @@
+//! Scores a candidate together with the versions that it is compared with.
+
+use pessimist_learn::GlobalModel;
+use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion};
+use pessimist_nn::Policy;
+
+#[derive(Clone, Copy)]
+pub enum Check<'a> {
+    /// The evaluators in the round's uploads score every version again.
+    Fleet,
+    /// A simulator or a command, whose scores hold for a whole run.
+    External(&'a (dyn Fn(&Policy) -> anyhow::Result<f64> + Sync)),
+}
+
+impl Check<'_> {
+    /// Scores a version before a run's first round. The fleet has no evaluators yet, and its first round replaces this.
+    pub fn score_baseline(&self, model: &GlobalModel) -> anyhow::Result<f64> {
+        match self {
+            Self::Fleet => Ok(FLEET_BASELINE_SCORE),
+            Self::External(score_policy) => score_policy(&model.get_policy()),
+        }
+    }
+
+    pub(crate) fn score_models(
+        &self,
+        candidate: &GlobalModel,
+        compared: &[(u64, GlobalModel)],
+    ) -> anyhow::Result<(f64, Vec<ScoredVersion>)> {
+        let score = self.score_baseline(candidate)?;
+        let score_version = |(version, model): &(u64, GlobalModel)| {
+            let score = self.score_baseline(model).inspect_err(|error| {
+                tracing::warn!(version, error = format!("{error:#}"), "cannot score the released version");
+            });
+            Some(ScoredVersion { version: *version, score: score.ok()? })
+        };
+        Ok((score, compared.iter().filter_map(score_version).collect()))
+    }
+}

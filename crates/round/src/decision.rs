@@ -1,0 +1,163 @@
+//! The quorum, the merge and the check of a sealed round.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pessimist_learn::{
+    Candidate, Contribution, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
+};
+use pessimist_ledger::{
+    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, ScoredVersion, SealedRound, SiteId,
+    Submission, UsedUpload,
+};
+use pessimist_nn::Policy;
+
+use crate::{Check, ScoredUpload};
+
+pub struct RoundInput<'a> {
+    pub sealed: &'a SealedRound,
+    /// The states that the uploads were scored on.
+    pub probes: &'a EvaluationStates,
+    /// In the order of `sealed.receipts`.
+    pub uploads: Vec<Result<Arc<ScoredUpload>, Rejection>>,
+    /// The numbers and models of `sealed.compared_versions`.
+    pub models: &'a [(u64, GlobalModel)],
+    pub check: Check<'a>,
+}
+
+/// A round's result, which becomes a command once its blobs are stored.
+pub struct Decision {
+    round: Round,
+    check_id: String,
+    rejected: Vec<(SiteId, Rejection)>,
+    merged: Result<Merged, (RefusalReason, String)>,
+}
+
+struct Merged {
+    model: GlobalModel,
+    /// The model, the merge state, and the merge state after a refusal.
+    blobs: [Bytes; 3],
+    used: Vec<UsedUpload>,
+    scores: Result<(f64, Vec<ScoredVersion>), String>,
+}
+
+/// Merges and checks in one call.
+pub fn decide_round(input: RoundInput) -> Decision {
+    let mut decision = merge_round(&input);
+    decision.check_candidate(&input);
+    decision
+}
+
+/// Builds the candidate. The caller can store its blobs during [`Decision::check_candidate`].
+pub fn merge_round(input: &RoundInput) -> Decision {
+    let SealedRound { run, round, receipts, .. } = input.sealed;
+    let rejected = receipts.iter().zip(&input.uploads);
+    Decision {
+        round: round.clone(),
+        check_id: run.baselines.as_ref().expect("a round opens after its run's baselines").check_id.clone(),
+        rejected: rejected
+            .filter_map(|(receipt, upload)| Some((receipt.site.clone(), upload.clone().err()?)))
+            .collect(),
+        merged: merge_uploads(input),
+    }
+}
+
+fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> {
+    let SealedRound { run, round, receipts, .. } = input.sealed;
+    let usable: Vec<_> = receipts
+        .iter()
+        .zip(&input.uploads)
+        .filter_map(|(receipt, upload)| Some((receipt, upload.as_ref().ok()?)))
+        .collect();
+    if usable.len() < round.quorum_size as usize {
+        let cause = input.uploads.iter().find_map(|upload| upload.as_ref().err()?.detail.as_ref());
+        let cause = cause.map(|cause| format!("; one rejection: {cause}")).unwrap_or_default();
+        let detail = format!("{} uploads are usable, but the quorum is {}{cause}", usable.len(), round.quorum_size);
+        return Err((RefusalReason::NoQuorum, detail));
+    }
+    let contributions: Vec<_> = (usable.iter())
+        .map(|(receipt, upload)| Contribution {
+            site: receipt.site.as_str(),
+            staleness: (round.base_version - receipt.base_version) as u32,
+            scores: &upload.evaluation,
+        })
+        .collect();
+    let position = RoundPosition { index_in_run: round.index_in_run as usize, round_count: run.round_count as usize };
+    let rank_policy = |policy: &Policy| {
+        let Check::External(score_policy) = input.check else { return None };
+        score_policy(policy)
+            .inspect_err(|error| tracing::warn!(error = format!("{error:#}"), "cannot rank a policy"))
+            .ok()
+    };
+    let merge_input = MergeInput {
+        step_scale: round.step_scale as f32,
+        check: matches!(input.check, Check::External(_)).then_some(&rank_policy),
+        ..MergeInput::new(input.probes, &contributions, position)
+    };
+    // Inside the rayon pool, the fit of a wide policy uses every core.
+    let Candidate { model, merge_state, refusal_state, evidence, metrics, .. } =
+        rayon::scope(|_| merge_contributions(merge_input))
+            .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
+
+    tracing::debug!(round = round.round, ?evidence, "site diagnostics");
+    let flagged_count = evidence.iter().filter(|site| site.flagged).count();
+    tracing::info!(round = round.round, flagged_count, ?metrics, "uploads merged");
+    let used = usable.iter().zip(evidence).map(|((receipt, _), site)| UsedUpload {
+        site: receipt.site.clone(),
+        evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },
+        diagnosis: site.diagnosis.map(|diagnosis| diagnosis.to_string()),
+    });
+    Ok(Merged {
+        blobs: [model.to_bytes(), merge_state.to_bytes(), refusal_state.to_bytes()].map(Bytes::from),
+        model,
+        used: used.collect(),
+        scores: Err("the candidate was not checked".into()),
+    })
+}
+
+impl Decision {
+    /// Returns the files that must be durable before [`Self::into_command`]. The first is the candidate's model.
+    pub fn list_blobs(&self) -> Vec<Bytes> {
+        self.merged.iter().flat_map(|merged| merged.blobs.clone()).collect()
+    }
+
+    pub fn check_candidate(&mut self, input: &RoundInput) {
+        if let Ok(merged) = &mut self.merged {
+            merged.scores = input.check.score_models(&merged.model, input.models).map_err(|error| format!("{error:#}"));
+        }
+    }
+
+    pub fn get_check_error(&self) -> Option<&String> {
+        self.merged.as_ref().ok()?.scores.as_ref().err()
+    }
+
+    /// `blobs` are the stored results of [`Self::list_blobs`], in the same order.
+    pub fn into_command(self, blobs: &[Blob], now_ms: u64) -> Command {
+        let Self { round, check_id, rejected, merged } = self;
+        match merged {
+            Ok(Merged { model, used, scores, .. }) => Command::SubmitCandidate(Submission {
+                round: round.round,
+                parent_hash: round.base_hash,
+                model: blobs[0].clone(),
+                is_trained: model.is_trained(),
+                merge_state: Some(blobs[1].clone()),
+                refusal_state: Some(blobs[2].clone()),
+                check_id,
+                compared_scores: scores.iter().flat_map(|(_, compared)| compared.clone()).collect(),
+                score: scores.map(|(score, _)| score),
+                used,
+                rejected,
+                now_ms,
+            }),
+            Err((reason, detail)) => Command::RefuseRound {
+                round: round.round,
+                expected_status: RoundStatus::Sealed,
+                reason,
+                detail: Some(detail),
+                candidate_score: None,
+                rejected,
+                now_ms,
+            },
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! One round, from the sealed uploads to the ledger's command. The coordinator and `compare` both run this code.
+//!
+//! ```text
+//! score_upload, for each upload -> merge_round -> Decision::check_candidate -> Decision::into_command
+//! ```
+//!
+//! The caller stores the blobs. The ledger applies the gate and the release rule.
+
+mod check;
+mod decision;
+mod spec;
+mod upload;
+
+pub use check::Check;
+pub use decision::{Decision, RoundInput, decide_round, merge_round};
+pub use spec::{create_run_spec, has_same_interface};
+pub use upload::{ScoredUpload, create_rejection, score_upload};
