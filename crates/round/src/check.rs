@@ -8,6 +8,8 @@ use pessimist_nn::Policy;
 pub enum Check<'a> {
     /// The evaluators in the round's uploads score every version again.
     Fleet,
+    /// Every policy scores 0. Only experiments use it, to measure what a check contributes.
+    Absent,
     /// A simulator or a command, whose scores hold for a whole run.
     External(&'a (dyn Fn(&Policy) -> anyhow::Result<f64> + Sync)),
 }
@@ -17,6 +19,7 @@ impl Check<'_> {
     pub fn score_baseline(&self, model: &GlobalModel) -> anyhow::Result<f64> {
         match self {
             Self::Fleet => Ok(FLEET_BASELINE_SCORE),
+            Self::Absent => Ok(0.0),
             Self::External(score_policy) => score_policy(&model.get_policy()),
         }
     }

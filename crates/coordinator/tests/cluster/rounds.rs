@@ -35,8 +35,15 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
     let ledger: serde_json::Value = serde_json::from_slice(&cluster.operator.export_ledger().await.unwrap()).unwrap();
     assert_eq!(ledger["uploads"].as_array().unwrap().len(), 6);
 
-    assert_eq!(cluster.operator.release_version(1).await.unwrap().release, 2);
-    assert_eq!(site.poll_cluster(&PollRequest::default()).await.unwrap().release.unwrap().version, 1);
+    for version in [0, 1] {
+        assert!(cluster.operator.release_version(version).await.unwrap_err().to_string().contains("untrained"));
+    }
+    assert_eq!(cluster.operator.release_version(3).await.unwrap().release, 2);
+    assert_eq!(site.poll_cluster(&PollRequest::default()).await.unwrap().release.unwrap().version, 3);
+    assert_eq!(cluster.operator.roll_back_release().await.unwrap().version, 2);
+    let withdrawal = cluster.operator.withdraw_release().await.unwrap();
+    let view = site.poll_cluster(&PollRequest::default()).await.unwrap();
+    assert_eq!((view.release, view.withdrawal), (None, Some(withdrawal)));
 }
 
 #[tokio::test]
@@ -71,6 +78,14 @@ async fn invalid_run_inputs_are_named() {
             RunParameters { task_text: Some(format!("{TASK_TEXT}log = 'absent.csv'")), ..parameters.clone() },
             "absent.csv",
         ),
+        (
+            RunParameters { task_text: Some(TASK_TEXT.replace("check.sh", "other.sh")), ..parameters.clone() },
+            "reference.command differs",
+        ),
+        (
+            RunParameters { task_text: Some(format!("{TASK_TEXT}log = '../log.csv'")), ..parameters.clone() },
+            "reference.log differs",
+        ),
         (RunParameters { learner_settings: Some(r#"{"sead": 1}"#.into()), ..parameters.clone() }, "sead"),
         (RunParameters { round_count: 0, ..parameters }, "round_count"),
     ] {
@@ -90,17 +105,18 @@ async fn check_that_is_broken_only_on_the_leader_fails_neither_the_run_nor_a_rou
     let cluster = Cluster::start_with(3, 0, 1, |config| {
         let task_directory = config.task_directory.join(&config.name);
         fs::write(task_directory.join("check.sh"), "test ! -e broken && echo 100").unwrap();
+        fs::write(task_directory.join("task.toml"), TASK_TEXT).unwrap();
         config.task_directory = task_directory;
     })
     .await;
     let break_leader =
         async || fs::write(cluster.configs[cluster.find_leader().await].task_directory.join("broken"), "");
     break_leader().await.unwrap();
-    let parameters = RunParameters { task_text: Some(TASK_TEXT.into()), ..Cluster::create_run_parameters(1) };
-    let run = cluster.operator.start_run(parameters, None).await.unwrap();
+    let run = cluster.start_run(2).await;
     cluster.wait_until_opened(1).await;
     break_leader().await.unwrap();
     assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
+    assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
     assert!(cluster.wait_until_finished(run.run).await.has_succeeded());
 }
 

@@ -48,7 +48,7 @@ async fn same_upload_gets_one_receipt_on_every_node_and_other_bytes_conflict() {
 
 #[tokio::test]
 async fn defective_uploads_are_recorded_with_their_reason() {
-    let cluster = Cluster::start_with_sites(5).await;
+    let cluster = Cluster::start_with_sites(6).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let mut truncated = cluster.create_tensors(0, &round).await.to_bytes();
@@ -59,12 +59,15 @@ async fn defective_uploads_are_recorded_with_their_reason() {
     extra_tensor.insert_vector("rows", vec![1.0]);
     let mut wrong_base = cluster.create_tensors(3, &round).await;
     wrong_base.metadata.insert("base_hash".into(), Hash::digest_bytes(b"other").to_string());
+    let mut other_learner = cluster.create_tensors(5, &round).await;
+    other_learner.metadata.insert("learner_version".into(), "99".into());
     let cases = [
         (truncated, RejectionReason::Malformed),
         (non_finite, RejectionReason::NonFinite),
         (extra_tensor.to_bytes(), RejectionReason::Malformed),
         (wrong_base.to_bytes(), RejectionReason::Malformed),
         (Vec::new(), RejectionReason::Malformed),
+        (other_learner.to_bytes(), RejectionReason::WrongLearnerVersion),
     ];
     for (site_index, (bytes, expected_reason)) in cases.into_iter().enumerate() {
         let upload =

@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::properties::create_config;
 
 fn create_sample() -> Harness {
-    let mut ledger = Harness::with_sites(3);
+    let mut ledger = Harness::with_version_1(3);
     ledger.start_run("task", 2);
     ledger.open_round();
     ledger.complete_round(0..3, 101.0);
@@ -47,8 +47,8 @@ fn format_version_1_is_unchanged() {
 #[test]
 fn newer_format_is_reported_and_not_misread() {
     let mut bytes = encode_value(&Command::SetReleaseHold { held: true });
-    bytes[0] += 1;
-    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 2, supported: 1 }));
+    bytes[0] = 3;
+    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 3, supported: 2 }));
 }
 
 #[test]

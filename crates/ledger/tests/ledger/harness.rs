@@ -46,6 +46,7 @@ pub fn create_voters(ids: &[NodeId]) -> Command {
 pub struct Harness<S = MemoryStore> {
     pub store: S,
     pub now_ms: u64,
+    pub check_id: &'static str,
 }
 
 impl Harness {
@@ -57,6 +58,13 @@ impl Harness {
         ledger
     }
 
+    /// Returns a ledger that the first release created, and that has not been upgraded.
+    pub fn with_version_1(site_count: usize) -> Self {
+        let mut store = MemoryStore::default();
+        store.put_value(&[2], &encode_value(&Vec::<Node>::new())).unwrap();
+        Self::with_store(store, site_count)
+    }
+
     pub fn with_sites(site_count: usize) -> Self {
         Self::with_store(MemoryStore::default(), site_count)
     }
@@ -64,7 +72,7 @@ impl Harness {
 
 impl<S: Store> Harness<S> {
     pub fn with_store(store: S, site_count: usize) -> Self {
-        let mut ledger = Self { store, now_ms: 1_800_000_000_000 };
+        let mut ledger = Self { store, now_ms: 1_800_000_000_000, check_id: CHECK_ID };
         ledger.apply_valid(create_voters(&[1, 2, 3]));
         ledger.apply_valid(Command::RegisterSites { sites: (0..site_count).map(get_site_id).collect() });
         ledger
@@ -121,9 +129,9 @@ impl<S: Store> Harness<S> {
     /// Publishes the initial version if the planner asks for one, and records each baseline's original score.
     pub fn prepare_run(&mut self) {
         loop {
-            let input = PlannerInput { now_ms: self.now_ms, check_id: CHECK_ID, activity: &Default::default() };
+            let input = PlannerInput { now_ms: self.now_ms, check_id: self.check_id, activity: &Default::default() };
             let get_score = |version| self.store.get_version(version).unwrap().unwrap().manifest.score;
-            let check_id = CHECK_ID.to_owned();
+            let check_id = self.check_id.to_owned();
             let command = match Planner::default().plan_next_action(&self.store, &input).unwrap() {
                 Action::CreateInitialVersion { run } => {
                     let model = create_blob(&format!("initial model {run}"));
@@ -210,7 +218,7 @@ impl<S: Store> Harness<S> {
             parent_hash: round.base_hash,
             model: create_blob(&format!("model {} {score}", round.round)),
             merge_state: Some(create_blob(&format!("merge state {}", round.round))),
-            check_id: CHECK_ID.into(),
+            check_id: self.check_id.into(),
             score,
             used: self.store.list_sealed_uploads().unwrap().into_iter().map(create_entry).collect(),
             rejected: Vec::new(),
@@ -218,9 +226,46 @@ impl<S: Store> Harness<S> {
         }
     }
 
+    /// Returns a trained candidate that uses every sealed upload. The compared versions keep their original scores.
+    pub fn create_submission(&self, score: f64) -> Submission {
+        let Publication { round, parent_hash, model, merge_state, check_id, used, rejected, now_ms, .. } =
+            self.create_publication(score);
+        let compared = self.store.get_sealed_round().unwrap().into_iter().flat_map(|sealed| sealed.compared_versions);
+        Submission {
+            round,
+            parent_hash,
+            model,
+            is_trained: true,
+            merge_state,
+            refusal_state: Some(create_blob(&format!("refusal state {round}"))),
+            check_id,
+            score: Ok(score),
+            compared_scores: compared
+                .map(|Version { manifest, .. }| ScoredVersion { version: manifest.version, score: manifest.score })
+                .collect(),
+            used: used.into_iter().map(|(site, evidence)| UsedUpload { site, evidence, diagnosis: None }).collect(),
+            rejected,
+            now_ms,
+        }
+    }
+
+    /// Runs one round for each score, with site 0.
+    pub fn run_night(&mut self, scores: &[f64]) {
+        self.start_run("task", scores.len() as u32);
+        self.open_round();
+        scores.iter().for_each(|&score| self.complete_round([0], score));
+    }
+
+    pub fn get_released_version(&self) -> Option<u64> {
+        self.store.get_release().unwrap().map(|release| release.version)
+    }
+
     #[track_caller]
     pub fn publish_version(&mut self, score: f64) {
-        self.apply_valid(Command::Publish(self.create_publication(score)));
+        self.apply_valid(match self.get_state().version.ledger {
+            1 => Command::Publish(self.create_publication(score)),
+            _ => Command::SubmitCandidate(self.create_submission(score)),
+        });
     }
 
     pub fn create_refusal(&self, reason: RefusalReason) -> Command {

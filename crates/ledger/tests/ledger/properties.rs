@@ -75,7 +75,12 @@ fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -
             let mut publication = find_round(0).map(|_| ledger.create_publication(score))?;
             let rejected = publication.used.drain(..rejected_count.min(publication.used.len()));
             publication.rejected = rejected.map(|(site, _)| (site, RejectionReason::BytesLost.into())).collect();
-            Command::Publish(publication)
+            if state.version.ledger == 1 {
+                return Some(Command::Publish(publication));
+            }
+            let mut submission = Submission { rejected: publication.rejected, ..ledger.create_submission(score) };
+            submission.used.drain(..submission.rejected.len());
+            Command::SubmitCandidate(submission)
         }
         Operation::Refuse(reason) => find_round(0).map(|_| ledger.create_refusal(reason))?,
         Operation::SetStatus { site, status } => Command::SetSiteStatus { site: get_site_id(site), status },
@@ -125,13 +130,16 @@ fn check_invariants(store: &MemoryStore) {
 }
 
 proptest! {
-    #![proptest_config(create_config(300))]
+    #![proptest_config(create_config(600))]
 
     #[test]
     fn commands_are_atomic_and_idempotent_and_keep_the_invariants(
         operations in prop::collection::vec((generate_operation(), prop::bool::weighted(0.1)), 0..300),
+        has_version_1: bool,
     ) {
-        let mut ledger = Harness::with_open_round(SITE_COUNT);
+        let mut ledger = if has_version_1 { Harness::with_version_1(SITE_COUNT) } else { Harness::with_sites(SITE_COUNT) };
+        ledger.start_run("task", 100);
+        ledger.open_round();
         let mut history = vec![ledger.create_seal()];
         for (operation, is_withheld) in operations {
             ledger.now_ms += 1;
@@ -149,6 +157,10 @@ proptest! {
             prop_assert!(ledger.store == after, "the repeated {command:?} changed the store");
             ledger.prepare_run();
             check_invariants(&ledger.store);
+            if has_version_1 {
+                let entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+                prop_assert!(entries.iter().all(|(_, value)| value[0] == 1), "{command:?} wrote a newer format");
+            }
         }
     }
 }

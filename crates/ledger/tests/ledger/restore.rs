@@ -7,6 +7,7 @@ use crate::harness::*;
 /// Returns a ledger restored from a backup at version 1, and the lost one, which released version 3 in round 3.
 fn restore_backup() -> (Harness, Harness) {
     let mut lost = Harness::with_sites(2);
+    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
     lost.start_run("task", 3);
     lost.open_round();
     lost.complete_round(0..2, 101.0);
@@ -68,6 +69,7 @@ fn complete_restore_adopts_the_lost_versions_and_leaves_no_gap() {
     assert_eq!(ledger.store.get_latest_version(), lost.store.get_latest_version());
     assert_eq!((ledger.store.get_release().unwrap(), ledger.get_state().last_release), (None, 1));
     assert_eq!(publish_next_version(&mut ledger), (4, 4));
+    assert_eq!((ledger.get_released_version(), ledger.get_state().hold_reason), (None, Some(HoldReason::Restore)));
 }
 
 #[test]
@@ -135,4 +137,31 @@ fn adoption_cannot_replace_a_version_or_happen_outside_a_restore() {
     assert!(matches!(ledger.apply_invalid(tampered), CommandError::InvalidArgument(_)));
     ledger.assert_outdated(Command::StartEpoch { epoch: 7, now_ms: 0 });
     lost.assert_outdated(create_adoption(&lost, 3, true));
+}
+
+#[test]
+fn site_cannot_hand_back_an_edited_or_unsigned_version() {
+    let (mut ledger, lost) = restore_backup();
+    let text = String::from_utf8(lost.store.get_manifest_bytes(2).unwrap().unwrap()).unwrap();
+    let unsigned = serde_json::to_string(&Manifest::parse_json(text.as_bytes()).unwrap()).unwrap();
+    for manifest in [text.replace("102.0", "902.0"), unsigned] {
+        let error = ledger.apply_invalid(Command::AdoptVersion { manifest: manifest.into_bytes(), model: None });
+        assert!(error.to_string().contains("signature"), "{error}");
+    }
+}
+
+#[test]
+fn revocations_after_the_backup_return_from_any_site() {
+    let (mut ledger, mut lost) = restore_backup();
+    lost.set_site_status(1, SiteStatus::Revoked);
+    lost.apply_valid(Command::RevokeIdentity { identity: "operator".into() });
+    let list = lost.store.get_signed_revocations().unwrap().unwrap();
+    let edited = Command::AdoptRevocations { list: list.replace("site-0001", "site-0000") };
+    assert!(ledger.apply_invalid(edited).to_string().contains("signature"));
+
+    ledger.apply_valid(Command::AdoptRevocations { list });
+    let statuses = [0, 1].map(|site| ledger.store.get_site(&get_site_id(site)).unwrap().unwrap().status);
+    assert_eq!(statuses, [SiteStatus::Active, SiteStatus::Revoked]);
+    assert_eq!(ledger.get_state().restore.unwrap().awaited_sites, [get_site_id(0)]);
+    assert_eq!(ledger.store.list_revoked_identities().unwrap(), ["operator"]);
 }

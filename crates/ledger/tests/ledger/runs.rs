@@ -1,19 +1,9 @@
-//! The gate, the step scale, task changes, releases and the export.
+//! The gate, the step scale, task changes and the export.
 
 use pessimist_ledger::*;
 use serde_json::{Value, json};
 
 use crate::harness::*;
-
-fn get_released_version(ledger: &Harness) -> Option<u64> {
-    ledger.store.get_release().unwrap().map(|release| release.version)
-}
-
-fn run_night(ledger: &mut Harness, scores: &[f64]) {
-    ledger.start_run("task", scores.len() as u32);
-    ledger.open_round();
-    scores.iter().for_each(|&score| ledger.complete_round([0], score));
-}
 
 #[test]
 fn gate_allows_two_percent_for_either_sign() {
@@ -66,20 +56,15 @@ fn step_shrinks_to_a_floor_grows_back_and_resets_each_run() {
 }
 
 #[test]
-fn each_run_is_gated_by_fresh_scores_which_replace_the_cached_ones() {
+fn each_run_is_gated_by_fresh_scores() {
     let mut ledger = Harness::with_sites(1);
-    run_night(&mut ledger, &[110.0, 109.0]);
+    ledger.run_night(&[110.0, 109.0]);
     ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
     ledger.assert_outdated(ledger.create_open());
 
     let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: 50.0, best_score: 40.0 };
     ledger.apply_valid(Command::RecordBaselines { run: 2, version: 2, baselines });
     assert_eq!(ledger.get_state().best_version, Some(2));
-    let model_hash = ledger.store.get_version(1).unwrap().unwrap().manifest.model_hash;
-    assert_eq!(
-        [CHECK_ID, "other"].map(|id| ledger.store.get_cached_score(id, model_hash).unwrap()),
-        [Some(40.0), None]
-    );
     ledger.open_round();
     ledger.complete_round([0], 49.5);
 }
@@ -98,7 +83,7 @@ fn retried_start_returns_the_same_run_even_after_it_finished() {
 #[test]
 fn changed_task_starts_a_new_policy_and_rejects_sites_on_the_old_one() {
     let mut ledger = Harness::with_sites(1);
-    run_night(&mut ledger, &[500.0]);
+    ledger.run_night(&[500.0]);
     let old = ledger.store.get_latest_version().unwrap().unwrap();
     ledger.start_run("task with a new sensor", 5);
     let initial = ledger.store.get_latest_version().unwrap().unwrap();
@@ -114,60 +99,6 @@ fn changed_task_starts_a_new_policy_and_rejects_sites_on_the_old_one() {
     }
     // The old policy's score of 500 no longer gates.
     other_ledger.complete_round([0], 101.0);
-}
-
-#[test]
-fn run_releases_its_best_version_unless_it_is_cancelled_or_held() {
-    let mut ledger = Harness::with_sites(1);
-    run_night(&mut ledger, &[101.0, 103.0, 102.0]);
-    assert_eq!(get_released_version(&ledger), Some(2));
-
-    ledger.start_run("task", 2);
-    ledger.open_round();
-    ledger.complete_round([0], 104.0);
-    ledger.finish_run(RunStatus::Cancelled);
-    ledger.apply_valid(Command::SetReleaseHold { held: true });
-    run_night(&mut ledger, &[105.0]);
-    assert_eq!(get_released_version(&ledger), Some(2));
-
-    ledger.apply_valid(Command::SetReleaseHold { held: false });
-    run_night(&mut ledger, &[106.0]);
-    assert_eq!(get_released_version(&ledger), Some(6));
-}
-
-#[test]
-fn run_keeps_a_released_policy_that_scores_higher_on_the_same_task() {
-    let mut ledger = Harness::with_sites(1);
-    run_night(&mut ledger, &[110.0]);
-    run_night(&mut ledger, &[109.0, 109.9]);
-    assert_eq!((get_released_version(&ledger), ledger.get_last_run().released_version), (Some(1), None));
-    run_night(&mut ledger, &[110.0]);
-    assert_eq!(get_released_version(&ledger), Some(4));
-
-    ledger.start_run("task with a new sensor", 1);
-    ledger.open_round();
-    ledger.complete_round([0], 101.0);
-    assert_eq!(get_released_version(&ledger), Some(6));
-}
-
-#[test]
-fn rollback_is_a_new_release_and_its_delayed_retry_changes_nothing() {
-    let mut ledger = Harness::with_sites(1);
-    run_night(&mut ledger, &[101.0, 102.0]);
-    let rollback = Command::ReleaseVersion { release: 2, version: 1, now_ms: 0 };
-    ledger.apply_valid(rollback.clone());
-    run_night(&mut ledger, &[103.0]);
-    ledger.apply_valid(rollback);
-
-    let releases = ledger.store.list_releases(None, 10).unwrap();
-    assert_eq!(
-        releases.iter().map(|release| (release.release, release.version)).collect::<Vec<_>>(),
-        [(3, 3), (2, 1), (1, 2)]
-    );
-    assert_eq!(
-        ledger.apply_invalid(Command::ReleaseVersion { release: 4, version: 9, now_ms: 0 }),
-        CommandError::UnknownVersion(9)
-    );
 }
 
 #[test]

@@ -57,13 +57,52 @@ fn night_starts_once_when_its_local_time_is_repeated() {
 }
 
 #[test]
-fn missed_start_is_made_up_until_the_finish_by_time() {
+fn missed_start_is_made_up_until_the_finish_by_time_and_then_recorded() {
     let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T21:00Z"));
     assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(parse_instant("2027-01-08T20:00Z")) });
-    ledger.now_ms = parse_instant("2027-01-09T04:00Z");
-    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(parse_instant("2027-01-09T20:00Z")) });
-    ledger.now_ms -= 1;
+    ledger.now_ms = parse_instant("2027-01-09T04:00Z") - 1;
     assert!(matches!(plan_action(&ledger), Action::Propose(Command::StartRun { .. })));
+
+    ledger.now_ms += 1;
+    assert!(record_failure(&mut ledger).contains("the start at 2027-01-08T22:00 was missed"));
+    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: Some(parse_instant("2027-01-09T20:00Z")) });
+}
+
+fn record_failure(ledger: &mut Harness) -> String {
+    let Action::Propose(command) = plan_action(ledger) else { panic!("expected a command") };
+    ledger.apply_valid(command);
+    ledger.get_last_run().describe_failure().unwrap()
+}
+
+#[test]
+fn schedule_with_an_unknown_zone_records_one_failed_run_a_day() {
+    let mut ledger =
+        create_ledger(Schedule { time_zone: "localtime".into(), ..create_schedule("22:00", "2027-01-07T20:00Z") });
+    assert!(record_failure(&mut ledger).contains("time_zone"));
+    assert_eq!(plan_action(&ledger), Action::Wait { until_ms: None });
+}
+
+#[test]
+fn skipped_hour_does_not_move_the_finish_to_the_next_day() {
+    let schedule = Schedule { finish_by_time: Some("04:00".into()), ..create_schedule("03:00", "2027-03-27T12:00Z") };
+    let start = schedule.find_next_start(schedule.effective_from_ms).unwrap();
+    assert_eq!(start.finish_by_ms, Some(start.start_at_ms + 3_600_000));
+}
+
+#[test]
+fn unconfirmed_clock_neither_starts_nor_ends_a_run() {
+    let plan_unconfirmed = |ledger: &Harness| {
+        let mut planner = Planner::default();
+        planner.is_clock_unconfirmed = true;
+        let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &Default::default() };
+        planner.plan_next_action(&ledger.store, &input).unwrap()
+    };
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
+    assert_eq!(plan_unconfirmed(&ledger), Action::Wait { until_ms: None });
+    let Action::Propose(start) = plan_action(&ledger) else { panic!("expected a start") };
+    ledger.apply_valid(start);
+    ledger.now_ms = parse_instant("2028-01-07T20:00Z");
+    assert_eq!(plan_unconfirmed(&ledger), Action::CreateInitialVersion { run: 1 });
 }
 
 #[test]

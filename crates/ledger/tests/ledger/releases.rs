@@ -1,0 +1,185 @@
+//! The release rule, rollbacks and withdrawals.
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+
+/// Runs a night of one round, whose candidate `edit_submission` changes.
+fn run_edited_night(
+    ledger: &mut Harness,
+    task_text: &str,
+    score: f64,
+    edit_submission: impl Fn(&mut Submission),
+) -> Run {
+    ledger.start_run(task_text, 1);
+    ledger.open_round();
+    ledger.record_uploads([0]);
+    ledger.seal_round();
+    let mut submission = ledger.create_submission(score);
+    edit_submission(&mut submission);
+    ledger.apply_valid(Command::SubmitCandidate(submission));
+    ledger.finish_run(RunStatus::Completed);
+    ledger.get_last_run()
+}
+
+fn create_release(ledger: &Harness, version: u64) -> Command {
+    Command::ReleaseVersion { release: ledger.get_state().last_release + 1, version, now_ms: 0 }
+}
+
+fn roll_back_release(ledger: &mut Harness) -> Option<u64> {
+    let target = ledger.store.list_rollback_targets(1).unwrap()[0].release;
+    let command = Command::RollBackRelease { release: ledger.get_state().last_release + 1, target, now_ms: 0 };
+    assert_eq!(ledger.apply_valid(command.clone()), ledger.apply_valid(command));
+    ledger.get_released_version()
+}
+
+#[test]
+fn run_releases_its_best_version_unless_it_is_cancelled_or_held() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[101.0, 103.0, 102.0]);
+    assert_eq!(ledger.get_released_version(), Some(2));
+
+    ledger.start_run("task", 2);
+    ledger.open_round();
+    ledger.complete_round([0], 104.0);
+    ledger.finish_run(RunStatus::Cancelled);
+    ledger.apply_valid(Command::SetReleaseHold { held: true });
+    ledger.run_night(&[105.0]);
+    assert_eq!(ledger.get_released_version(), Some(2));
+
+    ledger.apply_valid(Command::SetReleaseHold { held: false });
+    ledger.run_night(&[106.0]);
+    assert_eq!(ledger.get_released_version(), Some(6));
+}
+
+#[test]
+fn run_keeps_a_released_policy_that_scores_higher_on_the_same_task() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[110.0]);
+    ledger.run_night(&[109.0, 109.9]);
+    assert_eq!((ledger.get_released_version(), ledger.get_last_run().released_version), (Some(1), None));
+    ledger.run_night(&[110.0]);
+    assert_eq!(ledger.get_released_version(), Some(4));
+}
+
+#[test]
+fn rollback_is_a_new_release_and_its_delayed_retry_changes_nothing() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[101.0, 102.0]);
+    let rollback = Command::ReleaseVersion { release: 2, version: 1, now_ms: 0 };
+    ledger.apply_valid(rollback.clone());
+    ledger.run_night(&[103.0]);
+    ledger.apply_valid(rollback);
+
+    let releases = ledger.store.list_releases(None, 10).unwrap();
+    assert_eq!(
+        releases.iter().map(|release| (release.release, release.version)).collect::<Vec<_>>(),
+        [(3, 3), (2, 1), (1, 2)]
+    );
+    assert_eq!(
+        ledger.apply_invalid(Command::ReleaseVersion { release: 4, version: 9, now_ms: 0 }),
+        CommandError::UnknownVersion(9)
+    );
+}
+
+#[test]
+fn untrained_version_is_released_by_no_command() {
+    let mut ledger = Harness::with_sites(1);
+    let run = run_edited_night(&mut ledger, "task", 100.0, |submission| submission.is_trained = false);
+    assert_eq!((run.published_count, run.release_outcome), (1, Some(ReleaseOutcome::Untrained)));
+    assert!(run.describe_failure().unwrap().contains("no trained policy"));
+
+    ledger.apply_valid(Command::StartEpoch { epoch: 1, now_ms: ledger.now_ms });
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+    let versions = ledger.store.list_versions(0, 9).unwrap();
+    assert_eq!(versions[2].manifest.kind, VersionKind::Restored);
+    for version in versions {
+        let error = ledger.apply_invalid(create_release(&ledger, version.manifest.version));
+        assert!(error.to_string().contains("untrained"), "{error}");
+    }
+}
+
+#[test]
+fn run_without_a_version_names_its_last_refusal() {
+    let run = run_edited_night(&mut Harness::with_sites(1), "task", 0.0, |submission| {
+        submission.score = Err("no simulator".into())
+    });
+    assert_eq!(
+        run.describe_failure().unwrap(),
+        "run 1 released nothing, because it published no version (1 of 1 rounds ran, and 1 were refused): no simulator"
+    );
+}
+
+#[test]
+fn changed_task_replaces_the_release_only_after_a_comparison() {
+    let mut original = Harness::with_sites(1);
+    original.run_night(&[110.0]);
+    for (released_score, expected_outcome, expected_version) in [
+        (None, ReleaseOutcome::NotCompared, 1),
+        (Some(102.0), ReleaseOutcome::NotBetter, 1),
+        (Some(100.0), ReleaseOutcome::Released, 3),
+    ] {
+        let mut ledger = original.clone();
+        let run = run_edited_night(&mut ledger, "other task", 101.0, |submission| {
+            submission.compared_scores =
+                Vec::from_iter(released_score.map(|score| ScoredVersion { version: 1, score }));
+        });
+        assert_eq!(
+            (run.release_outcome, ledger.get_released_version()),
+            (Some(expected_outcome), Some(expected_version))
+        );
+        assert_eq!(run.has_succeeded(), released_score.is_some());
+    }
+}
+
+#[test]
+fn score_from_a_faulty_check_does_not_outlive_its_run() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[900.0, 901.0]);
+    ledger.apply_valid(create_release(&ledger, 1));
+    ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
+    let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: 100.0, best_score: 100.0 };
+    ledger.apply_valid(Command::RecordBaselines { run: 2, version: 2, baselines });
+    ledger.open_round();
+    ledger.record_uploads([0]);
+    ledger.seal_round();
+    let mut submission = ledger.create_submission(101.0);
+    assert_eq!(submission.compared_scores, [ScoredVersion { version: 1, score: 900.0 }]);
+    submission.compared_scores[0].score = 99.0;
+    ledger.apply_valid(Command::SubmitCandidate(submission));
+    ledger.finish_run(RunStatus::Completed);
+    assert_eq!(ledger.get_released_version(), Some(3));
+}
+
+#[test]
+fn rollback_returns_to_each_earlier_release_except_untrained_ones() {
+    let mut ledger = Harness::with_version_1(1);
+    ledger.run_night(&[101.0]);
+    ledger.run_night(&[102.0; 7]);
+    for version in [1, 0, 8, 5] {
+        ledger.apply_valid(create_release(&ledger, version));
+    }
+    ledger.apply_valid(crate::upgrade::create_upgrade(FORMAT_VERSION));
+    assert_eq!([(); 4].map(|()| roll_back_release(&mut ledger).unwrap()), [8, 1, 8, 1]);
+    assert_eq!(ledger.store.list_rollback_targets(1).unwrap(), []);
+    assert_eq!(ledger.get_state().hold_reason, Some(HoldReason::Rollback));
+}
+
+#[test]
+fn withdrawal_holds_releases_and_a_later_rollback_returns_to_it() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[101.0]);
+    ledger.apply_valid(Command::WithdrawRelease { release: 2, now_ms: 0 });
+    assert_eq!(roll_back_release(&mut ledger.clone()), Some(1));
+    ledger.run_night(&[102.0]);
+    assert_eq!(
+        (ledger.get_released_version(), ledger.get_last_run().release_outcome),
+        (None, Some(ReleaseOutcome::Held))
+    );
+
+    ledger.apply_valid(Command::SetReleaseHold { held: false });
+    ledger.run_night(&[103.0]);
+    assert_eq!((ledger.get_released_version(), ledger.store.get_withdrawal().unwrap()), (Some(3), None));
+    assert_eq!(roll_back_release(&mut ledger), None);
+    assert_eq!(ledger.store.get_withdrawal().unwrap().unwrap().release, 4);
+}

@@ -1,0 +1,33 @@
+//! Clusters whose replicas run different builds.
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+
+pub fn create_upgrade(ledger: u8) -> Command {
+    let version = ClusterVersion { ledger, learner: Some(2) };
+    Command::Upgrade { previous: ClusterVersion::default(), version, schedule_spec: None, now_ms: 0 }
+}
+
+#[test]
+fn new_commands_wait_for_the_upgrade_which_cancels_the_active_run_once() {
+    let mut ledger = Harness::with_version_1(1);
+    ledger.run_night(&[101.0]);
+    ledger.start_run("task", 1);
+    ledger.open_round();
+    ledger.record_uploads([0]);
+    let withdrawal = Command::WithdrawRelease { release: 2, now_ms: 0 };
+    ledger.assert_outdated(withdrawal.clone());
+
+    ledger.apply_valid(create_upgrade(FORMAT_VERSION));
+    assert_eq!(ledger.get_outcome(0, 2), Some(Err(RejectionReason::RunFinished)));
+    ledger.apply_valid(withdrawal);
+    ledger.start_run("task", 1);
+    ledger.assert_outdated(create_upgrade(FORMAT_VERSION));
+}
+
+#[test]
+fn replica_stops_at_an_upgrade_beyond_its_rules() {
+    let result = apply_command(&mut Harness::with_version_1(1).store, create_upgrade(FORMAT_VERSION + 1));
+    assert_eq!(result, Err(StoreError::NewerFormat { found: FORMAT_VERSION + 1, supported: FORMAT_VERSION }));
+}
