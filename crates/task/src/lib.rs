@@ -31,5 +31,5 @@ pub use limits::{LimitEntry, Limits, PlantAction};
 pub use pessimist_task_types::*;
 pub use plant::PlantConfig;
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};
-pub use rows::{Row, RowReader, RowTable, Tag};
+pub use rows::{Row, RowReader, RowTable, Tag, normalize_column_name};
 pub use write::{WriteError, write_csv, write_parquet};

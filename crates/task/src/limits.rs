@@ -176,10 +176,15 @@ impl PlantAction {
         }
     }
 
+    /// Returns the action `value` as the plant logs it, whether or not it is within the limits.
+    pub fn convert_logged_value(&self, row: &Row, value: f32) -> f64 {
+        let base = if self.is_absolute { row.action_bases[self.index].into() } else { 0.0 };
+        self.conversion.invert_value(base + f64::from(value))
+    }
+
     /// Returns the setpoint that the plant takes for the action `value`, which [`Self::limit_value`] has limited.
     pub fn convert_to_plant_unit(&self, row: &Row, value: f32) -> f64 {
-        let base = if self.is_absolute { row.action_bases[self.index].into() } else { 0.0 };
-        let setpoint = self.conversion.invert_value(base + f64::from(value));
+        let setpoint = self.convert_logged_value(row, value);
         // Rounding to single precision may have moved a value at a limit past it.
         setpoint.clamp(self.entry.min.unwrap_or(f64::NEG_INFINITY), self.entry.max.unwrap_or(f64::INFINITY))
     }

@@ -160,7 +160,7 @@ fn check_columns(rows: &mut RawRows, settings: &Settings, is_required: &[bool], 
         if field.slot == Slot::Terminal {
             let format_message = || format!("{absence}, so no row is terminal");
             rows.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), format_message);
-        } else if is_required[index] {
+        } else if is_required[index] && !field.is_optional {
             let remedy = format!("if it has another name, give that as format.columns.{}", field.name);
             let error = ImportError::new(ImportErrorKind::MissingColumn, format!("{absence}; {remedy}. {hint}"));
             return Err(error.with_task_column(&field.name));

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use crate::align::{HeldValues, find_nearest_index};
 use crate::derive::derive_fields;
 use crate::read::LiveRow;
+use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -30,6 +31,18 @@ impl History {
             step_count: 1 + settings.schema.count_history_steps().into_iter().max().unwrap_or(0),
             has_reported: vec![false; settings.fields.len()],
             is_absent: settings.schema.mark_absent_fields(|_| true),
+        }
+    }
+
+    /// Copies the setpoints and the reward of `row` to the stored row that is one step earlier.
+    pub fn complete_previous_row(&mut self, row: &LiveRow, settings: &Settings) {
+        let Some(SeriesHistory { table, .. }) = self.series.get_mut(&row.series) else { return };
+        let target = row.table.timestamps[0] - settings.step_microseconds;
+        let Some(previous_row) = find_nearest_index(&table.timestamps, target, settings) else { return };
+        for (_, field) in settings.schema.get_logged_fields() {
+            if field.slot == Slot::Reward || settings.actions.iter().any(|action| action.name == field.name) {
+                table.set_value(previous_row, field.slot, row.table.get_value(0, field.slot));
+            }
         }
     }
 

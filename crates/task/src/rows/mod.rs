@@ -56,6 +56,13 @@ pub struct Tag {
     pub is_needed_live: bool,
     pub is_setpoint: bool,
     pub is_reward: bool,
+    /// Whether the reward depends on it and nothing else does.
+    pub is_reward_only: bool,
+}
+
+/// Returns the same text for names that can match the same column.
+pub fn normalize_column_name(name: &str) -> String {
+    crate::read::normalize_name(crate::read::split_unit(name).map_or(name, |(base, _)| base))
 }
 
 pub struct RowReader {
@@ -124,6 +131,11 @@ impl RowReader {
     /// Returns the value columns that the task reads, in task order.
     pub fn list_tags(&self) -> Vec<Tag> {
         let Settings { schema, fields, actions, .. } = &self.settings;
+        let is_in_reward = schema.mark_dependencies(|slot| slot == Slot::Reward);
+        let is_in_others = schema.mark_dependencies(|slot| match slot {
+            Slot::Input(index) => index >= self.settings.task.inputs.len(),
+            _ => slot != Slot::Reward,
+        });
         let tags = schema.get_logged_fields().map(|(index, field)| Tag {
             column: field.name.clone(),
             tag: fields[index].tag.clone(),
@@ -131,6 +143,7 @@ impl RowReader {
             is_needed_live: self.is_needed[index],
             is_setpoint: actions.iter().any(|action| action.name == field.name),
             is_reward: field.slot == Slot::Reward,
+            is_reward_only: is_in_reward[index] && !is_in_others[index],
         });
         tags.collect()
     }
@@ -162,6 +175,8 @@ impl RowReader {
 
     /// Returns the row of one sample. `values` are by tag and in the plant's units, and NaN is a bad reading. Tags
     /// that the task does not read are ignored.
+    ///
+    /// A sample is taken before its step's decision, so its setpoints and reward are those of the previous step.
     pub fn push_values(&mut self, timestamp: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
         let mut table = Table::new(&self.settings.schema);
         table.push_row(timestamp.as_microsecond());
@@ -172,6 +187,7 @@ impl RowReader {
             }
         }
         let row = LiveRow { table, series: series.into(), later_timestamp: None };
+        self.pushed_rows.complete_previous_row(&row, &self.settings);
         let chain = self.pushed_rows.derive_chain(&row, &self.settings);
         self.build_row(&chain, chain.count_rows() - 1, 0, series, &self.pushed_rows.is_absent)
     }
