@@ -4,10 +4,11 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use pessimist_check::ReferenceCheck;
-use pessimist_learn::{Settings, UploadLayout, get_upload_layout};
+use pessimist_learn::{Settings, UploadLayout};
 use pessimist_ledger::{Hash, Queries, RunSpec};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::RunParameters;
+use pessimist_round::get_upload_layout;
 use pessimist_task::{Log, Task, import_reference_log, read_text_file};
 use tokio::sync::OnceCell;
 

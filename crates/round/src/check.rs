@@ -1,8 +1,10 @@
 //! Scores a candidate together with the versions that it is compared with.
 
+use anyhow::Context;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion};
 use pessimist_nn::Policy;
+use pessimist_safety::{FleetCheck, SiteGains};
 
 #[derive(Clone, Copy)]
 pub enum Check<'a> {
@@ -26,9 +28,13 @@ impl Check<'_> {
 
     pub(crate) fn score_models(
         &self,
+        fleet: Option<&FleetCheck>,
         candidate: &GlobalModel,
         compared: &[(u64, GlobalModel)],
     ) -> anyhow::Result<(f64, Vec<ScoredVersion>)> {
+        if let Self::Fleet = self {
+            return Ok(score_on_fleet(fleet.context("no upload has a valid evaluator")?, candidate, compared));
+        }
         let score = self.score_baseline(candidate)?;
         let score_version = |(version, model): &(u64, GlobalModel)| {
             let score = self.score_baseline(model).inspect_err(|error| {
@@ -38,4 +44,22 @@ impl Check<'_> {
         };
         Ok((score, compared.iter().filter_map(score_version).collect()))
     }
+}
+
+fn score_on_fleet(
+    fleet: &FleetCheck,
+    candidate: &GlobalModel,
+    compared: &[(u64, GlobalModel)],
+) -> (f64, Vec<ScoredVersion>) {
+    let estimate_gains = |model: &GlobalModel| {
+        let gains = fleet.estimate_model_gains(model);
+        // An untrained version is never released, so under it the plants keep their own controllers.
+        if model.is_trained() { gains } else { SiteGains(vec![0.0; gains.0.len()]) }
+    };
+    let gains = estimate_gains(candidate);
+    let score_version = |(version, model): &(u64, GlobalModel)| ScoredVersion {
+        version: *version,
+        score: estimate_gains(model).compute_paired_score(&gains),
+    };
+    (gains.compute_score(), compared.iter().map(score_version).collect())
 }

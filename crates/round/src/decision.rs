@@ -10,7 +10,8 @@ use pessimist_ledger::{
     Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, ScoredVersion, SealedRound, SiteId,
     Submission, UsedUpload,
 };
-use pessimist_nn::Policy;
+use pessimist_nn::{Policy, TensorMap};
+use pessimist_safety::FleetCheck;
 
 use crate::{Check, ScoredUpload};
 
@@ -35,6 +36,7 @@ pub struct Decision {
 
 struct Merged {
     model: GlobalModel,
+    fleet: Option<FleetCheck>,
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
@@ -107,12 +109,23 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },
         diagnosis: site.diagnosis.map(|diagnosis| diagnosis.to_string()),
     });
+    let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
     Ok(Merged {
-        blobs: [model.to_bytes(), merge_state.to_bytes(), refusal_state.to_bytes()].map(Bytes::from),
+        blobs: [encode_model(&model, fleet.as_ref()), merge_state.to_bytes(), refusal_state.to_bytes()]
+            .map(Bytes::from),
         model,
+        fleet,
         used: used.collect(),
         scores: Err("the candidate was not checked".into()),
     })
+}
+
+/// Adds the fleet's evidence, from which each site derives its trust region.
+fn encode_model(model: &GlobalModel, fleet: Option<&FleetCheck>) -> Vec<u8> {
+    let bytes = model.to_bytes();
+    let mut tensors = TensorMap::from_bytes(&bytes).expect("a model is a safetensors file");
+    fleet.iter().for_each(|fleet| fleet.get_prior().insert_tensor(&mut tensors));
+    tensors.to_bytes()
 }
 
 impl Decision {
@@ -123,7 +136,10 @@ impl Decision {
 
     pub fn check_candidate(&mut self, input: &RoundInput) {
         if let Ok(merged) = &mut self.merged {
-            merged.scores = input.check.score_models(&merged.model, input.models).map_err(|error| format!("{error:#}"));
+            merged.scores = input
+                .check
+                .score_models(merged.fleet.as_ref(), &merged.model, input.models)
+                .map_err(|error| format!("{error:#}"));
         }
     }
 

@@ -14,4 +14,4 @@ mod upload;
 pub use check::Check;
 pub use decision::{Decision, RoundInput, decide_round, merge_round};
 pub use spec::{create_run_spec, has_same_interface};
-pub use upload::{ScoredUpload, create_rejection, score_upload};
+pub use upload::{ScoredUpload, create_rejection, get_upload_layout, score_upload};

@@ -8,14 +8,15 @@ use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::wire::encode_upload_header;
-use pessimist_task::{LogFormat, Task, import_log};
+use pessimist_safety::SiteModel;
+use pessimist_task::{PlantConfig, Task, import_log};
 use rayon::prelude::*;
 
 use crate::Site;
 
 pub struct UploadTrainer {
     spec: RunSpec,
-    learners: Vec<SiteLearner>,
+    learners: Vec<(SiteLearner, SiteModel)>,
 }
 
 impl UploadTrainer {
@@ -25,8 +26,9 @@ impl UploadTrainer {
         let mut learners = Vec::new();
         for entry in std::fs::read_dir(task_directory.join("sites"))? {
             let entry = entry?;
-            let (log, _) = import_log(&task, &[entry.path()], &LogFormat::default())?;
-            learners.push(SiteLearner::new(&task, &log, &settings, &entry.file_name().to_string_lossy())?);
+            let (log, _) = import_log(&task, &[entry.path()], &PlantConfig::default())?;
+            let learner = SiteLearner::new(&task, &log, &settings, &entry.file_name().to_string_lossy())?;
+            learners.push((learner, SiteModel::from_log(&task, &log)?));
         }
         ensure!(!learners.is_empty(), "{}/sites holds no log", task_directory.display());
         Ok(Self { spec, learners })
@@ -37,7 +39,11 @@ impl UploadTrainer {
         let model = GlobalModel::from_bytes(model)?;
         let position =
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
-        let train_learner = |learner: &mut SiteLearner| learner.train_round(&model, position, &|| false);
+        let train_learner = |(learner, site_model): &mut (SiteLearner, SiteModel)| {
+            let mut tensors = learner.train_round(&model, position, &|| false)?;
+            site_model.get_evaluator().insert_tensor(&mut tensors);
+            anyhow::Ok(tensors)
+        };
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
         let encode_upload = |(index, site): (usize, &Site)| {
             let mut tensors = TensorMap::default();

@@ -66,7 +66,7 @@ pub(super) async fn score_model(check: Arc<ReferenceCheck>, model: Bytes) -> any
 
 pub(super) fn use_check<T>(check: &ReferenceCheck, run_job: impl FnOnce(Check) -> T) -> T {
     let score_policy = |policy: &Policy| check.score_policy(policy);
-    run_job(Check::External(&score_policy))
+    run_job(if check.is_fleet() { Check::Fleet } else { Check::External(&score_policy) })
 }
 
 async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {

@@ -34,7 +34,7 @@ impl Driver {
 
         self.set_phase(DriverPhase::Merging);
         let round_scores = Arc::clone(&collector.round_scores);
-        let is_external_check = check.is_independent();
+        let is_external_check = !check.is_fleet();
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&check, |check| {

@@ -127,6 +127,7 @@ async fn obtain_scores(
 /// Asks the first holder that has a free slot, then the other holders, and at last this node, which can fetch the upload.
 async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Result<Outcome> {
     let hash = request.upload.hash;
+    let task = &coordinator.get_run_context(request.probes.run).await?.task;
     let (mut nodes, blob) = coordinator.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
     let holders = blob.map(|blob| blob.holders).unwrap_or_default();
     nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
@@ -149,7 +150,7 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
                 Either::Right(peer.request_scores(request))
             };
             match call.await {
-                Ok(Ok(bytes)) => match ScoredUpload::from_bytes(&bytes) {
+                Ok(Ok(bytes)) => match ScoredUpload::from_bytes(&bytes, task) {
                     Ok(scores) => Ok(Ok(Arc::new(scores))),
                     Err(error) => Err(peer.create_error(ErrorCode::Unavailable, error)),
                 },

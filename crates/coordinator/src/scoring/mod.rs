@@ -52,7 +52,7 @@ pub struct ScoreRequest {
     pub upload: BlobKey,
 }
 
-/// Encoded `Scores`, or why the upload cannot be merged.
+/// An encoded `ScoredUpload`, or why the upload cannot be merged.
 pub type ScoreOutcome = Result<Bytes, Rejection>;
 
 pub struct Scorer {
@@ -156,7 +156,7 @@ impl Coordinator {
             duration_histogram.observe(start.elapsed().as_secs_f64());
             drop((bytes, own_copy, slot));
             // The copy drops the encoder's spare capacity, which would nearly double the memory of the cached results.
-            sender.send(result.map(|upload| Bytes::copy_from_slice(&upload.to_bytes()))).ok();
+            sender.send(result.map(|upload| upload.to_bytes().into())).ok();
         });
         receiver.await.map_err(|_| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
     }
