@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pyarrow.parquet
 import pytest
+from local_night import run_night
 
 REPOSITORY = Path(__file__).parents[1]
 CEILING_PATH = REPOSITORY / "crates/plant/src/ceiling/ceiling.onnx"
@@ -33,6 +34,34 @@ def test_evaluate_names_a_bad_policy_file(binary, fleet):
     result = subprocess.run([binary, "evaluate", fleet, fleet / "task.toml"], capture_output=True, text=True)
     assert result.returncode == 1
     assert f"cannot read the policy {fleet / 'task.toml'}" in result.stderr
+
+
+@pytest.mark.parametrize("form", ["standard", "field"])
+def test_compare_agrees_with_local(binary, tmp_path, form):
+    # The quorum of two sites is both, so timing cannot change which uploads a round of `local` merges.
+    directory, compare_directory, local_directory = (tmp_path / name for name in ["fleet", "compare", "local"])
+    subprocess.run([binary, "generate", directory, "--form", form, "--sites", "2", "--scale", "0.2"], check=True)
+    result = run_json(binary, "compare", directory, "--rounds", "6", "--output", compare_directory)
+    night = run_night(binary, directory, local_directory, "--rounds", "6", "--replicas", "1")
+    assert night.process.returncode == 0, night.read_log()
+
+    ledgers = [json.loads((path / "ledger.json").read_text()) for path in [compare_directory, local_directory]]
+    actual, expected = ([(row["outcome"], row["candidate_score"]) for row in ledger["rounds"]] for ledger in ledgers)
+    assert actual == expected
+    assert len({score for _, score in expected}) > 1
+    assert run_json(binary, "evaluate", directory, local_directory / "policy.onnx")["score"] == result["score"]
+    for path in [compare_directory, local_directory]:
+        plants = run_json(binary, "evaluate", directory, path)["plants"]
+        assert [plant["true_gain"] for plant in plants] == [site["true_gain"] for site in result["sites"]]
+    for site, expected_site in zip(result["sites"], night.read_json("summary.json")["sites"], strict=True):
+        assert (site["id"], site["adopted"]) == (expected_site["id"], expected_site["adopted"])
+        assert site["estimated_gain"] == pytest.approx(expected_site["estimated_gain"])
+
+
+def test_evaluate_names_a_directory_without_site_policies(binary, fleet):
+    result = subprocess.run([binary, "evaluate", fleet, fleet], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert f"{fleet} has no sites/<site_id>/policy.onnx" in result.stderr
 
 
 @pytest.mark.parametrize("example", ["pendulum", "hopper"])

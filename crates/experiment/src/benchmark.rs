@@ -2,33 +2,37 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use pessimist_check::ReferenceCheck;
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluator, Fault, Fleet, Quality, ReferenceSimulator, Scenario};
-use pessimist_site::{SiteLog, list_site_logs};
-use pessimist_task::{Log, Segment, Task, import_log, import_reference_log};
+use pessimist_plant::field::FieldFleet;
+use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form, Quality, ReferenceSimulator, Scenario};
+use pessimist_site::{SiteConfig, SiteLog, list_site_logs};
+use pessimist_task::{Log, Task, import_log, import_reference_log};
 use rayon::prelude::*;
 
+use crate::cluster::{Cluster, NightOutcome, Reference};
 use crate::held_out::HeldOut;
+use crate::site::SimulatedSite;
 
 pub(crate) struct Benchmark {
     pub task: Task,
     pub site_ids: Vec<String>,
     pub reference_log: Option<Log>,
     pub held_out: HeldOut,
-    source: Source,
+    pub source: Source,
 }
 
-enum Source {
+pub(crate) enum Source {
     Fleet {
-        fleet: Fleet,
+        fleet: Box<Fleet>,
         simulator: ReferenceSimulator,
         /// For each site, the rows logged since the first night. Empty before that.
         added_logs: Vec<Vec<Log>>,
         /// The fleet before any change of costs, which determines the rows from before the first night.
         initial_fleet: Box<Fleet>,
     },
+    Field(FieldFleet),
     Directory {
         site_logs: Vec<SiteLog>,
         check: ReferenceCheck,
@@ -36,8 +40,19 @@ enum Source {
 }
 
 impl Benchmark {
-    pub fn from_fleet(fleet: Fleet) -> Self {
-        Self {
+    pub fn from_settings(settings: FleetSettings) -> Result<Self> {
+        if settings.form == Form::Field {
+            let fleet = FieldFleet::new(settings)?;
+            return Ok(Self {
+                task: fleet.create_task(),
+                site_ids: fleet.sites.iter().map(|site| site.id.clone()).collect(),
+                reference_log: None,
+                held_out: HeldOut::Fleet(Box::new(Evaluator::from_field_fleet(&fleet))),
+                source: Source::Field(fleet),
+            });
+        }
+        let fleet = Box::new(Fleet::new(settings)?);
+        Ok(Self {
             task: fleet.create_task(),
             site_ids: fleet.sites.iter().map(|site| site.id.clone()).collect(),
             reference_log: fleet.generate_reference_log(),
@@ -45,10 +60,10 @@ impl Benchmark {
             source: Source::Fleet {
                 simulator: ReferenceSimulator::new(fleet.settings.form),
                 added_logs: vec![Vec::new(); fleet.sites.len()],
-                initial_fleet: Box::new(fleet.clone()),
+                initial_fleet: fleet.clone(),
                 fleet,
             },
-        }
+        })
     }
 
     pub fn from_directory(directory: &Path) -> Result<Self> {
@@ -67,45 +82,71 @@ impl Benchmark {
     pub fn load_site_log(&self, site_index: usize) -> Result<Log> {
         match &self.source {
             Source::Fleet { initial_fleet, added_logs, .. } => {
-                Ok(added_logs[site_index].iter().fold(initial_fleet.generate_site_log(site_index), append_log))
+                let mut log = initial_fleet.generate_site_log(site_index);
+                added_logs[site_index].iter().for_each(|added_log| log.append_log(added_log));
+                Ok(log)
             }
+            Source::Field(fleet) => fleet.import_rows(site_index, &fleet.generate_rows(site_index)),
             Source::Directory { site_logs, .. } => {
-                let SiteLog { path, format, .. } = &site_logs[site_index];
-                Ok(import_log(&self.task, &[path], format)?.0)
+                let SiteLog { path, .. } = &site_logs[site_index];
+                let config_path = Some(path.with_extension("toml")).filter(|path| path.exists());
+                let config = config_path.map(|path| SiteConfig::load_partial(&path)).transpose()?.unwrap_or_default();
+                Ok(import_log(&self.task, &[path], &config.get_plant())?.0)
             }
         }
     }
 
-    /// Returns all sites' rows as one log.
-    pub fn load_pooled_log(&self) -> Result<Log> {
-        let logs = (0..self.site_ids.len()).into_par_iter().map(|index| self.load_site_log(index));
-        let logs = logs.collect::<Result<Vec<Log>>>()?;
-        Ok(logs.into_iter().reduce(|pooled, log| append_log(pooled, &log)).expect("a benchmark has a site"))
+    /// Returns the sites with these indices. A fleet in memory stages its scenario; a directory holds only logs.
+    pub fn create_sites(&self, site_indices: &[usize], cluster: &Cluster) -> Result<Vec<SimulatedSite>> {
+        let scenario = match &self.source {
+            Source::Fleet { fleet, .. } => Some(fleet.settings.scenario),
+            Source::Field(fleet) => Some(fleet.settings.scenario),
+            Source::Directory { .. } => None,
+        };
+        let create_site = |&index: &usize| {
+            let id = &self.site_ids[index];
+            let log = self.load_site_log(index).with_context(|| format!("site {id}"))?;
+            let mut site = SimulatedSite::new(&self.task, &log, cluster.settings, id)?;
+            if let (Some(scenario), Some(truth)) = (scenario, self.held_out.find_site_truth(id)) {
+                site.fault = truth.fault;
+                site.is_always_reporting = scenario != Scenario::LowParticipation || truth.quality == Quality::Poor;
+            }
+            Ok(site)
+        };
+        site_indices.par_iter().with_max_len(1).map(create_site).collect()
     }
 
-    pub fn score_on_reference_check(&self, policy: &Policy) -> Result<f64> {
-        match &self.source {
-            Source::Fleet { simulator, .. } => simulator.score_policy(policy),
-            Source::Directory { check, .. } => check.score_policy(policy),
+    /// Returns one site that has all sites' rows.
+    pub fn create_pooled_site(&self, cluster: &Cluster) -> Result<SimulatedSite> {
+        let mut log = self.load_site_log(0)?;
+        for index in 1..self.site_ids.len() {
+            log.append_log(&self.load_site_log(index)?);
         }
+        SimulatedSite::new(&self.task, &log, cluster.settings, "pooled")
     }
 
-    pub fn get_fault(&self, site_index: usize) -> Option<Fault> {
-        self.get_fleet()?.sites[site_index].fault
-    }
-
-    /// Returns whether the site reports in every round. The others report only as far as the quorum needs them.
-    pub fn is_always_reporting(&self, site_index: usize) -> bool {
-        self.get_fleet().is_none_or(|fleet| {
-            fleet.settings.scenario != Scenario::LowParticipation
-                || fleet.sites[site_index].operator.quality == Quality::Poor
-        })
+    /// Runs one night under the task's reference check.
+    pub fn run_night(
+        &self,
+        cluster: &mut Cluster,
+        sites: Vec<SimulatedSite>,
+        round_count: u16,
+    ) -> Result<NightOutcome> {
+        let reference = Reference {
+            log: self.reference_log.as_ref(),
+            score_policy: match &self.source {
+                Source::Fleet { simulator, .. } => Some(&|policy| simulator.score_policy(policy)),
+                Source::Directory { check, .. } if !check.is_fleet() => Some(&|policy| check.score_policy(policy)),
+                _ => None,
+            },
+        };
+        cluster.run_night(sites, reference, round_count)
     }
 
     /// Adds the rows that each plant logs while it runs `policy`, after changing the costs if asked to.
-    pub fn deploy_policy(&mut self, policy: &Policy, exploration: f32, should_change_costs: bool) {
+    pub fn deploy_policy(&mut self, policy: &Policy, exploration: f32, should_change_costs: bool) -> Result<()> {
         let Source::Fleet { fleet, simulator, added_logs, .. } = &mut self.source else {
-            unreachable!("consecutive nights need a fleet in memory");
+            bail!("consecutive nights need a fleet in the standard or the hard form");
         };
         if should_change_costs {
             fleet.change_costs();
@@ -115,27 +156,6 @@ impl Benchmark {
         added_logs.par_iter_mut().enumerate().for_each(|(site_index, logs)| {
             logs.push(fleet.generate_policy_log(site_index, logs.len(), policy, exploration));
         });
+        Ok(())
     }
-
-    fn get_fleet(&self) -> Option<&Fleet> {
-        match &self.source {
-            Source::Fleet { fleet, .. } => Some(fleet),
-            Source::Directory { .. } => None,
-        }
-    }
-}
-
-fn append_log(mut log: Log, other: &Log) -> Log {
-    let (row_count, series_count) = (log.count_rows(), log.series_names.len());
-    log.segments.extend(other.segments.iter().map(|segment| Segment {
-        series_index: segment.series_index + series_count,
-        start_row: segment.start_row + row_count,
-        end_row: segment.end_row + row_count,
-        ..*segment
-    }));
-    log.series_names.extend_from_slice(&other.series_names);
-    log.observations.extend_from_slice(&other.observations);
-    log.actions.extend_from_slice(&other.actions);
-    log.rewards.extend_from_slice(&other.rewards);
-    log
 }

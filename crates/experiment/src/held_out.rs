@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluator, Fleet};
+use pessimist_plant::{Evaluator, SiteTruth};
 use serde::{Deserialize, Serialize};
 
 /// The optional file in a task directory that describes a [`HeldOutCommand`].
@@ -30,7 +30,8 @@ pub(crate) struct HeldOutCommand {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HeldOutScores {
     pub score: f64,
-    /// These two exist on a generated fleet only.
+    /// These three exist on a generated fleet only.
+    pub own_operators: Option<f64>,
     pub plants_no_worse_share: Option<f64>,
     pub unmet_demand: Option<UnmetDemand>,
     pub episode_scores: Vec<f64>,
@@ -45,15 +46,15 @@ pub(crate) struct UnmetDemand {
 impl HeldOutScores {
     fn from_episodes(episode_scores: Vec<f64>) -> Self {
         let score = episode_scores.iter().sum::<f64>() / episode_scores.len() as f64;
-        Self { score, plants_no_worse_share: None, unmet_demand: None, episode_scores }
+        Self { score, own_operators: None, plants_no_worse_share: None, unmet_demand: None, episode_scores }
     }
 }
 
 impl HeldOut {
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let path = directory.join(DESCRIPTION_NAME);
-        if Fleet::is_generated(directory) {
-            Ok(Self::Fleet(Box::new(Evaluator::new(&Fleet::load_directory(directory)?))))
+        if Evaluator::has_ground_truth(directory) {
+            Ok(Self::Fleet(Box::new(Evaluator::load_directory(directory)?)))
         } else if path.is_file() {
             let command: HeldOutCommand = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
@@ -71,6 +72,7 @@ impl HeldOut {
                 let evaluation = evaluator.evaluate_policy(policy)?;
                 Some(HeldOutScores {
                     score: evaluation.score,
+                    own_operators: Some(evaluation.own_operators),
                     plants_no_worse_share: Some(evaluation.plants_no_worse_share),
                     unmet_demand: Some(UnmetDemand {
                         policy: evaluation.unmet_demand,
@@ -95,7 +97,15 @@ impl HeldOut {
     }
 
     pub fn get_ceiling(&self) -> Option<f64> {
-        if let Self::Fleet(evaluator) = self { Some(evaluator.get_ceiling_score()) } else { None }
+        self.get_evaluator().map(Evaluator::get_ceiling_score)
+    }
+
+    pub fn get_evaluator(&self) -> Option<&Evaluator> {
+        if let Self::Fleet(evaluator) = self { Some(evaluator) } else { None }
+    }
+
+    pub fn find_site_truth(&self, id: &str) -> Option<&SiteTruth> {
+        self.get_evaluator()?.get_sites().iter().find(|site| site.id == id)
     }
 }
 

@@ -1,14 +1,18 @@
 //! In-process nights, for comparing learning methods.
 //!
-//! A night here runs the cluster's learning code, reference checks and gate, without its sockets and disks. Unlike
+//! A night here runs the cluster's ledger, rounds, learner and safeguards, without its sockets and disks. Unlike
 //! the cluster it may read a generated fleet's ground truth, to stage a scenario and to score the result.
 
 mod benchmark;
+mod cluster;
+mod deployment;
+mod files;
 mod held_out;
-mod night;
 mod options;
 mod result;
 mod single_site;
+mod site;
 mod tampering;
 
+pub use deployment::evaluate_site_policies;
 pub use options::Experiment;

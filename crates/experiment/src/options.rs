@@ -1,23 +1,25 @@
 //! An experiment as the command line describes it.
 
-use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use pessimist_learn::{Method, Settings};
-use pessimist_plant::{Fleet, FleetSettings};
+use pessimist_plant::{FleetSettings, Form};
+use rayon::prelude::*;
 
 use crate::benchmark::Benchmark;
-use crate::night::{Coordinator, NightOptions};
+use crate::cluster::{Cluster, NightOptions, NightOutcome};
+use crate::deployment::Deployment;
+use crate::files::OutputFiles;
 use crate::result::NightResult;
 use crate::single_site::find_best_single_site;
 
 #[derive(clap::Args)]
 pub struct Experiment {
     /// A task directory [default: a fleet generated in memory]
-    #[arg(conflicts_with_all = ["site_count", "poor_count", "scale", "scenario", "form"])]
+    #[arg(conflicts_with_all = ["site_count", "poor_count", "scale", "scenario", "form", "dominant_faults", "only", "with", "without"])]
     directory: Option<PathBuf>,
     #[command(flatten)]
     fleet: FleetSettings,
@@ -32,6 +34,9 @@ pub struct Experiment {
     /// Compare with the best single-site learner, and cache each site's result in this directory
     #[arg(long, value_name = "DIRECTORY")]
     single_site: Option<PathBuf>,
+    /// Also report what the plants run if each learns alone, under the same safeguards
+    #[arg(long, conflicts_with = "pooled")]
+    alone: bool,
     /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
     night_count: usize,
@@ -41,9 +46,8 @@ pub struct Experiment {
     /// Change the plants' costs after this night
     #[arg(long, value_name = "NIGHT")]
     change_costs_after: Option<usize>,
-    /// Write the last released policy to this ONNX file
-    #[arg(long, value_name = "FILE")]
-    policy_output: Option<PathBuf>,
+    #[command(flatten)]
+    files: OutputFiles,
     /// Print each night's result as a line of JSON
     #[arg(long)]
     json: bool,
@@ -52,39 +56,70 @@ pub struct Experiment {
 impl Experiment {
     /// Runs the nights, and writes one line for each to `output`.
     pub fn run_nights(&self, output: &mut impl Write) -> Result<()> {
-        let is_sequence_possible = self.directory.is_none() && self.single_site.is_none();
-        ensure!(self.night_count <= 1 || is_sequence_possible, "--nights above 1 excludes DIRECTORY and --single-site");
+        let is_sequence_possible =
+            self.directory.is_none() && self.single_site.is_none() && !self.alone && self.fleet.form != Form::Field;
+        ensure!(
+            self.night_count <= 1 || is_sequence_possible,
+            "--nights above 1 excludes DIRECTORY, --single-site, --alone and --form field"
+        );
         let settings = self.parse_settings()?;
         let mut benchmark = match &self.directory {
             Some(directory) => Benchmark::from_directory(directory)?,
-            None => Benchmark::from_fleet(Fleet::new(self.fleet.clone())?),
+            None => Benchmark::from_settings(self.fleet.clone())?,
         };
         benchmark.reference_log.take_if(|_| self.fleet.no_reference_log);
+        self.files.validate_paths()?;
         let best_single_site = (self.single_site.as_ref())
             .map(|path| find_best_single_site(path, &benchmark, &settings, self.night.round_count.into()))
             .transpose()?;
-        let mut coordinator = Coordinator::new(&benchmark, &settings, &self.night)?;
+        let task = benchmark.task.clone();
+        let site_indices: Vec<usize> = (0..benchmark.site_ids.len()).collect();
+        let mut cluster = Cluster::new(&task, &settings, &self.night)?;
         let mut score_before_adaptation = None;
         for night in 1..=self.night_count {
             let start = Instant::now();
-            let outcome = coordinator.run_night(&benchmark)?;
+            let outcome = self.train_sites(&benchmark, &mut cluster, &site_indices)?;
             let wall_seconds = start.elapsed().as_secs_f64();
+            self.files.write_outcome(&cluster, &outcome)?;
             let mut result = NightResult::new(&benchmark, &outcome, best_single_site.as_ref(), wall_seconds)?;
             result.score_before_adaptation = score_before_adaptation.take();
+            result.alone = self.alone.then(|| self.train_each_site_alone(&benchmark, &settings)).transpose()?;
             writeln!(output, "{}", if self.json { serde_json::to_string(&result)? } else { result.to_string() })?;
-            let policy = outcome.released_policy;
-            if let Some(path) = &self.policy_output {
-                fs::write(path, policy.to_onnx()).with_context(|| format!("cannot write {}", path.display()))?;
-            }
             if night < self.night_count {
-                let should_change_costs = self.change_costs_after == Some(night);
-                benchmark.deploy_policy(&policy, self.deployed_exploration, should_change_costs);
+                let (policy, should_change_costs) = (&outcome.shared.policy, self.change_costs_after == Some(night));
+                benchmark.deploy_policy(policy, self.deployed_exploration, should_change_costs)?;
                 if should_change_costs {
-                    score_before_adaptation = benchmark.held_out.score_policy(&policy)?.map(|scores| scores.score);
+                    score_before_adaptation = benchmark.held_out.score_policy(policy)?.map(|scores| scores.score);
                 }
             }
         }
         Ok(())
+    }
+
+    fn train_sites(
+        &self,
+        benchmark: &Benchmark,
+        cluster: &mut Cluster,
+        site_indices: &[usize],
+    ) -> Result<NightOutcome> {
+        let sites = if self.night.pooled {
+            vec![benchmark.create_pooled_site(cluster)?]
+        } else {
+            benchmark.create_sites(site_indices, cluster)?
+        };
+        benchmark.run_night(cluster, sites, self.night.round_count)
+    }
+
+    /// Runs each site as a cluster of its own, so that it has the same learner, gate and veto as in the fleet.
+    fn train_each_site_alone(&self, benchmark: &Benchmark, settings: &Settings) -> Result<Deployment> {
+        let train_site = |(index, id): (usize, &String)| {
+            let outcome =
+                self.train_sites(benchmark, &mut Cluster::new(&benchmark.task, settings, &self.night)?, &[index]);
+            Ok(outcome.with_context(|| format!("site {id} alone"))?.sites.remove(0))
+        };
+        let outcomes: Vec<_> =
+            benchmark.site_ids.par_iter().enumerate().with_max_len(1).map(train_site).collect::<Result<_>>()?;
+        Deployment::new(benchmark.held_out.get_evaluator(), &outcomes)
     }
 
     fn parse_settings(&self) -> Result<Settings> {

@@ -3,17 +3,23 @@
 use std::fmt;
 
 use anyhow::Result;
-use pessimist_plant::{Fault, PairedDifference};
+use pessimist_plant::PairedDifference;
 use serde::Serialize;
 
 use crate::benchmark::Benchmark;
+use crate::cluster::{NightOutcome, ScoredPolicy};
+use crate::deployment::{Deployment, SiteResult};
 use crate::held_out::{HeldOutScores, UnmetDemand};
-use crate::night::NightOutcome;
 
-/// Scores are those of the released policy on held-out conditions, or on the reference check if there are none.
+/// Scores are those of the shared policy on held-out conditions, or on the reference check if there are none.
 #[derive(Serialize)]
 pub(crate) struct NightResult {
     score: f64,
+    /// The score of the last published version.
+    last_score: f64,
+    /// The score when each plant runs the shared policy with its own size and absent columns, without safeguards.
+    site_scaled_score: Option<f64>,
+    own_operators: Option<f64>,
     best_operator: Option<f64>,
     best_single_site: Option<f64>,
     ceiling: Option<f64>,
@@ -24,13 +30,18 @@ pub(crate) struct NightResult {
     unmet_demand: Option<UnmetDemand>,
     /// In the night in which the costs change, the score under the new costs of the policy released before it.
     pub score_before_adaptation: Option<f64>,
-    rounds_refused: usize,
-    /// Sites with a wrong meter or Byzantine behaviour, and how many of them and of the others were flagged.
+    released_version: Option<u64>,
+    rounds_refused: u32,
+    /// Sites with a wrong log, and how many of them and of the others were flagged.
     faulty_sites: usize,
     flagged_faulty_sites: usize,
     flagged_other_sites: usize,
     curve: Vec<f64>,
     wall_seconds: f64,
+    #[serde(flatten)]
+    deployment: Deployment,
+    /// What the plants run if each learns alone.
+    pub alone: Option<Deployment>,
     episode_scores: Option<Vec<f64>>,
 }
 
@@ -41,19 +52,27 @@ impl NightResult {
         best_single_site: Option<&HeldOutScores>,
         wall_seconds: f64,
     ) -> Result<Self> {
-        let scores = benchmark.held_out.score_policy(&outcome.released_policy)?;
-        let score = match &scores {
-            Some(scores) => scores.score,
-            None => benchmark.score_on_reference_check(&outcome.released_policy)?,
+        let held_out = &benchmark.held_out;
+        let compute_score = |ScoredPolicy { policy, reference_score }: &ScoredPolicy| {
+            anyhow::Ok(held_out.score_policy(policy)?.map_or(*reference_score, |scores| scores.score))
         };
-        let (best_operator, ceiling) = (benchmark.held_out.get_best_operator(), benchmark.held_out.get_ceiling());
+        let scores = held_out.score_policy(&outcome.shared.policy)?;
+        let score = scores.as_ref().map_or(outcome.shared.reference_score, |scores| scores.score);
+        let find_scaled_policy = |id: &str| Some(&outcome.sites.iter().find(|site| site.id == id)?.scaled_policy);
+        let scaled_evaluation = held_out.get_evaluator().and_then(|evaluator| {
+            let policies = evaluator.get_sites().iter().map(|site| find_scaled_policy(&site.id));
+            Some(evaluator.evaluate_policies(&policies.collect::<Option<Vec<_>>>()?))
+        });
+        let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
-        let is_faulty = |index| matches!(benchmark.get_fault(index), Some(Fault::WrongMeter | Fault::Byzantine { .. }));
-        let (flagged_faulty, flagged_other): (Vec<usize>, Vec<usize>) = (0..outcome.evidence.len())
-            .filter(|&index| outcome.evidence[index].as_ref().is_some_and(|evidence| evidence.flagged))
-            .partition(|&index| is_faulty(index));
+        let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites)?;
+        let count_sites =
+            |predicate: fn(&SiteResult) -> bool| deployment.sites.iter().filter(|site| predicate(site)).count();
         Ok(Self {
             score,
+            last_score: compute_score(&outcome.last)?,
+            site_scaled_score: scaled_evaluation.transpose()?.map(|evaluation| evaluation.score),
+            own_operators: scores.as_ref().and_then(|scores| scores.own_operators),
             best_operator: best_operator.as_ref().map(|scores| scores.score),
             best_single_site: best_single_site.map(|scores| scores.score),
             ceiling,
@@ -65,12 +84,15 @@ impl NightResult {
             plants_no_worse_share: scores.as_ref().and_then(|scores| scores.plants_no_worse_share),
             unmet_demand: scores.as_ref().and_then(|scores| scores.unmet_demand),
             score_before_adaptation: None,
+            released_version: outcome.released_version,
             rounds_refused: outcome.refused_count,
-            faulty_sites: (0..benchmark.site_ids.len()).filter(|&index| is_faulty(index)).count(),
-            flagged_faulty_sites: flagged_faulty.len(),
-            flagged_other_sites: flagged_other.len(),
-            curve: outcome.curve.clone(),
+            faulty_sites: count_sites(SiteResult::is_faulty),
+            flagged_faulty_sites: count_sites(|site| site.flagged && site.is_faulty()),
+            flagged_other_sites: count_sites(|site| site.flagged && !site.is_faulty()),
+            curve: outcome.curve.iter().map(compute_score).collect::<Result<_>>()?,
             wall_seconds,
+            deployment,
+            alone: None,
             episode_scores: scores.map(|scores| scores.episode_scores),
         })
     }
@@ -93,9 +115,11 @@ impl fmt::Display for NightResult {
         for (name, share) in [("headroom", self.headroom_share), ("plants no worse", self.plants_no_worse_share)] {
             share.map_or(Ok(()), |share| write!(formatter, " | {name} {:.0}%", 100.0 * share))?;
         }
+        write!(formatter, " | site policies: {}", self.deployment)?;
+        self.alone.as_ref().map_or(Ok(()), |alone| write!(formatter, " | alone: {alone}"))?;
         write!(
             formatter,
-            " | refused {} | flagged {}/{} faulty, {} other | {:.0} s | curve {:.1?}",
+            " | refused {} | flagged {}/{} faulty, {} other | {:.0} s | curve {:.2?}",
             self.rounds_refused,
             self.flagged_faulty_sites,
             self.faulty_sites,

@@ -1,6 +1,7 @@
 //! The baseline of learning alone: the best policy that any one site learns from its own log.
 
-use std::fs;
+use std::env;
+use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -30,11 +31,21 @@ pub(crate) fn find_best_single_site(
     let model = GlobalModel::create_initial(&benchmark.task, benchmark.reference_log.as_ref(), &settings)?;
     // The model holds the task's hash and the reference log's coordinates.
     let model_hash = blake3::hash(&model.to_bytes()).to_string();
+    // A result of another build may come from another learner or simulator.
+    let executable_hash = blake3::Hasher::new().update_reader(File::open(env::current_exe()?)?)?.finalize().to_string();
     fs::create_dir_all(cache_directory).with_context(|| format!("cannot create {}", cache_directory.display()))?;
 
     let score_site = |(site_index, id): (usize, &String)| -> Result<HeldOutScores> {
         let log = benchmark.load_site_log(site_index)?;
-        let inputs = (id, &settings, round_count, reference_score, &model_hash, log.compute_hash().to_string());
+        let inputs = (
+            id,
+            &settings,
+            round_count,
+            reference_score,
+            &model_hash,
+            &executable_hash,
+            log.compute_hash().to_string(),
+        );
         let path = cache_directory.join(format!("{}.json", blake3::hash(&serde_json::to_vec(&inputs)?)));
         if path.exists() {
             return serde_json::from_slice(&fs::read(&path)?)

@@ -26,7 +26,8 @@ pub(crate) fn falsify_upload(upload: &mut TensorMap, task: &Task) -> Result<()> 
 
 /// Shuffles each critic's parameters, which leaves a random function of about the same magnitude.
 pub(crate) fn replace_critics_with_noise(upload: &mut TensorMap, rng: &mut impl Rng) -> Result<()> {
-    ["critic_0", "critic_1"].into_iter().try_for_each(|name| change_tensor(upload, name, |values| values.shuffle(rng)))
+    let names: Vec<String> = upload.get_tensors().keys().filter(|name| name.starts_with("critic")).cloned().collect();
+    names.iter().try_for_each(|name| change_tensor(upload, name, |values| values.shuffle(rng)))
 }
 
 fn change_tensor(upload: &mut TensorMap, name: &str, change_values: impl FnOnce(&mut [f32])) -> Result<()> {

@@ -86,6 +86,7 @@ fn every_staged_condition_changes_the_result() {
         "--noise-critics",
         "--no-reference-log",
         "--pooled",
+        "--staleness 1",
         "--form hard",
     ] {
         let score = compute_score(flags);
@@ -114,6 +115,27 @@ fn single_site_results_are_reused_for_unchanged_sites_only() {
     assert_eq!(count_results(), 5);
     run_night(&format!("{arguments} --seed 1"));
     assert_eq!(count_results(), 9);
+}
+
+#[test]
+fn field_night_reports_each_estimate_beside_the_truth() {
+    let night = run_night("--form field --sites 3 --scale 0.1 --rounds 3 --scenario wrong-unit --poor 1 --alone");
+    assert_eq!(night["faulty_sites"], 1);
+    for deployment in [&night, &night["alone"]] {
+        let sites = deployment["sites"].as_array().unwrap();
+        let changes = sites.iter().map(|site| get_number(site, "cost_change_percent"));
+        assert_eq!(changes.reduce(f64::max), Some(get_number(deployment, "worst_plant_cost_change_percent")));
+        assert!(get_number(deployment, "ceiling_cost_change_percent") < 0.0);
+        for site in sites {
+            assert_eq!(site["adopted"], get_number(site, "control_percent") > 0.0, "{site}");
+        }
+    }
+}
+
+#[test]
+fn night_without_a_trained_policy_fails() {
+    let error = run_experiment("--sites 2 --scale 0.01 --no-reference-log --rounds 1").unwrap_err();
+    assert!(error.to_string().contains("no trained policy"), "{error}");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use pessimist_experiment::Experiment;
+use anyhow::{Context, Result, ensure};
+use pessimist_experiment::{Experiment, evaluate_site_policies};
 use pessimist_nn::Policy;
 use pessimist_plant::field::FieldFleet;
 use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
+use pessimist_safety::SitePolicy;
 
 use crate::output::{Output, print_text};
 
@@ -24,12 +25,12 @@ pub enum Command {
     Evaluate {
         /// A directory written by `generate`
         directory: PathBuf,
-        /// An ONNX policy file
+        /// A shared policy's ONNX file, or the output directory of `local` or `compare` for its site policies
         policy: PathBuf,
         #[command(flatten)]
         output: Output,
     },
-    /// Run a night in one process with any method and scenario, and print its result beside the best plant's
+    /// Run a night in one process with any method and scenario, and print what the plants gain
     Compare(Box<Experiment>),
 }
 
@@ -54,9 +55,23 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
 }
 
 fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Result<()> {
-    let describe_failure = || format!("cannot read the policy {}", policy_path.display());
-    let bytes = fs::read(policy_path).with_context(describe_failure)?;
-    let policy = Policy::from_onnx(&bytes).with_context(describe_failure)?;
-    let evaluation = Evaluator::load_directory(directory)?.evaluate_policy(&policy)?;
+    let evaluation = if policy_path.is_dir() {
+        let evaluator = Evaluator::load_directory(directory)?;
+        let policies: Vec<Option<SitePolicy>> = (evaluator.get_sites().iter())
+            .map(|site| policy_path.join("sites").join(&site.id).join("policy.onnx"))
+            .map(|path| path.exists().then(|| read_policy(&path, SitePolicy::from_onnx)).transpose())
+            .collect::<Result<_>>()?;
+        let has_policy = policies.iter().any(Option::is_some);
+        ensure!(has_policy, "{} has no sites/<site_id>/policy.onnx for a site of this fleet", policy_path.display());
+        evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?
+    } else {
+        let policy = read_policy(policy_path, Policy::from_onnx)?;
+        Evaluator::load_directory(directory)?.evaluate_policy(&policy)?
+    };
     output.print_result(&evaluation, || evaluation.to_string())
+}
+
+fn read_policy<P, E: Into<anyhow::Error>>(path: &Path, decode_policy: fn(&[u8]) -> Result<P, E>) -> Result<P> {
+    let policy = fs::read(path).map_err(anyhow::Error::from).and_then(|bytes| decode_policy(&bytes).map_err(E::into));
+    policy.with_context(|| format!("cannot read the policy {}", path.display()))
 }

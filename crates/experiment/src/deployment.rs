@@ -1,0 +1,115 @@
+//! What the plants really run after a night: each site's verdict and estimate, beside the truth where it is known.
+
+use std::fmt;
+
+use anyhow::Result;
+use pessimist_nn::Matrix;
+use pessimist_plant::{Evaluation, Evaluator, PlantResult, Rates};
+use pessimist_safety::{GainEstimate, SitePolicy};
+use serde::Serialize;
+
+use crate::site::SiteOutcome;
+
+#[derive(Serialize)]
+pub(crate) struct Deployment {
+    adopted_sites: usize,
+    /// Present on a generated fleet.
+    #[serde(flatten)]
+    changes: Option<CostChanges>,
+    pub sites: Vec<SiteResult>,
+}
+
+/// The fields of [`Evaluation`] that compare with the plants' own operators.
+#[derive(Serialize)]
+struct CostChanges {
+    cost_change_percent: f64,
+    worst_plant_cost_change_percent: f64,
+    best_operator_cost_change_percent: f64,
+    ceiling_cost_change_percent: f64,
+    worst_plant_violation_change_points: f64,
+    #[serde(flatten)]
+    rates: Rates,
+}
+
+#[derive(Serialize)]
+pub(crate) struct SiteResult {
+    id: String,
+    adopted: bool,
+    reason: String,
+    pub flagged: bool,
+    diagnosis: Option<String>,
+    /// The site's fraction of the weight in the last merge that used it.
+    weight: Option<f32>,
+    estimated_gain: Option<GainEstimate>,
+    #[serde(flatten)]
+    truth: Option<PlantResult>,
+}
+
+impl SiteResult {
+    pub fn is_faulty(&self) -> bool {
+        self.truth.as_ref().and_then(|truth| truth.fault).is_some_and(|fault| fault.is_log_wrong())
+    }
+}
+
+impl Deployment {
+    pub fn new(evaluator: Option<&Evaluator>, outcomes: &[SiteOutcome]) -> Result<Self> {
+        let find_policy = |id: &str| outcomes.iter().find(|outcome| outcome.id == id)?.policy.as_ref();
+        let evaluate_policies = |evaluator: &Evaluator| {
+            let policies: Vec<_> = evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect();
+            evaluate_site_policies(evaluator, &policies)
+        };
+        let evaluation = evaluator.map(evaluate_policies).transpose()?;
+        let summarize_site = |outcome: &SiteOutcome| {
+            let verdict = outcome.policy.as_ref().map(|policy| &policy.verdict);
+            let evidence = outcome.statistics.last_evidence;
+            SiteResult {
+                id: outcome.id.clone(),
+                adopted: verdict.is_some_and(|verdict| verdict.is_adopted),
+                reason: verdict.map_or("no version is released", |verdict| &verdict.reason).into(),
+                flagged: evidence.is_some_and(|evidence| evidence.flagged),
+                diagnosis: outcome.statistics.last_diagnosis.clone(),
+                weight: evidence.map(|evidence| evidence.weight),
+                estimated_gain: verdict.and_then(|verdict| verdict.estimated_gain),
+                truth: evaluation
+                    .iter()
+                    .flat_map(|evaluation| &evaluation.plants)
+                    .find(|plant| plant.site == outcome.id)
+                    .cloned(),
+            }
+        };
+        let sites: Vec<_> = outcomes.iter().map(summarize_site).collect();
+        let adopted_sites = sites.iter().filter(|site| site.adopted).count();
+        let changes = evaluation.map(|evaluation| CostChanges {
+            cost_change_percent: evaluation.cost_change_percent,
+            worst_plant_cost_change_percent: evaluation.worst_plant_cost_change_percent,
+            best_operator_cost_change_percent: evaluation.best_operator_cost_change_percent,
+            ceiling_cost_change_percent: evaluation.ceiling_cost_change_percent,
+            worst_plant_violation_change_points: evaluation.worst_plant_violation_change_points,
+            rates: evaluation.rates,
+        });
+        Ok(Self { adopted_sites, changes, sites })
+    }
+}
+
+impl fmt::Display for Deployment {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "adopted {}/{}", self.adopted_sites, self.sites.len())?;
+        let Some(changes) = &self.changes else { return Ok(()) };
+        write!(
+            formatter,
+            ", cost {:+.1}% (worst plant {:+.1}%, best operator {:+.1}%, ceiling {:+.1}%)",
+            changes.cost_change_percent,
+            changes.worst_plant_cost_change_percent,
+            changes.best_operator_cost_change_percent,
+            changes.ceiling_cost_change_percent
+        )
+    }
+}
+
+/// Runs one site policy at each of the evaluator's sites. A plant's own operator acts wherever its policy does not.
+pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePolicy>]) -> Result<Evaluation> {
+    evaluator.evaluate_controller(|site_index, observations| match policies[site_index] {
+        Some(policy) => policy.compute_actions(observations),
+        None => (Matrix::default(), vec![false; observations.get_row_count()]),
+    })
+}

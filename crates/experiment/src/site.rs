@@ -1,0 +1,120 @@
+//! A site's agent in one process, with the absences, delays and falsifications that a scenario stages.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner, SiteProfile};
+use pessimist_ledger::{Round, SiteId, SiteStatistics, UploadHeader};
+use pessimist_nn::Policy;
+use pessimist_plant::Fault;
+use pessimist_safety::{FleetPrior, SiteModel, SitePolicy};
+use pessimist_task::{Log, Task};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+
+use crate::cluster::NightOptions;
+use crate::tampering::{falsify_upload, replace_critics_with_noise};
+
+pub(crate) struct SimulatedSite {
+    pub id: SiteId,
+    pub fault: Option<Fault>,
+    /// If false, the site reports only as far as the quorum needs it.
+    pub is_always_reporting: bool,
+    learner: SiteLearner,
+    model: SiteModel,
+    profile: SiteProfile,
+    /// Uploads in transit, each with the round in which it arrives.
+    outbox: Vec<(u64, (UploadHeader, Bytes))>,
+}
+
+/// What a site has at the end of a night.
+pub(crate) struct SiteOutcome {
+    pub id: String,
+    /// What the plant runs; `None` if no version is released.
+    pub policy: Option<SitePolicy>,
+    /// The shared policy with this site's size and absent columns, without any safeguard.
+    pub scaled_policy: Policy,
+    pub statistics: SiteStatistics,
+}
+
+pub(crate) struct TrainingRound<'a> {
+    pub task: &'a Task,
+    pub options: &'a NightOptions,
+    pub seed: u64,
+    pub round: &'a Round,
+    pub position: RoundPosition,
+    pub model: &'a GlobalModel,
+}
+
+impl SimulatedSite {
+    pub fn new(task: &Task, log: &Log, settings: &Settings, id: &str) -> Result<Self> {
+        Self::with_model(task, log, settings, id, SiteModel::from_log(task, log).with_context(|| format!("site {id}"))?)
+    }
+
+    pub fn with_model(task: &Task, log: &Log, settings: &Settings, id: &str, model: SiteModel) -> Result<Self> {
+        Ok(Self {
+            id: id.parse()?,
+            fault: None,
+            is_always_reporting: true,
+            learner: SiteLearner::new(task, log, settings, id).with_context(|| format!("site {id}"))?,
+            model,
+            profile: SiteProfile::from_log(log),
+            outbox: Vec::new(),
+        })
+    }
+
+    /// `prior` is that of `model` if it is released.
+    pub fn into_outcome(
+        self,
+        model: &GlobalModel,
+        prior: Option<&FleetPrior>,
+        statistics: SiteStatistics,
+    ) -> Result<SiteOutcome> {
+        let scaled_policy = model.get_site_policy(&self.profile);
+        let policy = prior.map(|prior| self.model.derive_site_policy(&scaled_policy, prior)).transpose();
+        let mut policy = policy.with_context(|| format!("site {}", self.id))?;
+        if let Some(policy) = &mut policy {
+            policy.metadata.insert("site_id".into(), self.id.to_string());
+        }
+        Ok(SiteOutcome { id: self.id.to_string(), policy, scaled_policy, statistics })
+    }
+
+    fn train_round(&mut self, site_index: u64, training: &TrainingRound) -> Result<()> {
+        let &TrainingRound { task, options, round, position, model, .. } = training;
+        let mut upload = self.learner.train_round(model, position, &|| false)?;
+        self.model.get_evaluator().insert_tensor(&mut upload);
+        if matches!(self.fault, Some(Fault::Byzantine { .. })) {
+            falsify_upload(&mut upload, task)?;
+        }
+        if options.noise_critics {
+            replace_critics_with_noise(&mut upload, &mut StdRng::seed_from_u64(round.round << 32 | site_index))?;
+        }
+        let header = UploadHeader {
+            site: self.id.clone(),
+            round: round.round,
+            base_version: round.base_version,
+            base_hash: round.base_hash,
+            task_hash: task.compute_hash().parse()?,
+        };
+        let delay = if self.fault == Some(Fault::Slow) { 1 + site_index % 2 } else { options.staleness };
+        self.outbox.push((round.round + delay, (header, upload.to_bytes().into())));
+        Ok(())
+    }
+}
+
+/// Trains the sites that report in this round and are not busy with an earlier one. Returns the uploads that arrive.
+pub(crate) fn train_sites(sites: &mut [SimulatedSite], training: &TrainingRound) -> Result<Vec<(UploadHeader, Bytes)>> {
+    let &Round { round, quorum_size, .. } = training.round;
+    let reporting_count = sites.iter().filter(|site| site.is_always_reporting).count().max(quorum_size as usize);
+    let mut reporting: Vec<_> = (0..).zip(sites.iter_mut()).collect();
+    reporting.shuffle(&mut StdRng::seed_from_u64(training.seed << 32 | round));
+    reporting.sort_by_key(|(_, site)| !site.is_always_reporting);
+    reporting.truncate(reporting_count);
+    reporting.retain(|(_, site)| site.fault != Some(Fault::Slow) || site.outbox.is_empty());
+    reporting.into_par_iter().with_max_len(1).try_for_each(|(site_index, site)| {
+        site.train_round(site_index, training).with_context(|| format!("site {} in round {round}", site.id))
+    })?;
+    let arrivals = sites.iter_mut().flat_map(|site| site.outbox.extract_if(.., |(arrival, _)| *arrival <= round));
+    Ok(arrivals.map(|(_, upload)| upload).collect())
+}
