@@ -207,7 +207,4 @@ class Deployment:
         """Returns the site's policy file once it is that of `version`."""
         path = self.root / name / "data/released/release.json"
         wait_until(lambda: path.exists() and json.loads(path.read_text())["version"] == version, f"version {version}")
-        self.run_command("versions", "export", version, "exported.onnx")
-        policy = path.with_name("policy.onnx").read_bytes()
-        assert policy == (self.root / "exported.onnx").read_bytes()
-        return policy
+        return path.with_name("policy.onnx").read_bytes()

@@ -30,7 +30,7 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
             return if is_member { Ok(()) } else { Err(Restart::Removed(identity)) };
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(identity.cluster) });
-        refresh_fence(node, &poll, identity.cluster).await;
+        refresh_fence(node, &poll, identity).await;
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -7,6 +7,7 @@
 //! 2. `recovery` obtains the fence that [`rules`] defines, because the disk may have been rolled back.
 //! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
 //! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch.
+//! 5. `exclusion` prepares for restarts while a minority stays silent.
 //!
 //! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
 
@@ -14,8 +15,10 @@
 #![recursion_limit = "256"]
 
 mod config;
+mod contact;
 mod epoch;
 mod error;
+mod exclusion;
 mod handle;
 mod joining;
 mod latency;
@@ -36,6 +39,7 @@ mod tests;
 mod types;
 
 pub use config::{BlobHook, Config, Peer, Role};
+pub use contact::Contact;
 pub use epoch::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
 pub use error::Error;
 pub use handle::Consensus;

@@ -60,7 +60,7 @@ pub async fn watch_membership(node: &Node, session: &Session) -> Result<std::con
         if !metrics.state.is_leader() {
             if session.is_leaderless(MEMBERSHIP_CHECK_INTERVAL) {
                 request_barrier(node, &poll, identity).await?;
-                refresh_fence(node, &poll, identity.cluster).await;
+                refresh_fence(node, &poll, identity).await;
             }
         } else if metrics.membership_config.get_joint_config().len() > 1
             && let Ok(Err(error)) = timeout(CALL_TIMEOUT, leave_joint_configuration(session)).await

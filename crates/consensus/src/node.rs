@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use pessimist_ledger::NodeId;
 use tokio::sync::watch;
 
+use crate::contact::ContactTable;
+use crate::exclusion::{EXCLUSION_DELAY, Exclusion};
 use crate::network::{NodeReport, Transport};
 use crate::session::Session;
 use crate::storage::{DataDirectory, Storage};
@@ -38,6 +40,8 @@ pub struct Node {
     pub directory: DataDirectory,
     pub transport: Transport,
     pub status: watch::Sender<Status>,
+    pub contact: ContactTable,
+    exclusion: Mutex<Exclusion>,
     /// The state, and an incarnation that changes whenever the storage is closed.
     state: Mutex<(State, u64)>,
     /// `rules::Fence::last_log_id`, until the node has caught up.
@@ -52,6 +56,8 @@ impl Node {
             directory: DataDirectory::acquire_lock(&config.data_directory)?,
             transport: Transport::new(&config.credentials, Some(config.node.consensus_address.clone())),
             callers: Mutex::default(),
+            contact: ContactTable::default(),
+            exclusion: Mutex::default(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),
             state: Mutex::new((State::Closed, generate_id())),
             fence_log_id: Mutex::default(),
@@ -98,6 +104,29 @@ impl Node {
         let mut callers = self.callers.lock().expect("no holder panics");
         callers.retain(|_, called_at| called_at.elapsed() < CALLER_LIFETIME);
         callers.keys().cloned().collect()
+    }
+
+    pub fn get_exclusion(&self) -> Exclusion {
+        self.exclusion.lock().expect("no holder panics").clone()
+    }
+
+    pub fn set_exclusion(&self, exclusion: Exclusion) {
+        *self.exclusion.lock().expect("no holder panics") = exclusion;
+    }
+
+    pub fn get_exclusion_delay(&self) -> Duration {
+        #[cfg(test)]
+        if let Some(delay) = self.transport.faults.exclusion_delay.get() {
+            return *delay;
+        }
+        EXCLUSION_DELAY
+    }
+
+    pub fn check_not_excluded(&self, id: NodeId) -> Result<(), Error> {
+        if self.exclusion.lock().expect("no holder panics").blocks_node(id) {
+            return Err(Error::Unavailable(format!("node {id} is excluded until all other voters readmit it")));
+        }
+        Ok(())
     }
 
     pub fn set_fence(&self, log_id: Option<LogId>) {
@@ -150,6 +179,8 @@ impl Node {
     pub fn create_report(&self) -> Result<NodeReport, Error> {
         let (state, incarnation) = self.lock_state().clone();
         let (peer, has_bootstrap_flag) = (self.config.node.clone(), self.config.bootstrap);
+        // This precedes the vote and the log, which must cover all that happened before the exclusion.
+        let exclusion = self.get_exclusion();
         let mut report = NodeReport { peer, incarnation, has_bootstrap_flag, ..NodeReport::default() };
         let storage = match &state {
             State::Closed => return Err(self.get_phase_error()),
@@ -158,6 +189,7 @@ impl Node {
             State::Running(session) => {
                 report.is_leader = session.get_metrics().state.is_leader();
                 report.is_leaderless = session.is_leaderless(2 * HEARTBEAT_INTERVAL);
+                report.has_caught_up = session.has_caught_up.load(Ordering::Acquire);
                 &session.storage
             }
         };
@@ -171,6 +203,7 @@ impl Node {
             vote: storage.log.get_vote().map(|vote| *vote.leader_id()),
             last_log_id,
             replicas,
+            exclusion,
             ..report
         })
     }

@@ -3,10 +3,12 @@
 use tokio::time::sleep;
 
 use crate::Phase;
+use crate::exclusion::{Exclusion, set_stage};
 use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
-use crate::rules::{self, BarrierDecision, Fence, Report};
+use crate::rules::{self, BarrierDecision, ExclusionStage, Fence, Report};
+use crate::startup::SOLE_PEER_DELAY;
 use crate::storage::Storage;
 use crate::supervisor::Restart;
 use crate::types::{Cluster, Identity, LeaderId, LogId, Vote};
@@ -16,17 +18,29 @@ type NodeFence = Fence<Option<LeaderId>, Option<LogId>>;
 /// Returns when the node may handle Raft messages under its stored ID.
 pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
     let cluster = storage.identity.cluster;
-    let (last_log_id, _) = storage.get_log_position()?;
+    let (last_log_id, membership) = storage.get_log_position()?;
+    if membership.nodes().count() == 1 && node.config.peers.len() <= 1 {
+        sleep(SOLE_PEER_DELAY).await;
+    }
     let fence = loop {
         let poll = poll_nodes(node).await;
         check_epoch(&poll, cluster)?;
-        if let Some(barrier) = request_barrier(node, &poll, storage.identity).await? {
-            match rules::decide_after_barrier(last_log_id, barrier) {
-                BarrierDecision::Resume(fence) => break fence,
-                BarrierDecision::Rejoin => return Err(Restart::Discard("its log was rolled back".into())),
+        // With an exclusion, no leader can commit without this node.
+        if !poll.has_stored_exclusion(cluster) {
+            let barrier = request_barrier(node, &poll, storage.identity).await?;
+            let has_other_source = barrier.is_some() || poll.list_awaited_names(cluster).is_empty();
+            if has_other_source && node.get_exclusion().stage == ExclusionStage::Stored {
+                set_stage(node, storage, ExclusionStage::Inactive).await?;
+                node.set_exclusion(Exclusion::default());
+                continue;
+            }
+            match barrier.map(|barrier| rules::decide_after_barrier(last_log_id, barrier)) {
+                Some(BarrierDecision::Resume(fence)) => break fence,
+                Some(BarrierDecision::Rejoin) => return Err(Restart::Discard("its log was rolled back".into())),
+                None => {}
             }
         }
-        if let Some(fence) = repeat_poll(node, &poll, cluster).await {
+        if let Some(fence) = repeat_poll(node, &poll, storage.identity).await {
             break fence;
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(cluster) });
@@ -62,17 +76,25 @@ pub async fn request_barrier(node: &Node, poll: &Poll, identity: Identity) -> Re
 }
 
 /// A fence can name an uncommitted entry whose only holder lost its disk later, and would then block every election.
-pub async fn refresh_fence(node: &Node, poll: &Poll, cluster: Cluster) {
-    if let Some(fence) = repeat_poll(node, poll, cluster).await {
+pub async fn refresh_fence(node: &Node, poll: &Poll, identity: Identity) {
+    if let Some(fence) = repeat_poll(node, poll, identity).await {
         node.lower_fence(fence.last_log_id);
     }
 }
 
-async fn repeat_poll(node: &Node, first_poll: &Poll, cluster: Cluster) -> Option<NodeFence> {
+async fn repeat_poll(node: &Node, first_poll: &Poll, identity: Identity) -> Option<NodeFence> {
+    let cluster = identity.cluster;
     if !first_poll.list_awaited_names(cluster).is_empty() {
         return None;
     }
     let second_poll = &poll_nodes(node).await;
+    let binds_this_node = |NodeReport { exclusion, .. }: &NodeReport| {
+        exclusion.stage.binds_partners() && exclusion.remaining_ids.contains(&identity.node_id)
+    };
+    if !second_poll.has_stored_exclusion(cluster) && second_poll.reports.iter().any(binds_this_node) {
+        return None;
+    }
+    let voters = second_poll.list_required_voters(cluster);
     let list_reports = |poll: &Poll| -> Vec<_> {
         let convert_report = |report: &NodeReport| {
             let is_same_history = report.cluster == Some(cluster);
@@ -82,7 +104,7 @@ async fn repeat_poll(node: &Node, first_poll: &Poll, cluster: Cluster) -> Option
                 last_log_id: report.last_log_id.filter(|_| is_same_history),
             }
         };
-        second_poll.get_voters(cluster).iter().map(|voter| poll.find_report(voter).map(convert_report)).collect()
+        voters.iter().map(|voter| poll.find_report(voter).map(convert_report)).collect()
     };
     rules::decide_from_reports(&list_reports(first_poll), &list_reports(second_poll))
 }

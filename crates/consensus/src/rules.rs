@@ -11,6 +11,9 @@
 //! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/restart-recovery.md`.
 //!
+//! The exception is a minority that all remaining voters have *excluded*: they exchange no Raft messages with it, and
+//! each one's disk covers all that the others ever told it. See [`ExclusionStage`] and `journal/silent-replica.md`.
+//!
 //! `V` is a vote, ordered by (term, candidate). `L` is a last log ID, ordered by (term, index).
 
 /// The lower bounds that a restarted node enforces in place of the state that it may have lost.
@@ -80,6 +83,45 @@ pub fn decide_after_barrier<V, L: Ord>(last_log_id: L, barrier: Barrier<V, L>) -
 /// Whether a fenced node may vote for a candidate, which can be the node itself. Raft's own conditions also apply.
 pub fn may_vote_for<L: Ord>(candidate_last_log_id: L, fence_last_log_id: L) -> bool {
     candidate_last_log_id >= fence_last_log_id
+}
+
+/// How far one remaining voter is in excluding a minority. The other remaining voters are its *partners*.
+///
+/// The stages follow each other in a cycle, which may skip `Stored`. A partner that excludes another minority counts
+/// as `Inactive`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub enum ExclusionStage {
+    #[default]
+    Inactive,
+    /// From here until it is `Inactive` again, the node exchanges no Raft messages with the minority.
+    Blocking,
+    /// The only stage that survives a restart.
+    Stored,
+    Ending,
+}
+
+impl ExclusionStage {
+    /// Whether a node in this stage relies, or may be about to rely, on its partners to block the minority.
+    ///
+    /// While a partner does, a node must neither become `Inactive` nor take a fence from the reports of all voters,
+    /// which would make it forget that it was blocking.
+    pub fn binds_partners(self) -> bool {
+        matches!(self, Self::Blocking | Self::Stored)
+    }
+}
+
+/// Whether a partner's report lets a `Blocking` node store the exclusion. Both must have caught up since their start,
+/// and the report must have been requested in this stage.
+pub fn may_store_exclusion<V: Ord, L: Ord>(own: Fence<V, L>, partner: Fence<V, L>, stage: ExclusionStage) -> bool {
+    stage.binds_partners() && own.vote >= partner.vote && own.last_log_id >= partner.last_log_id
+}
+
+/// Whether [`decide_from_reports`] may omit the minority, given the stages of all remaining voters.
+///
+/// An old disk can hold an exclusion that has ended, but not all of these disks are old. A node that takes its fence
+/// from any other source must first delete a stored exclusion.
+pub fn may_omit_minority(stages: impl IntoIterator<Item = ExclusionStage>) -> bool {
+    stages.into_iter().all(|stage| stage == ExclusionStage::Stored)
 }
 
 #[cfg(test)]

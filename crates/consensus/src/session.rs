@@ -83,10 +83,14 @@ impl Session {
         last_contact.elapsed()
     }
 
+    pub fn is_isolated(&self, node: &Node) -> bool {
+        self.update_last_contact() > node.transport.scale_timeout(ISOLATION_TIMEOUT)
+    }
+
     async fn wait_for_isolation(&self, node: &Node) {
         loop {
             sleep(ISOLATION_CHECK_INTERVAL).await;
-            if self.update_last_contact() > node.transport.scale_timeout(ISOLATION_TIMEOUT) {
+            if self.is_isolated(node) {
                 return;
             }
         }

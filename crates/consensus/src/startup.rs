@@ -16,20 +16,18 @@ use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRe
 use crate::{Config, Peer, Phase, Role};
 
 /// A node that lists no other peer waits this long for a call from a cluster that has grown around it.
-const SOLE_PEER_BOOTSTRAP_DELAY: Duration = Duration::from_secs(1);
+pub const SOLE_PEER_DELAY: Duration = Duration::from_secs(1);
 
 /// Polls until it finds a cluster or may create one, and then creates the Raft state under a new node ID.
 pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
     let node_id = generate_id();
     node.replace_state(State::Empty { node_id, has_history: node.directory.has_history()? });
     if node.config.bootstrap && node.config.peers.len() <= 1 {
-        sleep(SOLE_PEER_BOOTSTRAP_DELAY).await;
+        sleep(SOLE_PEER_DELAY).await;
     }
     let (cluster, membership) = loop {
         let poll = poll_nodes(node).await;
-        if let Some(cluster) =
-            poll.reports.iter().filter_map(|report| report.cluster).max_by_key(|cluster| cluster.epoch)
-        {
+        if let Some(cluster) = poll.find_newest_cluster() {
             break (cluster, None);
         }
         if let Some(membership) = decide_bootstrap(&node.config, &poll) {

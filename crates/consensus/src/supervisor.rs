@@ -9,13 +9,14 @@ use openraft::SnapshotPolicy;
 use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
+use crate::exclusion::Exclusion;
 use crate::network::RaftClientFactory;
 use crate::node::{HEARTBEAT_INTERVAL, LEADER_LEASE, Node, State};
 use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, joining, latency, monitor, recovery, startup};
+use crate::{Consensus, Phase, Status, contact, exclusion, joining, latency, monitor, recovery, startup};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
@@ -93,9 +94,13 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
         startup::create_identity(node).await?;
         // A new ID has made no promises.
         node.set_fence(None);
+        node.set_exclusion(Exclusion::default());
         *has_fence = true;
     };
     let identity = storage.identity;
+    if !*has_fence {
+        node.set_exclusion(storage.log.get_exclusion_at_open());
+    }
     node.replace_state(State::Recovering(storage.clone()));
     node.status.send_modify(|status| {
         (status.cluster_id, status.epoch) = (Some(identity.cluster.id), identity.cluster.epoch);
@@ -122,6 +127,8 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
         restart = monitor::publish_status(node, &session) => Err(restart),
         _ = timeout_factor.changed() => Err(Restart::TimeoutsChanged),
         result = take_part => result,
+        result = exclusion::maintain_exclusion(node, &storage) => Ok(result?),
+        never = contact::poll_periodically(node) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
     }
 }

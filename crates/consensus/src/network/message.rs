@@ -2,9 +2,10 @@
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use pessimist_ledger::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::exclusion::Exclusion;
 use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Member, Peer, Role};
@@ -51,6 +52,19 @@ pub enum Call {
     ChangeMembership { change: MembershipChange, origin_index: u64 },
 }
 
+impl Call {
+    /// Returns the leader or candidate that sent one of Raft's own messages.
+    pub fn find_raft_sender(&self) -> Option<NodeId> {
+        let vote = match self {
+            Self::Append(request) => &request.vote,
+            Self::Vote(request) | Self::PreVote(request) => &request.vote,
+            Self::TransferLeader(request) => request.from_leader(),
+            _ => return None,
+        };
+        Some(vote.leader_id().node_id)
+    }
+}
+
 /// An operator's change.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum MembershipChange {
@@ -93,6 +107,17 @@ pub struct NodeReport {
     pub is_leader: bool,
     /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.
     pub is_leaderless: bool,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub has_caught_up: bool,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub exclusion: Exclusion,
+}
+
+/// An older build ignores a message's trailing bytes, and its own messages end before this field.
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl NodeReport {

@@ -26,11 +26,11 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
     loop {
         let (stream, peer) = listener.accept().await;
         let identity = &peer.certificate.identity;
-        if identity.role == pki::Role::Node {
+        if identity.role == pki::Role::Node && !peer.has_replaced_issuer {
             tokio::spawn(serve_connection(node.clone(), Connection::new(stream)));
         } else {
             let role = identity.role.as_str();
-            tracing::warn!(address = %peer.address, role, name = identity.name, "refused a Raft connection");
+            tracing::debug!(address = %peer.address, role, name = identity.name, "refused a Raft connection");
         }
     }
 }
@@ -85,14 +85,13 @@ async fn receive_snapshot(
     vote: Vote,
     meta: SnapshotMeta,
 ) -> Result<SnapshotResponse<TypeConfig>, Error> {
+    node.check_not_excluded(vote.leader_id().node_id)?;
     let destination = node.get_addressed_session(target)?.storage.state_machine.get_path().to_path_buf();
     accept_transfer(connection).await.map_err(Error::from_unavailable)?;
     let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(connection.receive_ledger(destination).await?) };
-    node.get_addressed_session(target)?
-        .raft
-        .install_full_snapshot(vote, snapshot)
-        .await
-        .map_err(Error::from_unavailable)
+    let result = node.get_addressed_session(target)?.raft.install_full_snapshot(vote, snapshot).await;
+    node.check_not_excluded(vote.leader_id().node_id)?;
+    result.map_err(Error::from_unavailable)
 }
 
 /// Handles a call that this node makes to itself.
@@ -101,7 +100,15 @@ pub async fn handle_call<T: DeserializeOwned>(node: &Node, target: Identity, cal
 }
 
 async fn create_reply(node: &Node, target: Identity, call: Call) -> Vec<u8> {
-    dispatch_call(node, target, call).await.unwrap_or_else(encode_error)
+    let sender = call.find_raft_sender();
+    let check_sender = || sender.map_or(Ok(()), |id| node.check_not_excluded(id));
+    let result = async {
+        check_sender()?;
+        let reply = dispatch_call(node, target, call).await?;
+        // An exclusion that began meanwhile may not cover what this reply promises.
+        check_sender().map(|()| reply)
+    };
+    result.await.unwrap_or_else(encode_error)
 }
 
 async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<u8>, Error> {

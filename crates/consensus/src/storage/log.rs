@@ -17,11 +17,13 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::fault::{Fault, FaultLatch, StorageResult};
 use super::table::{Database, ReadRows, Row, create_index_key, decode_record, delete_rows, encode_record, put_row};
+use crate::exclusion::Exclusion;
 use crate::types::{Entry, Identity, LogId, StoredMembership, TypeConfig, Vote};
 
 const IDENTITY_KEY: &[u8] = b"identity";
 const VOTE_KEY: &[u8] = b"vote";
 const PURGED_KEY: &[u8] = b"purged";
+const EXCLUSION_KEY: &[u8] = b"exclusion-v1";
 const ENTRY_PREFIX: u8 = 0;
 /// Bounds a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -30,6 +32,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 struct LogContents {
     vote: Option<Vote>,
     last_purged: Option<LogId>,
+    exclusion_at_open: Option<Exclusion>,
     entries: BTreeMap<u64, Entry>,
 }
 
@@ -60,6 +63,7 @@ impl LogStore {
         let mut contents = LogContents {
             vote: table.get_record(VOTE_KEY)?,
             last_purged: table.get_record(PURGED_KEY)?,
+            exclusion_at_open: table.get_record(EXCLUSION_KEY)?.flatten(),
             entries: BTreeMap::new(),
         };
         for row in table.scan_rows(&[ENTRY_PREFIX], &[ENTRY_PREFIX + 1])? {
@@ -101,6 +105,15 @@ impl LogStore {
     pub async fn write_vote(&self, vote: Vote) -> StorageResult<()> {
         self.lock_contents().vote = Some(vote);
         self.write_durably(None, vec![(VOTE_KEY.into(), encode_record(&vote))]).await
+    }
+
+    pub fn get_exclusion_at_open(&self) -> Exclusion {
+        self.lock_contents().exclusion_at_open.clone().unwrap_or_default()
+    }
+
+    /// The vote and the entries that were written earlier are durable no later than `exclusion`.
+    pub async fn write_exclusion(&self, exclusion: Option<&Exclusion>) -> StorageResult<()> {
+        self.write_durably(None, vec![(EXCLUSION_KEY.into(), encode_record(&exclusion))]).await
     }
 
     async fn write_durably(&self, deleted: Option<(u64, u64)>, rows: Vec<Row>) -> StorageResult<()> {

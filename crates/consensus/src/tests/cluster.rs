@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,7 @@ pub struct TestCluster {
     pub nodes: Vec<Option<Consensus>>,
     pub hook: Arc<TestHook>,
     pub directory: TempDir,
+    pub exclusion_delay: Duration,
     authority: Authority,
     /// A loopback address of this cluster's own, so that no other test takes the port of a stopped node.
     host: Ipv4Addr,
@@ -54,6 +56,7 @@ impl TestCluster {
             configs: Vec::new(),
             nodes: Vec::new(),
             hook: Arc::default(),
+            exclusion_delay: Duration::MAX,
             directory: TempDir::new().unwrap(),
             authority: Authority::generate_self_signed().unwrap(),
             host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
@@ -117,6 +120,7 @@ impl TestCluster {
 
     pub fn start_node(&mut self, index: usize) {
         self.nodes[index] = Some(Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap());
+        self.get_node(index).node.transport.faults.exclusion_delay.set(self.exclusion_delay).unwrap();
     }
 
     pub fn start_stopped_nodes(&mut self) {
@@ -202,6 +206,13 @@ impl TestCluster {
     pub async fn wait_for_status(&self, index: usize, predicate: impl Fn(&Status) -> bool) {
         let description = format!("node {index} has the expected status");
         self.wait_until(&description, async || predicate(&self.get_node(index).get_status()).then_some(())).await;
+    }
+
+    /// Waits until a node has sent `count` more requests, which shows that its retry loop has run.
+    pub async fn wait_for_requests(&self, index: usize, count: usize) {
+        let count_requests = || self.get_node(index).node.transport.faults.request_count.load(Ordering::Relaxed);
+        let expected_count = count_requests() + count;
+        self.wait_until("the node has retried", async || (count_requests() >= expected_count).then_some(())).await;
     }
 
     pub async fn wait_until_waiting_for(&self, index: usize, silent_index: usize) {

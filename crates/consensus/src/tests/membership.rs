@@ -40,7 +40,7 @@ async fn leader_is_removed_and_stays_out() {
         status.applied_index as i64 - status.term as i64
     };
     let position = get_position().await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    cluster.wait_for_requests(order[0], 9).await;
     assert!(get_position().await <= position, "only an election may add an entry");
 
     cluster.stop_node(order[0]).await;

@@ -2,12 +2,15 @@
 
 mod cluster;
 mod epochs;
+mod exclusion;
 mod membership;
 mod random_faults;
 mod recovery;
 mod replication;
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -18,10 +21,14 @@ pub struct NetworkFaults {
     blocked_requests: watch::Sender<BTreeSet<String>>,
     blocked_replies: watch::Sender<BTreeSet<String>>,
     round_trip: watch::Sender<Duration>,
+    /// Replaces `EXCLUSION_DELAY`.
+    pub exclusion_delay: OnceLock<Duration>,
+    request_count: AtomicUsize,
 }
 
 impl NetworkFaults {
     pub async fn wait_until_request_passes(&self, address: &str) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         self.blocked_requests.subscribe().wait_for(|blocked| !blocked.contains(address)).await.unwrap();
     }
 

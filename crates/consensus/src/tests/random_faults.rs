@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::cluster::{TestCluster, read_sites, register_site};
 use crate::Consensus;
+use crate::exclusion::EXCLUSION_DELAY;
 
 const FAULT_COUNT: usize = 12;
 
@@ -33,10 +34,11 @@ async fn run_client(node: Consensus, acknowledged: SiteNames) {
     }
 }
 
-async fn run_faults(voter_count: usize, seed: u64) {
+async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = TestCluster::start_voters(voter_count).await;
     cluster.stop_all_nodes().await;
+    cluster.exclusion_delay = exclusion_delay;
     (0..voter_count).for_each(|index| cluster.save_disk(index));
     let acknowledged = SiteNames::default();
     let mut clients = JoinSet::new();
@@ -92,10 +94,15 @@ fn get_seed() -> u64 {
 
 #[tokio::test]
 async fn three_replicas_lose_nothing() {
-    run_faults(3, get_seed()).await;
+    run_faults(3, get_seed(), EXCLUSION_DELAY).await;
 }
 
 #[tokio::test]
 async fn five_replicas_lose_nothing() {
-    run_faults(5, get_seed()).await;
+    run_faults(5, get_seed(), EXCLUSION_DELAY).await;
+}
+
+#[tokio::test]
+async fn replicas_that_exclude_at_once_lose_nothing() {
+    run_faults(3, get_seed(), Duration::ZERO).await;
 }

@@ -254,7 +254,9 @@ async fn bootstrap_flag_creates_no_second_cluster() {
     damage_disk(&cluster, 2, Damage::Truncated("log.redb"));
     cluster.start_node(2);
     cluster.wait_for_status(0, |status| status.phase == Phase::Recovering { waiting_for: Vec::new() }).await;
-    tokio::time::sleep(Duration::from_millis(500)).await;
+    for index in 0..3 {
+        cluster.wait_for_requests(index, 10).await;
+    }
     assert!((0..3).all(|index| cluster.get_node(index).get_status().cluster_id.is_none()));
 }
 

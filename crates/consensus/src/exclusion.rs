@@ -1,0 +1,138 @@
+//! Excludes a minority that stays silent, so that the remaining voters can restart without it.
+//!
+//! [`rules::ExclusionStage`] has the conditions for safety. This module decides when, which affects only progress.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pessimist_ledger::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::Member;
+use crate::network::NodeReport;
+use crate::node::Node;
+use crate::rules::{self, ExclusionStage, Fence};
+use crate::storage::{Storage, StorageResult};
+
+/// Ending an exclusion takes every remaining voter, so a restart or a brief partition should not start one.
+pub const EXCLUSION_DELAY: Duration = Duration::from_secs(20);
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub stage: ExclusionStage,
+    /// While the stage is `Inactive`, this is the minority that the node proposes to exclude.
+    pub excluded_ids: BTreeSet<NodeId>,
+    pub remaining_ids: BTreeSet<NodeId>,
+}
+
+impl Exclusion {
+    pub fn blocks_node(&self, id: NodeId) -> bool {
+        self.stage != ExclusionStage::Inactive && self.excluded_ids.contains(&id)
+    }
+
+    pub fn has_voters<'a>(&self, voters: impl IntoIterator<Item = &'a Member>) -> bool {
+        &self.excluded_ids | &self.remaining_ids == voters.into_iter().map(|voter| voter.id).collect()
+    }
+
+    /// Returns the stage in `report`, if it concerns the same voters.
+    pub fn find_stage(&self, report: &NodeReport) -> Option<ExclusionStage> {
+        let other = &report.exclusion;
+        (self.excluded_ids == other.excluded_ids && self.remaining_ids == other.remaining_ids).then_some(other.stage)
+    }
+}
+
+/// Changes the stage, after making the disk agree with it.
+pub async fn set_stage(node: &Node, storage: &Storage, stage: ExclusionStage) -> StorageResult<()> {
+    let exclusion = Exclusion { stage, ..node.get_exclusion() };
+    storage.log.write_exclusion((stage == ExclusionStage::Stored).then_some(&exclusion)).await?;
+    let members = node.status.borrow().members.clone().into_iter();
+    let excluded = members.filter(|member| exclusion.excluded_ids.contains(&member.id));
+    let names: Vec<_> = excluded.map(|member| member.peer.name).collect();
+    match stage {
+        ExclusionStage::Stored => tracing::warn!(?names, "excluded silent replicas; restarts no longer wait for them"),
+        ExclusionStage::Inactive => tracing::info!(?names, "ended the exclusion of replicas"),
+        _ => {}
+    }
+    node.set_exclusion(exclusion);
+    Ok(())
+}
+
+pub async fn maintain_exclusion(node: &Node, storage: &Storage) -> StorageResult<Infallible> {
+    loop {
+        sleep(STEP_INTERVAL).await;
+        let voters = node.status.borrow().get_voters();
+        if !voters.is_empty()
+            && let Some(stage) = find_next_stage(node, storage.identity.node_id, &voters).await
+        {
+            set_stage(node, storage, stage).await?;
+        }
+    }
+}
+
+/// Proposes nothing while the others could commit a barrier for one more restarting voter.
+fn create_proposal(node: &Node, own_id: NodeId, voters: &[Member]) -> Exclusion {
+    let is_overdue = |id: &NodeId| node.contact.measure_silence(*id) >= Some(node.get_exclusion_delay());
+    let (excluded_ids, remaining_ids): (BTreeSet<_>, _) = voters.iter().map(|voter| voter.id).partition(is_overdue);
+    if excluded_ids.is_empty() || remaining_ids.len() != voters.len() / 2 + 1 || !remaining_ids.contains(&own_id) {
+        return Exclusion::default();
+    }
+    Exclusion { stage: ExclusionStage::Inactive, excluded_ids, remaining_ids }
+}
+
+async fn find_next_stage(node: &Node, own_id: NodeId, voters: &[Member]) -> Option<ExclusionStage> {
+    use ExclusionStage::*;
+
+    if node.get_exclusion().stage == Inactive {
+        node.set_exclusion(create_proposal(node, own_id, voters));
+    }
+    let exclusion = node.get_exclusion();
+    if exclusion.excluded_ids.is_empty() {
+        return None;
+    }
+    let partners: Vec<_> =
+        voters.iter().filter(|voter| voter.id != own_id && exclusion.remaining_ids.contains(&voter.id)).collect();
+    let reports = join_all(partners.iter().map(async |partner| {
+        node.transport.fetch_report(&node.transport.get_address(partner.id, &partner.peer)).await.ok()
+    }))
+    .await;
+    let check_all =
+        |check: &dyn Fn(&NodeReport) -> bool| reports.iter().all(|report| report.as_ref().is_some_and(check));
+    match exclusion.stage {
+        Inactive => {
+            check_all(&|report| matches!(exclusion.find_stage(report), Some(Inactive | Blocking))).then_some(Blocking)
+        }
+        Blocking | Stored
+            if !exclusion.has_voters(voters)
+                || exclusion.excluded_ids.iter().any(|id| node.contact.is_answering(*id))
+                || reports
+                    .iter()
+                    .flatten()
+                    .any(|report| matches!(exclusion.find_stage(report), None | Some(Ending))) =>
+        {
+            Some(Ending)
+        }
+        Blocking => {
+            // Under load a follower's log is always behind the leader's current one.
+            sleep(STEP_INTERVAL).await;
+            let own = node.create_report().ok().filter(|own| own.has_caught_up)?;
+            let get_position = |report: &NodeReport| Fence { vote: report.vote, last_log_id: report.last_log_id };
+            check_all(&|report| {
+                let stage = exclusion.find_stage(report).unwrap_or_default();
+                report.has_caught_up && rules::may_store_exclusion(get_position(&own), get_position(report), stage)
+            })
+            .then_some(Stored)
+        }
+        Stored => None,
+        Ending => {
+            let has_released = |(partner, report): (&&Member, &Option<NodeReport>)| match report {
+                Some(report) => !exclusion.find_stage(report).unwrap_or_default().binds_partners(),
+                None => node.contact.is_waived(&partner.peer.name),
+            };
+            partners.iter().zip(&reports).all(has_released).then_some(Inactive)
+        }
+    }
+}
