@@ -43,7 +43,12 @@ SETTINGS = {
     "policy_step_count": 10,
     "probe_count": 64,
 }
-SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'
+SITE_CONFIG = """\
+credentials_directory = "credentials"
+data_directory = "data"
+logs = ["logs"]
+shared_columns = ["timestamp", "series", "level", "inflow", "outflow", "reward"]
+"""
 SITES = ["north", "south", "west"]
 TIMEOUT_SECONDS = 240
 

@@ -91,7 +91,7 @@ def test_manual_deploys_runs_a_night_replaces_a_replica_and_revokes_a_site(deplo
     wait_until(lambda: new_address in (root / "north/credentials/replicas.toml").read_text(), "the new address")
 
     assert "Violations: 0" in manual.run_block("Revoke a site")
-    assert deployment.processes["west"].wait(TIMEOUT_SECONDS) == 1
+    assert deployment.processes["west"].wait(TIMEOUT_SECONDS) == 77
     assert "revoked" in deployment.read_output("west")
 
     # With a stopped, the run needs the new replica's vote and copies.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView, Phase};
-use pessimist_ledger::{ClusterVersion, Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::runtime::convert_to_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
@@ -119,6 +119,7 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
+        self.check_command_version(&command)?;
         Ok(self.consensus.propose_command(command).await?.into_result()?)
     }
 
@@ -157,7 +158,7 @@ impl Coordinator {
         NodeHealth {
             name: self.config.name.clone(),
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            supported_version: ClusterVersion { ledger: pessimist_ledger::FORMAT_VERSION, learner: Some(1) },
+            supported_version: Self::SUPPORTED_VERSION,
             is_ready: detail.is_none(),
             detail,
             leader: leader.map(|member| member.peer.name.clone()),

@@ -33,7 +33,8 @@ struct SiteProblem {
 pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
     let status = client.get_status().await?;
     let mut released = Vec::new();
-    for release in client.list_releases(PageQuery { from: None, limit: Some(2) }).await? {
+    let releases = client.list_releases(PageQuery { from: None, limit: Some(10) }).await?;
+    for release in releases.iter().filter(|release| status.release.is_some() && !release.is_withdrawal).take(2) {
         released.push(client.get_version(release.version).await?.manifest);
     }
     let previous = released
