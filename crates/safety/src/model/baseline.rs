@@ -26,6 +26,8 @@ pub struct Baseline {
     pub policies: Vec<Policy>,
     /// The logged actions minus the baseline's, `[rows, actions]`.
     pub offsets: Matrix,
+    /// The least number of rows that an action was fitted to.
+    pub own_row_count: usize,
 }
 
 impl Baseline {
@@ -35,7 +37,7 @@ impl Baseline {
         let own_rows: Vec<usize> = linked_rows.iter().copied().filter(|&row| is_own_row[row]).collect();
         let sensor_residuals = compute_sensor_residuals(sample, &own_rows);
         let mut offsets = Matrix::create_zeros(sample.log.count_rows(), sample.log.action_count);
-        let mut policies = Vec::new();
+        let (mut policies, mut own_row_count) = (Vec::new(), linked_rows.len());
         for action in 0..sample.log.action_count {
             let values = sample.copy_action(action);
             let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
@@ -51,6 +53,9 @@ impl Baseline {
             if has_feedback || fit.rows.len() > own_rows.len() {
                 (network, residuals) = fit.fit_network();
             }
+            if scale > 0.0 {
+                own_row_count = own_row_count.min(fit.rows.len());
+            }
             // The paired loss determines the level only weakly.
             let bias = scale * compute_mean(fit.rows.iter().map(|&row| residuals[row]));
             let [min, max] = [0.0, 1.0].map(|level| compute_quantile(values.iter().copied(), level));
@@ -59,7 +64,7 @@ impl Baseline {
             }
             policies.push(fit.create_policy(network, (mean + bias, scale), (min, max))?);
         }
-        Ok(Self { policies, offsets })
+        Ok(Self { policies, offsets, own_row_count })
     }
 }
 

@@ -80,7 +80,7 @@ impl SiteModel {
         let basis = Basis::new(&sample, clusters::fit_clusters(&sample));
         let mut effects = Effects::from_sample(&sample, basis, &baseline.offsets, &is_usable);
 
-        let own_row_count = is_own_row.iter().filter(|&&is_own| is_own).count();
+        let own_row_count = baseline.own_row_count;
         let min_row_count = (MIN_HORIZON_COUNT * sample.horizon).round() as usize;
         let mut log_defect = (own_row_count < min_row_count).then(|| {
             format!("the log has {own_row_count} rows of the plant's own controller, and {min_row_count} are needed")
@@ -163,7 +163,11 @@ impl SiteModel {
         };
         SitePolicy {
             metadata: std::mem::take(&mut shared.metadata),
-            verdict: Verdict { reward_scale: self.reward_scale.into(), ..Verdict::default() },
+            verdict: Verdict {
+                reward_scale: self.reward_scale.into(),
+                is_reward_suspect: region.contradicts_fleet,
+                ..Verdict::default()
+            },
             shared,
             baselines: self.baselines.clone(),
             parameters,

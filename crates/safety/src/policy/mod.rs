@@ -30,6 +30,8 @@ pub struct Verdict {
     pub estimated_gain: Option<GainEstimate>,
     /// The mean absolute logged reward per step.
     pub reward_scale: f64,
+    /// Whether the reward responds to an action in the opposite way to the other plants'.
+    pub is_reward_suspect: bool,
 }
 
 /// The contents of a site's `policy.onnx`.
@@ -127,6 +129,17 @@ impl SitePolicy {
     /// Returns whether no action influences the observation, as the task declares or the log shows.
     pub fn is_disturbance(&self, observation_index: usize) -> bool {
         self.parameters.is_disturbance[observation_index]
+    }
+
+    /// Returns the familiar range of an observation, which is one point if the site lacks it.
+    pub fn get_observation_range(&self, index: usize) -> [f32; 2] {
+        let tests = &self.parameters.state_tests;
+        [tests.lower[index], tests.upper[index]].map(|bound| tests.means[index] + bound * tests.scales[index])
+    }
+
+    /// Returns whether the action has one allowed value, as where the site lacks the actuator.
+    pub fn is_action_fixed(&self, index: usize) -> bool {
+        self.parameters.action_space.min[index] == self.parameters.action_space.max[index]
     }
 
     /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
