@@ -7,18 +7,16 @@ use super::TrialConfig;
 
 /// Consecutive blocks are ranked in groups of this size, and the policy gets the lowest ranks, never the highest.
 pub(crate) const GROUP_BLOCK_COUNT: i64 = 6;
-/// Ten hours of five-minute steps. It does not divide a day, so blocks start at every time of day.
-const DEFAULT_BLOCK_STEP_COUNT: f64 = 120.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
     site_id: String,
-    block_microseconds: i64,
+    pub(crate) block_microseconds: i64,
 }
 
 impl Schedule {
     pub fn new(config: &TrialConfig, site_id: &str, step_seconds: f64) -> Self {
-        let block_seconds = config.block_hours.map_or(DEFAULT_BLOCK_STEP_COUNT * step_seconds, |hours| 3600.0 * hours);
+        let block_seconds = config.get_block_seconds(step_seconds);
         Self { site_id: site_id.into(), block_microseconds: ((1e6 * block_seconds).round() as i64).max(1) }
     }
 
@@ -44,5 +42,11 @@ impl Schedule {
         hasher.update([self.site_id.len() as i64, stream as i64, index].map(i64::to_le_bytes).as_flattened());
         hasher.update(self.site_id.as_bytes()).update(series.as_bytes());
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl std::fmt::Display for Schedule {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "site {:?} with blocks of {} hours", self.site_id, self.block_microseconds as f64 / 3600e6)
     }
 }

@@ -1,103 +1,91 @@
 //! `pessimist advise`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, ensure};
-use pessimist_nn::{Matrix, Policy};
-use pessimist_site::SiteConfig;
-use pessimist_task::{Advisor, Coverage, Task};
+use anyhow::{bail, ensure};
+use pessimist_advice::{AdvicePolicy, Advisor, Decision, HOLD_OFF_STEP_COUNT, LiveAdvisor};
+use pessimist_task::RowReader;
+use rayon::prelude::*;
 
 use super::encoding::{EncodedBatch, Encoder};
-use crate::logs::load_site_config;
+use super::{Plant, PlantArguments};
 use crate::output::ignore_broken_pipe;
+
+/// A network's kernels cost as much for one row as for a full panel of rows.
+const BATCH_ROW_COUNT: usize = 1024;
+/// Bounds the advice that a replay holds in memory.
+const PARALLEL_BATCH_COUNT: usize = 128;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Parquet or CSV files to replay, or directories of them [default: the config's logs]
-    #[arg(value_name = "LOG")]
-    logs: Vec<PathBuf>,
-    /// Answer each row of CSV or JSON Lines on standard input as it arrives, instead of replaying a log
+    #[command(flatten)]
+    plant: PlantArguments,
+    /// Answer each row of CSV or JSON Lines on standard input as it arrives, and run the config's trial
     #[arg(long, conflicts_with = "logs")]
     live: bool,
-    /// The site's config, with its [format] and [limits]
-    #[arg(long, value_name = "SITE.toml", required_unless_present = "policy")]
-    config: Option<PathBuf>,
-    /// The policy [default: the released policy that the site's agent keeps]
-    #[arg(long, value_name = "POLICY.onnx", requires = "task")]
-    policy: Option<PathBuf>,
-    /// The task file that --policy was trained for
-    #[arg(long, value_name = "TASK.toml", requires = "policy")]
-    task: Option<PathBuf>,
     /// Print JSON Lines instead of CSV
     #[arg(long)]
     json: bool,
 }
 
 pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
-    let site = load_site_config(arguments.config.as_deref())?;
-    let (task, policy, coverage) = load_policy(arguments, &site)?;
-    let compute_actions = |observations: &[f32]| {
-        let column_count = policy.get_observation_count();
-        let observations = Matrix::from_slice(observations.len() / column_count, column_count, observations);
-        policy.compute_actions(&observations).as_slice().to_vec()
-    };
-    let advisor = Advisor::new(&task, &site.format, &site.limits, coverage, &compute_actions)?;
-    let action_names = task.actions.iter().map(|action| action.name.as_str()).collect();
-    let encoder = Encoder { action_names, is_json: arguments.json };
-    let result = if arguments.live {
-        let stream = advisor.follow_stream(io::stdin().lock())?;
-        write_batches(&encoder, stream.map(|advice| encoder.encode_batch(&[advice])))
-    } else {
-        let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
-        ensure!(!logs.is_empty(), "give a LOG to replay, or --live to read standard input");
-        write_batches(&encoder, advisor.replay_log(logs, |batch| encoder.encode_batch(&batch))?)
-    };
+    let plant = arguments.plant.load_plant()?;
+    let reader = RowReader::new(&plant.task, &plant.site.get_plant())?;
+    let encoder = Encoder::new(&plant.task, reader.get_actions(), arguments.json);
+    if arguments.live { follow_input(&plant, &reader, &encoder) } else { replay_log(&plant, &reader, &encoder) }
+}
+
+fn follow_input(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
+    let Plant { site, task, policy_path, .. } = plant;
+    // An agent's directory keeps its task file when the policy is withdrawn. Elsewhere, an absent file is a typo.
+    let is_known = policy_path.exists()
+        || (policy_path.ends_with("policy.onnx") && policy_path.with_file_name("task.toml").exists());
+    ensure!(is_known, "the policy {} does not exist", policy_path.display());
+    let mut advisor = LiveAdvisor::open_files(task, reader, site.trial.as_ref(), policy_path)?;
+    if let Some(error) = advisor.get_advisor().get_policy_error() {
+        bail!("{error}");
+    }
+    let decisions = reader.follow_stream(io::stdin().lock())?.map(|row| match row {
+        Ok(row) => advisor.decide_row(&row),
+        Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
+    });
+    let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));
+    advisor.save_state()?;
     ignore_broken_pipe(result)
 }
 
-fn load_policy(arguments: &Arguments, site: &SiteConfig) -> anyhow::Result<(Task, Policy, Coverage)> {
-    let (policy_path, task_path) = match arguments.policy.clone().zip(arguments.task.clone()) {
-        Some(paths) => paths,
-        None => {
-            let directory = &site.data_directory;
-            ensure!(!directory.as_os_str().is_empty(), "the config has no data_directory; give --policy");
-            let policy_path = directory.join("released/policy.onnx");
-            ensure!(policy_path.exists(), "the site's agent has not stored a release at {} yet", policy_path.display());
-            (policy_path, directory.join("released/task.toml"))
-        }
+fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
+    let mut advisor = Advisor::new(&plant.task, reader, None)?;
+    advisor.set_policy(Ok(AdvicePolicy::load_file(&plant.policy_path, &plant.task)?));
+    ensure!(!plant.log_paths.is_empty(), "give a LOG to replay, or --live to read standard input");
+    let table = reader.read_files(&plant.log_paths)?;
+    let advise_batch = |&start: &usize| {
+        // Earlier rows' violations reach into the batch.
+        let first = start.saturating_sub(HOLD_OFF_STEP_COUNT);
+        let rows = (first..table.count_rows().min(start + BATCH_ROW_COUNT)).map(|index| table.get_row(index));
+        encoder.encode_batch(&advisor.clone().preview_rows(&rows.collect::<Vec<_>>())[start - first..])
     };
-    let task = Task::load_file(&task_path)?;
-    let read_policy = || {
-        let policy = Policy::from_onnx(&std::fs::read(&policy_path)?)?;
-        ensure!(
-            policy.metadata.get("task_hash") == Some(&task.compute_hash())
-                && (policy.get_observation_count(), policy.get_action_count())
-                    == (task.observations.len(), task.actions.len()),
-            "it was not trained for the task in {}",
-            task_path.display()
-        );
-        let coverage =
-            policy.metadata.get(Coverage::METADATA_KEY).context("it has not been trained on any site yet")?;
-        let coverage = Coverage::from_json(coverage, task.observations.len()).map_err(|cause| anyhow!(cause))?;
-        Ok((policy, coverage))
-    };
-    let (policy, coverage) = read_policy().with_context(|| format!("cannot use policy {}", policy_path.display()))?;
-    Ok((task, policy, coverage))
+    let starts: Vec<_> = (0..table.count_rows()).step_by(BATCH_ROW_COUNT).collect();
+    let advise_batches = |starts: &[usize]| starts.par_iter().map(advise_batch).collect::<Vec<_>>();
+    ignore_broken_pipe(write_batches(encoder, starts.chunks(PARALLEL_BATCH_COUNT).flat_map(advise_batches)))
 }
 
 fn write_batches(encoder: &Encoder, batches: impl Iterator<Item = io::Result<EncodedBatch>>) -> io::Result<()> {
     let mut output = io::stdout().lock();
     output.write_all(&encoder.encode_header()?)?;
     output.flush()?;
-    let (mut row_count, mut declined_count) = (0, 0);
+    let (mut row_count, mut declined_count, mut baseline_count) = (0, 0, 0);
     for batch in batches {
         let batch = batch?;
         output.write_all(&batch.bytes)?;
         output.flush()?;
         row_count += batch.row_count;
         declined_count += batch.declined_count;
+        baseline_count += batch.baseline_count;
     }
     eprintln!("answered {} of {row_count} rows and declined {declined_count}", row_count - declined_count);
+    if baseline_count > 0 {
+        eprintln!("{baseline_count} of the answers leave control to the plant's own controller");
+    }
     Ok(())
 }

@@ -1,78 +1,106 @@
-//! Advice as CSV or JSON Lines.
+//! Decisions as CSV or JSON Lines.
 
 use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
 
-use pessimist_task::Advice;
-use serde_json::json;
+use pessimist_advice::{Decision, Status};
+use pessimist_task::{PlantAction, Task};
+use serde_json::{Map, Value, json};
 
-pub struct Encoder<'a> {
-    pub action_names: Vec<&'a str>,
-    pub is_json: bool,
+pub struct Encoder {
+    /// The index and the name of each setpoint that the plant takes.
+    actions: Vec<(usize, String)>,
+    /// The index and the absolute setpoint's name of those that are offsets.
+    offsets: Vec<(usize, String)>,
+    is_json: bool,
 }
 
 pub struct EncodedBatch {
     pub bytes: Vec<u8>,
     pub row_count: usize,
     pub declined_count: usize,
+    pub baseline_count: usize,
 }
 
-impl Encoder<'_> {
+impl Encoder {
+    pub fn new(task: &Task, actions: &[PlantAction], is_json: bool) -> Self {
+        let actions: Vec<_> = actions.iter().map(|action| action.name.clone()).enumerate().collect();
+        let name_absolute = |(index, name): &(usize, String)| {
+            let action = &task.actions[*index];
+            (action.offset_from.is_some() && &action.name == name)
+                .then(|| (*index, action.setpoint.clone().unwrap_or(format!("absolute_{name}"))))
+        };
+        Self { offsets: actions.iter().filter_map(name_absolute).collect(), actions, is_json }
+    }
+
     pub fn encode_header(&self) -> io::Result<Vec<u8>> {
         let mut writer = csv::Writer::from_writer(Vec::new());
         if !self.is_json {
-            let names = [&["timestamp", "series", "status"][..], &self.action_names, &["reason"]].concat();
-            writer.write_record(names.into_iter().map(|name| escape_formula(name).into_owned()))?;
+            let mut names = ["timestamp", "series", "status"].map(String::from).to_vec();
+            names.extend(self.actions.iter().map(|(_, name)| name.clone()));
+            names.push("reason".into());
+            names.extend(self.offsets.iter().map(|(_, name)| name.clone()));
+            names.extend(self.actions.iter().map(|(_, name)| format!("current_{name}")));
+            names.extend(["expected_gain", "explanation"].map(String::from));
+            writer.write_record(names.iter().map(|name| escape_formula(name).into_owned()))?;
         }
         writer.into_inner().map_err(|error| error.into_error())
     }
 
-    pub fn encode_batch(&self, batch: &[Advice]) -> io::Result<EncodedBatch> {
+    pub fn encode_batch(&self, batch: &[Decision]) -> io::Result<EncodedBatch> {
+        let count_status = |status| batch.iter().filter(|decision| decision.status == status).count();
         Ok(EncodedBatch {
             bytes: if self.is_json { self.encode_json(batch) } else { self.encode_csv(batch) }?,
             row_count: batch.len(),
-            declined_count: batch.iter().filter(|advice| advice.outcome.is_err()).count(),
+            declined_count: count_status(Status::Declined),
+            baseline_count: count_status(Status::Baseline),
         })
     }
 
-    fn encode_json(&self, batch: &[Advice]) -> io::Result<Vec<u8>> {
-        // Through text, because widening 0.1f32 would print as 0.10000000149011612.
-        let convert_value = |value: &f32| json!(value.to_string().parse::<f64>().ok());
+    fn encode_json(&self, batch: &[Decision]) -> io::Result<Vec<u8>> {
+        // Through text, because the values have single precision and 0.1 would print as 0.10000000149011612.
+        let convert_value = |value: f64| json!((value as f32).to_string().parse::<f64>().ok());
+        let name_values = |names: &[(usize, String)], values: &[Option<f64>]| {
+            let entries = names.iter().filter_map(|(index, name)| Some((name.clone(), convert_value(values[*index]?))));
+            Some(entries.collect::<Map<String, Value>>()).filter(|entries| !entries.is_empty())
+        };
         let mut bytes = Vec::new();
-        for advice @ Advice { timestamp, series, outcome } in batch {
-            let setpoints: Option<serde_json::Map<_, _>> = outcome.as_ref().ok().map(|answer| {
-                let names = self.action_names.iter().map(|&name| name.to_owned());
-                names.zip(answer.setpoints.iter().map(convert_value)).collect()
+        for decision in batch {
+            let line = json!({
+                "timestamp": decision.timestamp,
+                "series": decision.series,
+                "status": decision.status.as_str(),
+                "setpoints": name_values(&self.actions, &decision.setpoints),
+                "reason": decision.reason,
+                "absolute_setpoints": name_values(&self.offsets, &decision.absolute_setpoints),
+                "current_setpoints": name_values(&self.actions, &decision.current_setpoints),
+                "expected_gain": decision.expected_gain.map(convert_value),
+                "explanation": decision.explanation,
             });
-            let (status, reason) = (get_status(advice), outcome.as_ref().err());
-            let line = json!({"timestamp": timestamp, "series": series, "status": status, "setpoints": setpoints, "reason": reason});
             writeln!(bytes, "{line}")?;
         }
         Ok(bytes)
     }
 
-    fn encode_csv(&self, batch: &[Advice]) -> io::Result<Vec<u8>> {
+    fn encode_csv(&self, batch: &[Decision]) -> io::Result<Vec<u8>> {
         let (mut writer, mut buffer) = (csv::Writer::from_writer(Vec::new()), String::new());
-        for advice @ Advice { timestamp, series, outcome } in batch {
-            writer.write_field(format_cell(&mut buffer, timestamp.as_ref()))?;
-            writer.write_field(&*escape_formula(series))?;
-            writer.write_field(get_status(advice))?;
-            for index in 0..self.action_names.len() {
-                let setpoint = outcome.as_ref().ok().map(|answer| answer.setpoints[index]);
-                writer.write_field(format_cell(&mut buffer, setpoint))?;
+        let narrow_value = |value: &Option<f64>| value.map(|value| value as f32);
+        for decision in batch {
+            writer.write_field(format_cell(&mut buffer, decision.timestamp))?;
+            writer.write_field(&*escape_formula(&decision.series))?;
+            writer.write_field(decision.status.as_str())?;
+            for value in &decision.setpoints {
+                writer.write_field(format_cell(&mut buffer, narrow_value(value)))?;
             }
-            writer.write_record([&*escape_formula(outcome.as_ref().err().map_or("", String::as_str))])?;
+            writer.write_field(&*escape_formula(decision.reason.as_deref().unwrap_or("")))?;
+            let absolute = self.offsets.iter().map(|(index, _)| &decision.absolute_setpoints[*index]);
+            for value in absolute.chain(&decision.current_setpoints).chain([&decision.expected_gain]) {
+                writer.write_field(format_cell(&mut buffer, narrow_value(value)))?;
+            }
+            writer.write_record([&*escape_formula(decision.explanation.as_deref().unwrap_or(""))])?;
         }
         writer.into_inner().map_err(|error| error.into_error())
-    }
-}
-
-fn get_status(advice: &Advice) -> &'static str {
-    match &advice.outcome {
-        Ok(answer) if answer.is_limited => "limited",
-        Ok(_) => "ok",
-        Err(_) => "declined",
     }
 }
 

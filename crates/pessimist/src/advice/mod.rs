@@ -1,16 +1,71 @@
-//! Commands that apply a policy at a plant.
+//! Commands that apply a policy at a plant, and measure what it saves.
 
 mod advise;
 mod encoding;
+mod savings;
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use pessimist_site::SiteConfig;
+use pessimist_task::Task;
+
+use crate::logs::load_site_config;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Recommend setpoints for a plant's log, or for live observations on standard input
     Advise(advise::Arguments),
+    /// Report the saving that a plant's trial measured, or without a plant those of the alliance
+    Savings(savings::Arguments),
+}
+
+#[derive(clap::Args)]
+struct PlantArguments {
+    /// Log files, or directories of them [default: the config's logs]
+    #[arg(value_name = "LOG")]
+    logs: Vec<PathBuf>,
+    /// The site's config, with its [format], [limits] and [trial]
+    #[arg(long, value_name = "SITE.toml")]
+    config: Option<PathBuf>,
+    /// The policy [default: the released policy that the site's agent keeps]
+    #[arg(long, value_name = "POLICY.onnx", requires = "task")]
+    policy: Option<PathBuf>,
+    /// The task file that --policy was trained for
+    #[arg(long, value_name = "TASK.toml", requires = "policy")]
+    task: Option<PathBuf>,
+}
+
+struct Plant {
+    site: SiteConfig,
+    task: Task,
+    policy_path: PathBuf,
+    log_paths: Vec<PathBuf>,
+}
+
+impl PlantArguments {
+    fn load_plant(&self) -> anyhow::Result<Plant> {
+        let site = load_site_config(self.config.as_deref())?;
+        let has_data_directory = !site.data_directory.as_os_str().is_empty();
+        let (policy_path, task_path) = match self.policy.clone().zip(self.task.clone()) {
+            Some(paths) => paths,
+            None => {
+                ensure!(has_data_directory, "give --policy and --task, or a --config with a data_directory");
+                let directory = site.get_released_directory();
+                let task_path = directory.join("task.toml");
+                ensure!(task_path.exists(), "the site's agent has not stored a release at {} yet", directory.display());
+                (directory.join("policy.onnx"), task_path)
+            }
+        };
+        let has_site_logs = has_data_directory || !site.logs.is_empty();
+        let log_paths = if self.logs.is_empty() && has_site_logs { site.list_log_paths() } else { self.logs.clone() };
+        Ok(Plant { site, task: Task::load_file(task_path)?, policy_path, log_paths })
+    }
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Advise(arguments) => advise::advise_plant(&arguments),
+        Command::Savings(arguments) => savings::report_savings(&arguments),
     }
 }

@@ -1,0 +1,199 @@
+//! Weighted ridge regression by the normal equations.
+
+/// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
+const RELATIVE_PENALTY: f64 = 1e-4;
+
+/// The weighted sum of the outer products of feature vectors. Only the lower triangle is filled.
+#[derive(Clone)]
+struct GramMatrix(Vec<f64>);
+
+/// The lower Cholesky factor of a penalised [`GramMatrix`].
+#[derive(Clone)]
+pub(crate) struct Factor(Vec<f64>);
+
+impl GramMatrix {
+    pub fn new(feature_count: usize) -> Self {
+        Self(vec![0.0; feature_count * feature_count])
+    }
+
+    /// A negative `weight` removes a row that was added before.
+    pub fn add_row(&mut self, features: &[f64], weight: f64) {
+        for (index, row) in self.0.chunks_exact_mut(features.len()).enumerate() {
+            if features[index] != 0.0 {
+                add_scaled(row, &features[..=index], weight * features[index]);
+            }
+        }
+    }
+
+    pub fn add_penalty(&mut self) {
+        let count = self.0.len().isqrt();
+        self.0.iter_mut().step_by(count + 1).for_each(|entry| *entry *= 1.0 + RELATIVE_PENALTY);
+    }
+
+    pub fn compute_factor(self) -> Factor {
+        let (count, mut factor) = (self.0.len().isqrt(), self.0);
+        for row in 0..count {
+            for column in 0..=row {
+                let entry = factor[row * count + column];
+                let remainder = entry - compute_dot(&factor[row * count..][..column], &factor[column * count..]);
+                factor[row * count + column] = match column == row {
+                    // A feature that is always 0 gets the coefficient 0.
+                    true if remainder <= 0.0 => f64::INFINITY,
+                    true => remainder.sqrt(),
+                    false => remainder / factor[column * count + column],
+                };
+            }
+        }
+        Factor(factor)
+    }
+}
+
+impl Factor {
+    /// Returns the inverse of the penalised Gram matrix times `vector`.
+    pub fn solve_system(&self, vector: &[f64]) -> Vec<f64> {
+        let mut result = vector.to_vec();
+        let rows = self.0.chunks_exact(vector.len()).enumerate();
+        for (index, row) in rows.clone() {
+            result[index] = (result[index] - compute_dot(&row[..index], &result)) / row[index];
+        }
+        for (index, row) in rows.rev() {
+            result[index] /= row[index];
+            let value = result[index];
+            add_scaled(&mut result, &row[..index], -value);
+        }
+        result
+    }
+}
+
+pub(crate) struct RegressionRow {
+    pub features: Vec<f64>,
+    pub weight: f64,
+    /// The errors of consecutive rows with the same value may be correlated.
+    pub cluster: i64,
+}
+
+/// Rows whose features are shared by several targets.
+pub(crate) struct Regression {
+    rows: Vec<RegressionRow>,
+    pub factor: Factor,
+}
+
+#[derive(Clone)]
+pub(crate) struct Fit {
+    pub coefficients: Vec<f64>,
+    pub residuals: Vec<f64>,
+    /// Each cluster's contribution to the coefficients' error.
+    influences: Vec<Vec<f64>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Estimate {
+    pub mean: f64,
+    /// The mean in standard errors.
+    pub score: f64,
+}
+
+impl Regression {
+    /// `rows` must not be empty.
+    pub fn new(rows: Vec<RegressionRow>) -> Self {
+        let mut gram = GramMatrix::new(rows[0].features.len());
+        rows.iter().for_each(|row| gram.add_row(&row.features, row.weight));
+        gram.add_penalty();
+        Self { rows, factor: gram.compute_factor() }
+    }
+
+    pub fn fit_targets(&self, targets: &[f64]) -> Fit {
+        let solve_moments = |rows: &[RegressionRow], targets: &mut dyn Iterator<Item = &f64>| {
+            let mut moments = vec![0.0; rows[0].features.len()];
+            for (row, target) in rows.iter().zip(targets) {
+                add_scaled(&mut moments, &row.features, row.weight * target);
+            }
+            self.factor.solve_system(&moments)
+        };
+        let coefficients = solve_moments(&self.rows, &mut targets.iter());
+        let compute_residual = |(row, target): (&RegressionRow, _)| target - compute_dot(&row.features, &coefficients);
+        let residuals: Vec<_> = self.rows.iter().zip(targets).map(compute_residual).collect();
+        let mut remaining = residuals.iter();
+        let clusters = self.rows.chunk_by(|left, right| left.cluster == right.cluster);
+        let influences = clusters.map(|rows| solve_moments(rows, &mut remaining)).collect();
+        Fit { coefficients, residuals, influences }
+    }
+}
+
+/// Returns, for each predicate in `folds`, the coefficients fitted without its rows.
+pub(crate) fn fit_folds<Predicate: Fn(&RegressionRow) -> bool>(
+    rows: &[RegressionRow],
+    targets: &[f64],
+    folds: impl Iterator<Item = Predicate>,
+) -> Vec<Vec<f64>> {
+    let feature_count = rows[0].features.len();
+    let add_rows = |(mut gram, mut moments): (GramMatrix, Vec<f64>), get_sign: &dyn Fn(&RegressionRow) -> f64| {
+        for (row, target) in rows.iter().zip(targets).filter(|(row, _)| get_sign(row) != 0.0) {
+            gram.add_row(&row.features, get_sign(row) * row.weight);
+            add_scaled(&mut moments, &row.features, get_sign(row) * row.weight * target);
+        }
+        (gram, moments)
+    };
+    let mut total = add_rows((GramMatrix::new(feature_count), vec![0.0; feature_count]), &|_| 1.0);
+    total.0.add_penalty();
+    let sums = folds.map(|is_held_out| add_rows(total.clone(), &|row| -f64::from(is_held_out(row))));
+    sums.map(|(gram, moments)| gram.compute_factor().solve_system(&moments)).collect()
+}
+
+/// Estimates the first coefficient by leaving out one cluster at a time. Unlike [`Fit::estimate_sum`], this does not
+/// understate the error when there are few clusters.
+pub(crate) fn estimate_by_jackknife(rows: &[RegressionRow], targets: &[f64]) -> Estimate {
+    let clusters = rows.chunk_by(|left, right| left.cluster == right.cluster).map(|rows| rows[0].cluster);
+    let fits = fit_folds(rows, targets, clusters.map(|cluster| move |row: &RegressionRow| row.cluster == cluster));
+    let mean = compute_mean(fits.iter().map(|fit| fit[0]));
+    Estimate::new(mean, (fits.len() - 1) as f64 * compute_mean(fits.iter().map(|fit| (fit[0] - mean).powi(2))))
+}
+
+impl Estimate {
+    fn new(mean: f64, variance: f64) -> Self {
+        Self { mean, score: mean / variance.sqrt().max(f64::MIN_POSITIVE) }
+    }
+}
+
+impl Fit {
+    /// Estimates the sum of the first coefficients times `weights`, with a cluster-robust standard error.
+    pub fn estimate_sum(&self, weights: &[f64]) -> Estimate {
+        let mean = compute_dot(weights, &self.coefficients);
+        let variance: f64 = self.influences.iter().map(|influence| compute_dot(weights, influence).powi(2)).sum();
+        Estimate::new(mean, variance)
+    }
+}
+
+pub(crate) fn add_scaled(sums: &mut [f64], values: &[f64], factor: f64) {
+    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += factor * value);
+}
+
+pub(crate) fn compute_dot(left: &[f64], right: &[f64]) -> f64 {
+    left.iter().zip(right).map(|(left, right)| left * right).sum()
+}
+
+/// Returns NaN for no values.
+pub(crate) fn compute_mean(values: impl IntoIterator<Item = f64>) -> f64 {
+    let (sum, count) = values.into_iter().fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
+    sum / count
+}
+
+/// Returns NaN for no values.
+pub(crate) fn compute_quantile(values: impl IntoIterator<Item = f64>, fraction: f64) -> f64 {
+    let mut values: Vec<_> = values.into_iter().collect();
+    let Some(last_index) = values.len().checked_sub(1) else { return f64::NAN };
+    *values.select_nth_unstable_by((fraction * last_index as f64) as usize, f64::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_rows_in_a_cluster_do_not_narrow_the_standard_error() {
+        let create_row = |index: i64| RegressionRow { features: vec![1.0, 0.0], weight: 1.0, cluster: index / 2 };
+        let fit = Regression::new((0..4).map(create_row).collect()).fit_targets(&[1.0, 1.0, 5.0, 5.0]);
+        let Estimate { mean, score } = fit.estimate_sum(&[1.0, 1.0]);
+        assert!((mean - 3.0).abs() < 1e-3 && (score - 3.0 / 2f64.sqrt()).abs() < 1e-3, "{mean} {score}");
+    }
+}

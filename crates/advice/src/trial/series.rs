@@ -1,0 +1,282 @@
+//! The trial of one control loop, step by step.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pessimist_task::Row;
+use serde::{Deserialize, Serialize};
+
+use super::response::Response;
+use super::search::Search;
+use super::{Design, Sample};
+use crate::policy::Proposal;
+use crate::regression::{compute_dot, compute_mean};
+
+const WINDOW_BLOCK_COUNT: usize = 20;
+const FALLBACK_HOLD_COUNT: i64 = 3;
+/// A sensor is frozen once its repeated readings would be this improbable for a working one.
+const FROZEN_PROBABILITY: f64 = 1e-9;
+/// The fraction of its range by which a controlled observation may leave the window's values in one step.
+const OBSERVATION_STEP_FRACTION: f32 = 0.25;
+/// The fraction of a margin above its buffer that one step may use.
+const BARRIER_RATE: f64 = 0.5;
+/// A margin's buffer in multiples of its noise.
+const BUFFER_NOISE_FACTOR: f64 = 2.0;
+
+/// Why the plant's own controller acts.
+#[derive(Clone)]
+pub(crate) enum Fallback {
+    Baseline(String),
+    Declined(String),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SeriesTrial {
+    /// For the index of each block that began, the policy's blocks per group at that time.
+    pub blocks: BTreeMap<i64, i64>,
+    pub fallback_count: usize,
+    /// The period and the cause of the latest fallback.
+    fallback: Option<(Range<i64>, String)>,
+    search: Search,
+    samples: Vec<Sample>,
+    /// For each observation, its latest value and the number of steps for which it has repeated.
+    repeats: Vec<(f32, usize)>,
+    #[serde(skip)]
+    response: Option<Response>,
+    /// Whether every block is the policy's, with no dither and no search.
+    #[serde(skip)]
+    pub is_frozen: bool,
+}
+
+impl SeriesTrial {
+    pub fn new(design: &Design) -> Self {
+        Self {
+            blocks: BTreeMap::new(),
+            fallback_count: 0,
+            fallback: None,
+            search: Search::new(design),
+            samples: Vec::new(),
+            repeats: vec![(0.0, 0); design.observations.len()],
+            response: None,
+            is_frozen: false,
+        }
+    }
+
+    /// Forgets all that depends on the task, and keeps the record of blocks.
+    pub fn reset_search(&mut self, design: &Design) {
+        *self =
+            Self { blocks: std::mem::take(&mut self.blocks), fallback_count: self.fallback_count, ..Self::new(design) };
+    }
+
+    /// Continues under another site policy, or after the state was loaded.
+    pub fn change_policy(&mut self, design: &Design, propose_actions: impl Fn(&[&[f32]]) -> Vec<Proposal>) {
+        let observations: Vec<_> = self.samples.iter().map(|sample| &sample.observation[..]).collect();
+        let proposals = propose_actions(&observations);
+        let deviations: Vec<_> =
+            proposals.iter().map(|proposal| proposal.subtract_baseline(&proposal.action)).collect();
+        self.search.rebase_offsets(design, &self.samples, &deviations);
+        for ((sample, deviations), proposal) in self.samples.iter_mut().zip(deviations).zip(proposals) {
+            sample.policy_deviations = deviations;
+            sample.shared_deviations = proposal.subtract_baseline(&proposal.shared);
+        }
+        self.response = Response::from_samples(design, &self.samples);
+    }
+
+    /// Records a row whose observations are usable, and returns its action. `limit_action` applies the plant's limits.
+    pub fn decide_action(
+        &mut self,
+        design: &Design,
+        row: &Row,
+        proposal: &Proposal,
+        limit_action: impl FnOnce(&[f32]) -> Result<Vec<f32>, String>,
+    ) -> Result<Vec<f32>, Fallback> {
+        let mut sample = create_sample(design, row, proposal);
+        self.check_sensors(design, &sample).map_err(Fallback::Declined)?;
+        let is_loss = self.complete_previous_sample(design, row, proposal, &sample);
+        if let Some(cause) = row.violation.as_deref().or(is_loss.then_some("the reward fell far below its prediction"))
+        {
+            self.start_fallback(design, &sample, cause, row.violation.is_some());
+        }
+        sample.is_policy_block = self.enter_block(design, row);
+        let result = self.check_control(design, &sample, proposal).and_then(|()| {
+            let dither = self.draw_dither(design, row);
+            let mut planned = self.search.plan_deviations(design, &sample);
+            planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
+            let deviations = self.apply_barriers(design, &sample, planned.clone(), &dither);
+            let add_baseline = |(deviation, baseline): (&f64, &f32)| baseline + *deviation as f32;
+            let action: Vec<_> = deviations.iter().zip(&proposal.baseline).map(add_baseline).collect();
+            let action = limit_action(&action).map_err(Fallback::Declined)?;
+            sample.deviations = proposal.subtract_baseline(&action);
+            sample.corrections =
+                sample.deviations.iter().zip(planned).map(|(value, plan)| value - plan as f32).collect();
+            sample.dither = dither.iter().map(|&value| value as f32).collect();
+            sample.is_controlled = true;
+            Ok(action)
+        });
+        // An implausible reading must not widen the window's ranges.
+        if self.find_unfamiliar_reason(design, &sample, proposal).is_none() {
+            self.samples.push(sample);
+        }
+        result
+    }
+
+    /// Detects a frozen sensor sooner than import does, since the constraints depend on it.
+    fn check_sensors(&mut self, design: &Design, sample: &Sample) -> Result<(), String> {
+        for (repeat, &value) in self.repeats.iter_mut().zip(&sample.observation) {
+            *repeat = (value, if repeat.0 == value { repeat.1 + 1 } else { 0 });
+        }
+        for (index, &(value, count)) in self.repeats.iter().enumerate() {
+            let scale = &design.observations[index];
+            // A process can rest at the ends of its range, as an empty tank does.
+            if count >= 3 && scale.min < value && value < scale.max && value != 0.0 {
+                let pairs = self.samples.windows(2).rev().take(4 * design.count_block_steps());
+                let rate =
+                    compute_mean(pairs.map(|pair| (pair[0].observation[index] == pair[1].observation[index]).into()));
+                if rate < 0.3 && rate.powf(count as f64) < FROZEN_PROBABILITY {
+                    return Err(format!("{} is frozen at {value}", scale.name));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the outcome that `row` reports to the previous step's sample, and returns whether it is a loss.
+    fn complete_previous_sample(&mut self, design: &Design, row: &Row, proposal: &Proposal, sample: &Sample) -> bool {
+        // A restarted feed may repeat rows.
+        self.samples.truncate(self.samples.partition_point(|earlier| earlier.microseconds < sample.microseconds));
+        let is_previous = |previous: &&mut Sample| design.is_next_step(previous.microseconds, sample.microseconds);
+        let Some(previous) = self.samples.last_mut().filter(is_previous) else { return false };
+        // The advice counts as followed if the logged action is nearer to it than to the baseline, or is unknown.
+        let compare_distances = |action: usize| {
+            let logged = f64::from(row.previous_action[action] - proposal.baseline[action]);
+            ((logged - f64::from(previous.deviations[action])).abs() - logged.abs()) / design.amplitudes[action]
+        };
+        let differences = (0..design.amplitudes.len()).map(compare_distances);
+        previous.is_followed = differences.filter(|difference| difference.is_finite()).sum::<f64>() <= 0.0;
+        previous.reward = Some(row.previous_reward).filter(|reward| reward.is_finite());
+        let response = self.response.as_mut().filter(|_| previous.reward.is_some());
+        response.is_some_and(|response| response.detect_loss(design, [previous, sample]))
+    }
+
+    fn start_fallback(&mut self, design: &Design, sample: &Sample, cause: &str, is_violation: bool) {
+        let now = sample.microseconds;
+        let is_recent = |earlier: &&Sample| now - earlier.microseconds <= design.hold_microseconds;
+        let mut recent = self.samples.iter().rev().take_while(is_recent);
+        let is_caused = self.find_fallback_cause(now).is_none()
+            && recent.any(|earlier| earlier.is_controlled && earlier.is_followed);
+        if is_caused {
+            self.search.shrink_locally(design, sample);
+            self.fallback_count += 1;
+        }
+        if is_caused || is_violation {
+            self.fallback = Some((now..now + FALLBACK_HOLD_COUNT * design.hold_microseconds, cause.into()));
+        }
+    }
+
+    fn find_fallback_cause(&self, microseconds: i64) -> Option<&str> {
+        self.fallback.as_ref().filter(|(period, _)| period.contains(&microseconds)).map(|(_, cause)| cause.as_str())
+    }
+
+    /// Returns whether `row` is in one of the policy's blocks. A block's first row updates the search.
+    fn enter_block(&mut self, design: &Design, row: &Row) -> bool {
+        if self.is_frozen {
+            return true;
+        }
+        let index = design.schedule.find_block_index(row.timestamp.as_microsecond());
+        if !self.blocks.contains_key(&index) {
+            let window_length = WINDOW_BLOCK_COUNT * design.count_block_steps();
+            self.samples.drain(..self.samples.len().saturating_sub(window_length));
+            self.response = Response::from_samples(design, &self.samples);
+            let is_in_last_block =
+                |sample: &&Sample| design.schedule.find_block_index(sample.microseconds) == index - 1;
+            let has_evidence =
+                self.samples.iter().rev().take_while(is_in_last_block).any(|sample| sample.is_controlled);
+            if let Some(response) = self.response.as_ref().filter(|_| has_evidence) {
+                let is_blind = row.constraints.iter().any(|value| value.is_nan());
+                self.search.update_region(design, &self.samples, response, is_blind);
+            }
+            self.blocks.insert(index, self.search.policy_block_count);
+        }
+        design.schedule.rank_block(&row.series, index) < self.blocks[&index]
+    }
+
+    fn check_control(&self, design: &Design, sample: &Sample, proposal: &Proposal) -> Result<(), Fallback> {
+        if let Some(cause) = self.find_fallback_cause(sample.microseconds) {
+            return Err(Fallback::Baseline(format!("fallback: {cause}")));
+        }
+        if let Some(reason) = self.find_unfamiliar_reason(design, sample, proposal) {
+            return Err(Fallback::Declined(reason.into()));
+        }
+        if !sample.is_policy_block {
+            return Err(Fallback::Baseline("the trial assigns this block to the plant's own controller".into()));
+        }
+        Ok(())
+    }
+
+    /// The trial itself takes controlled observations beyond the log, so those may also be near the window's values.
+    fn find_unfamiliar_reason<'a>(&self, design: &Design, sample: &Sample, proposal: &'a Proposal) -> Option<&'a str> {
+        let (unfamiliar_index, reason) = proposal.unfamiliar.as_ref()?;
+        let is_near_window = |(index, scale): (usize, &super::ObservationScale)| {
+            let tolerance = OBSERVATION_STEP_FRACTION * (scale.max - scale.min);
+            let is_near =
+                |earlier: &Sample| (earlier.observation[index] - sample.observation[index]).abs() <= tolerance;
+            scale.is_disturbance || self.samples.iter().rev().any(is_near)
+        };
+        let is_explained = !design.observations[*unfamiliar_index].is_disturbance
+            && self.samples.iter().rev().take(design.count_block_steps()).any(|earlier| earlier.is_controlled)
+            && design.observations.iter().enumerate().all(is_near_window);
+        (!is_explained).then_some(reason)
+    }
+
+    fn draw_dither(&self, design: &Design, row: &Row) -> Vec<f64> {
+        let hold_index = row.timestamp.as_microsecond().div_euclid(design.hold_microseconds);
+        let draw_action = |(action, amplitude): (usize, &f64)| {
+            let level = (design.schedule.draw_number(&row.series, 1 + action, hold_index) % 3) as f64 - 1.0;
+            if self.is_frozen { 0.0 } else { level * amplitude }
+        };
+        design.amplitudes.iter().enumerate().map(draw_action).collect()
+    }
+
+    /// Withdraws as much of `deviations` as keeps each margin above its buffer after this step: a discrete-time
+    /// control barrier function with measured sensitivities.
+    fn apply_barriers(&self, design: &Design, sample: &Sample, mut deviations: Vec<f64>, dither: &[f64]) -> Vec<f64> {
+        let previous = self.samples.last().filter(|last| design.is_next_step(last.microseconds, sample.microseconds));
+        let previous: Vec<f64> = previous.iter().flat_map(|last| &last.deviations).map(|&value| value.into()).collect();
+        for (response, &margin) in self.response.iter().flat_map(|response| &response.margins).zip(&sample.margins) {
+            let sensitivities = &response.immediate_sensitivities;
+            // The buffer moves with the dither, which would otherwise be cancelled and measure nothing.
+            let reach: f64 = sensitivities.iter().zip(&design.amplitudes).map(|(left, right)| left.abs() * right).sum();
+            let buffer = BUFFER_NOISE_FACTOR * response.noise + reach + compute_dot(sensitivities, dither);
+            let surplus = f64::from(margin) - buffer;
+            let predicted_change = compute_dot(sensitivities, &deviations) - compute_dot(sensitivities, &previous);
+            let deficit = -predicted_change - surplus.min(BARRIER_RATE * surplus);
+            let effects: Vec<_> = sensitivities.iter().zip(&deviations).map(|(left, right)| left * right).collect();
+            let reserve: f64 = effects.iter().map(|effect| (-effect).max(0.0)).sum();
+            for (deviation, _) in deviations.iter_mut().zip(effects).filter(|(_, effect)| *effect < 0.0) {
+                *deviation *= 1.0 - (deficit / reserve).clamp(0.0, 1.0);
+            }
+        }
+        deviations
+    }
+}
+
+fn create_sample(design: &Design, row: &Row, proposal: &Proposal) -> Sample {
+    let replace_unknown = |value: f32| if value.is_finite() { value } else { 0.0 };
+    let list_margins = |(&value, &(min, max)): (&f32, &(f32, f32))| [value - min, max - value];
+    let margins = row.constraints.iter().zip(&design.constraint_bounds).flat_map(list_margins);
+    let zeros = vec![0.0; design.amplitudes.len()];
+    Sample {
+        microseconds: row.timestamp.as_microsecond(),
+        observation: row.observation.iter().copied().map(replace_unknown).collect(),
+        margins: margins.map(replace_unknown).collect(),
+        policy_deviations: proposal.subtract_baseline(&proposal.action),
+        shared_deviations: proposal.subtract_baseline(&proposal.shared),
+        deviations: zeros.clone(),
+        dither: zeros.clone(),
+        corrections: zeros,
+        is_policy_block: false,
+        is_controlled: false,
+        is_followed: true,
+        reward: None,
+    }
+}

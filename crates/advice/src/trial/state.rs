@@ -1,0 +1,58 @@
+//! What a trial keeps across restarts. It is stored beside the policy file.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
+use serde::{Deserialize, Serialize};
+
+use super::{ObservationScale, Schedule, SeriesTrial};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TrialState {
+    format_version: u32,
+    pub(crate) task_hash: String,
+    pub(crate) schedule: Schedule,
+    pub(crate) step_microseconds: i64,
+    pub(crate) observations: Vec<ObservationScale>,
+    pub(crate) series: BTreeMap<String, SeriesTrial>,
+}
+
+impl TrialState {
+    /// Returns a state that belongs to no task yet.
+    pub(crate) fn new(schedule: Schedule) -> Self {
+        let (task_hash, step_microseconds, observations, series) = Default::default();
+        Self { format_version: FORMAT_VERSION, task_hash, schedule, step_microseconds, observations, series }
+    }
+
+    pub fn get_path(policy_path: &Path) -> PathBuf {
+        policy_path.with_extension("trial.json")
+    }
+
+    /// Returns `None` if no trial has run with `policy_path`.
+    pub fn load_file(policy_path: &Path) -> anyhow::Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        let path = Self::get_path(policy_path);
+        let read_state = || {
+            let bytes = match std::fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+            let Header { format_version } = serde_json::from_slice(&bytes)?;
+            ensure!(format_version == FORMAT_VERSION, "its format_version is {format_version}, not {FORMAT_VERSION}");
+            Ok(Some(serde_json::from_slice(&bytes)?))
+        };
+        read_state().with_context(|| format!("cannot read the trial's state in {}", path.display()))
+    }
+
+    pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
+        Ok(write_atomically(&Self::get_path(policy_path), &serde_json::to_vec(self)?, PRIVATE_MODE)?)
+    }
+}
