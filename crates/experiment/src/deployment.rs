@@ -109,7 +109,7 @@ impl fmt::Display for Deployment {
 /// Runs one site policy at each of the evaluator's sites. A plant's own operator acts wherever its policy does not.
 pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePolicy>]) -> Result<Evaluation> {
     evaluator.evaluate_controller(|site_index, observations| match policies[site_index] {
-        Some(policy) => policy.compute_actions(observations),
-        None => (Matrix::default(), vec![false; observations.get_row_count()]),
+        Some(policy) if policy.verdict.is_adopted => policy.compute_actions(observations),
+        _ => (Matrix::default(), vec![false; observations.get_row_count()]),
     })
 }

@@ -53,15 +53,23 @@ impl NightResult {
         wall_seconds: f64,
     ) -> Result<Self> {
         let held_out = &benchmark.held_out;
+        let shared_policy = &outcome.shared.policy;
+        let scores = held_out.score_policy(shared_policy)?;
+        let score = scores.as_ref().map_or(outcome.shared.reference_score, |scores| scores.score);
         let compute_score = |ScoredPolicy { policy, reference_score }: &ScoredPolicy| {
+            if policy == shared_policy {
+                return Ok(score);
+            }
             anyhow::Ok(held_out.score_policy(policy)?.map_or(*reference_score, |scores| scores.score))
         };
-        let scores = held_out.score_policy(&outcome.shared.policy)?;
-        let score = scores.as_ref().map_or(outcome.shared.reference_score, |scores| scores.score);
         let find_scaled_policy = |id: &str| Some(&outcome.sites.iter().find(|site| site.id == id)?.scaled_policy);
-        let scaled_evaluation = held_out.get_evaluator().and_then(|evaluator| {
-            let policies = evaluator.get_sites().iter().map(|site| find_scaled_policy(&site.id));
-            Some(evaluator.evaluate_policies(&policies.collect::<Option<Vec<_>>>()?))
+        let site_scaled_score = held_out.get_evaluator().and_then(|evaluator| {
+            let policies: Vec<_> =
+                evaluator.get_sites().iter().map(|site| find_scaled_policy(&site.id)).collect::<Option<_>>()?;
+            if policies.iter().all(|&policy| policy == shared_policy) {
+                return Some(Ok(score));
+            }
+            Some(evaluator.evaluate_policies(&policies).map(|evaluation| evaluation.score))
         });
         let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
@@ -71,7 +79,7 @@ impl NightResult {
         Ok(Self {
             score,
             last_score: compute_score(&outcome.last)?,
-            site_scaled_score: scaled_evaluation.transpose()?.map(|evaluation| evaluation.score),
+            site_scaled_score: site_scaled_score.transpose()?,
             own_operators: scores.as_ref().and_then(|scores| scores.own_operators),
             best_operator: best_operator.as_ref().map(|scores| scores.score),
             best_single_site: best_single_site.map(|scores| scores.score),

@@ -304,7 +304,8 @@ impl LivePlant {
         let has_noise = self.features.is_enabled(Feature::SensorNoise);
         let mut readings = sensors.map(|(value, deviation, level_count): (f32, f32, f32)| {
             let noisy_value = ((value + deviation * sample_normal(&mut self.rng)) * level_count).round() / level_count;
-            if has_noise { noisy_value } else { value }
+            // Adding zero turns -0.0 into 0.0.
+            if has_noise { noisy_value + 0.0 } else { value }
         });
         for &(sensor, failure, start_step) in &self.sensor_failures {
             let reading = &mut readings[sensor as usize];
