@@ -3,26 +3,19 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::RoundTiming;
-use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, SiteView, VersionMark};
+use pessimist_protocol::runtime::run_blocking;
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
-use crate::progress::ProgressTracker;
+use crate::report::Report;
+use crate::storage::{Slot, Storage};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The check is local. It also notices a rotation of the authority.
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-
-/// What the agent's main loop tells the heartbeat.
-pub(crate) struct Report {
-    pub(crate) highest_seen: Option<VersionMark>,
-    pub(crate) progress: ProgressTracker,
-    pub(crate) health: SiteHealth,
-    pub(crate) timing: RoundTiming,
-}
 
 /// The site is revoked, or was enrolled again with another key. A restart cannot help.
 #[derive(Debug, thiserror::Error)]
@@ -54,11 +47,12 @@ impl WarningLimiter {
 pub(crate) async fn run_heartbeat(
     client: &Client,
     report: &RefCell<Report>,
+    storage: &Storage,
     views: watch::Sender<Option<SiteView>>,
     follows_addresses: bool,
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
-    let mut revision = None;
+    let (mut revision, mut stored_revocations) = (None, None);
     let mut retry_delay = Duration::ZERO;
     loop {
         let request = {
@@ -68,7 +62,7 @@ pub(crate) async fn run_heartbeat(
                 wait_ms: (report.timing.liveness_timeout_ms / 4).clamp(50, 10_000),
                 highest_seen: report.highest_seen,
                 progress: report.progress.estimate_progress(Instant::now()),
-                health: report.health.clone(),
+                health: report.create_health(),
             }
         };
         let view = match client.poll_cluster(&request).await {
@@ -92,6 +86,14 @@ pub(crate) async fn run_heartbeat(
             && let Err(error) = client.get_credentials().set_replica_addresses(&view.node_addresses)
         {
             warnings.log_warning(error);
+        }
+        // Only the first view of a revision has the list, and the main loop may skip that view.
+        if let Some(text) = view.revocations.clone().filter(|_| !view.is_restoring && view.revocations != stored_revocations) {
+            let (storage, epoch) = (storage.clone(), view.epoch);
+            match run_blocking(move || storage.write_slot(Slot::Revocations, epoch, text.as_bytes())).await {
+                Ok(()) => stored_revocations.clone_from(&view.revocations),
+                Err(error) => warnings.log_warning(error),
+            }
         }
         revision = Some(view.revision.clone());
         views.send_replace(Some(view));

@@ -23,7 +23,7 @@ pub enum Record {
     Upload(Upload),
     /// The cluster no longer knows this round's acknowledged upload, as after a restore.
     UploadLost { round: u64 },
-    /// The policy file of this release is installed.
+    /// The model of this release is stored.
     Release { release: Release, epoch: u64 },
 }
 
@@ -43,6 +43,11 @@ pub enum Step {
     Train(Round),
     /// Wait for another view.
     Wait,
+}
+
+/// Returns the release or withdrawal that is in effect.
+pub fn get_current_release(view: &SiteView) -> Option<Release> {
+    view.release.or(view.withdrawal)
 }
 
 /// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
@@ -69,6 +74,7 @@ pub struct AgentState {
     highest_round: u64,
     skipped_round: u64,
     handed_back_epoch: u64,
+    is_release_lost: bool,
     attempts: Attempts,
 }
 
@@ -130,7 +136,7 @@ impl AgentState {
         // The view itself carries the outcome of the last upload.
         let reported_round = view.last_upload.as_ref().map(|upload| upload.receipt.round);
         let mut unfollowed_rounds = self.pending_rounds.range(self.attempts.followed_round + 1..).copied();
-        let due_release = view.release.filter(|release| self.is_release_due(release, view.epoch));
+        let due_release = get_current_release(view).filter(|release| self.is_release_due(release, view.epoch));
 
         if view.is_restoring {
             let is_done = self.handed_back_epoch == view.epoch || self.attempts.has_tried_hand_back;
@@ -225,7 +231,7 @@ impl AgentState {
                 self.highest_round = self.highest_round.max(receipt.target_round);
             }
             Record::UploadLost { round } => _ = self.pending_rounds.remove(round),
-            Record::Release { release, epoch } => self.release = Some((*release, *epoch)),
+            Record::Release { release, epoch } => (self.release, self.is_release_lost) = (Some((*release, *epoch)), false),
         }
         Ok(())
     }
@@ -258,7 +264,7 @@ impl AgentState {
 
     /// Makes the agent install the current release again.
     pub fn forget_release(&mut self) {
-        self.release = None;
+        self.is_release_lost = true;
     }
 
     /// An incomplete hand-back is repeated when another site has advanced the restored history.
@@ -273,7 +279,7 @@ impl AgentState {
         // A restore that never heard from this site may have used the installed release's number again.
         !self.attempts.has_tried_release
             && self.release.is_none_or(|(installed, installed_epoch)| {
-                release.release > installed.release
+                self.is_release_lost || release.release > installed.release
                     || (epoch > installed_epoch && release.released_at_ms > installed.released_at_ms)
             })
     }

@@ -10,6 +10,9 @@ use bytes::Bytes;
 use pessimist_ledger::{Hash, Release};
 use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, sync_directory, write_atomically};
 
+use crate::policy_store::TASK_FILE;
+use crate::site_policy::ReleaseContents;
+
 const MAGIC: &[u8; 8] = b"PSMSITE1";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 
@@ -23,6 +26,10 @@ pub(crate) enum Slot {
     /// The last downloaded model, numbered by its version. A restored cluster gets it back.
     LatestModel,
     ReleasedModel,
+    /// The task of the released model, numbered like it.
+    ReleasedTask,
+    /// The cluster's signed list of revoked sites. A restored cluster gets it back.
+    Revocations,
 }
 
 #[derive(Clone)]
@@ -43,15 +50,14 @@ impl Storage {
             Slot::Learner => "learner.bin",
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
+Slot::ReleasedTask => "released-task.bin",
+Slot::Revocations => "revocations.bin",
         })
     }
 
     pub(crate) fn read_slot(&self, slot: Slot) -> anyhow::Result<Option<(u64, Bytes)>> {
         let path = self.get_path(slot);
-        let file = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => Bytes::from(result.with_context(|| format!("cannot read {}", path.display()))?),
-        };
+        let Some(file) = read_if_present(&path)?.map(Bytes::from) else { return Ok(None) };
         let number = file.split_at_checked(HEADER_BYTES).and_then(|(header, contents)| {
             let number = u64::from_le_bytes(*header[MAGIC.len()..].first_chunk()?);
             (header == encode_header(number, contents)).then_some(number)
@@ -99,20 +105,34 @@ impl Storage {
 
     /// Keeps the task of the latest run, for `pessimist check-log`.
     pub(crate) fn write_task(&self, task_text: &str) -> io::Result<()> {
-        write_if_changed(&self.directory.join("task.toml"), task_text.as_bytes())
+        write_if_changed(&self.directory.join(TASK_FILE), task_text.as_bytes(), PUBLIC_MODE)
     }
 
-    pub(crate) fn has_policy(&self) -> bool {
-        self.directory.join("released/policy.onnx").exists()
+    pub(crate) fn write_release(&self, version: u64, model: &[u8], task_text: &[u8]) -> anyhow::Result<()> {
+        self.write_slot(Slot::ReleasedTask, version, task_text)?;
+        self.write_slot(Slot::ReleasedModel, version, model)
     }
 
-    pub(crate) fn install_policy(&self, release: &Release, task_text: Option<&str>, onnx: &[u8]) -> io::Result<()> {
-        let directory = self.directory.join("released");
-        if let Some(task_text) = task_text {
-            write_if_changed(&directory.join("task.toml"), task_text.as_bytes())?;
+    /// Returns `None` if the release must be downloaded again.
+    pub(crate) fn read_release(&self, release: Release) -> anyhow::Result<Option<ReleaseContents>> {
+        if release.is_withdrawal {
+            return Ok(Some(ReleaseContents { release, model: None, task_text: None }));
         }
-        write_if_changed(&directory.join("policy.onnx"), onnx)?;
-        write_if_changed(&directory.join("release.json"), &serde_json::to_vec_pretty(release)?)
+        let select_release = |(version, contents)| (version == release.version).then_some(contents);
+        let model = self.read_slot(Slot::ReleasedModel)?.and_then(select_release);
+        let task_text = match self.read_slot(Slot::ReleasedTask)? {
+            Some(slot) => select_release(slot),
+            // Version 0.1 kept the task only beside the policy.
+            None => read_if_present(&self.directory.join("released").join(TASK_FILE))?.map(Bytes::from),
+        };
+        Ok((model.is_some() && task_text.is_some()).then_some(ReleaseContents { release, model, task_text }))
+    }
+}
+
+pub(crate) fn read_if_present(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
     }
 }
 
@@ -123,8 +143,8 @@ pub(crate) fn remove_durably(path: &Path) -> io::Result<()> {
     }
 }
 
-pub(crate) fn write_if_changed(path: &Path, contents: &[u8]) -> io::Result<()> {
-    if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, PUBLIC_MODE) }
+pub(crate) fn write_if_changed(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, mode) }
 }
 
 fn encode_header(number: u64, contents: &[u8]) -> Vec<u8> {

@@ -1,59 +1,32 @@
-//! Import and training. They run on a thread of low priority, so that heartbeats and the plant's own programs go first.
+//! The learner of one run, and its saved state.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use bytes::Bytes;
-use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
-use pessimist_ledger::{Round, RunSpec, SiteId, UploadHeader};
-use pessimist_protocol::wire::encode_upload_header;
-use pessimist_task::{Task, import_log};
+use pessimist_learn::{GlobalModel, LEARNER_VERSION, RoundPosition, Settings, SiteLearner};
+use pessimist_ledger::{Round, RunSpec, UploadHeader};
+use pessimist_protocol::files::PUBLIC_MODE;
+use pessimist_protocol::wire::{LEARNER_VERSION_KEY, encode_upload_header};
+use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
-use crate::SiteConfig;
+use crate::background::{Problem, run_in_background};
+use crate::log_source::{LogAnalysis, LogSource};
+use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
 use crate::storage::{Slot, Storage};
 
-const NICE_INCREMENT: i32 = 10;
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;
 
-/// Why the site cannot take part. Only `summary` leaves the site, because `cause` may quote the log.
-#[derive(Debug)]
-pub(crate) struct Problem {
-    pub(crate) summary: String,
-    pub(crate) cause: anyhow::Error,
-}
-
-impl Problem {
-    pub(crate) fn new(summary: impl Into<String>, cause: impl Into<anyhow::Error>) -> Self {
-        Self { summary: summary.into(), cause: cause.into() }
-    }
-
-    fn from_training_error(cause: impl Into<anyhow::Error>) -> Self {
-        Self::new("training failed; the agent's output at the site names the cause", cause)
-    }
-}
-
-pub(crate) async fn run_in_background<T: Send + 'static>(
-    job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    let thread = std::thread::Builder::new().name("trainer".into()).spawn(move || {
-        // On Linux this affects only the calling thread.
-        rustix::process::nice(NICE_INCREMENT).ok();
-        sender.send(job()).ok();
-    });
-    thread.map_err(Problem::from_training_error)?;
-    receiver.await.context("the training thread panicked").map_err(Problem::from_training_error)?
-}
-
-/// The learner of one run.
 pub(crate) struct Trainer {
     /// Identifies the run. A restored cluster may use a run's number again, but never a round's.
     first_round: u64,
     spec: RunSpec,
-    pub(crate) transition_count: u64,
-    site: SiteId,
+    pub(crate) analysis: Arc<LogAnalysis>,
+    source: Arc<LogSource>,
+    has_recorded_upload: bool,
     storage: Storage,
     learner: SiteLearner,
     /// The time that the current round has trained for.
@@ -77,20 +50,15 @@ impl BusyTrainer {
 impl Trainer {
     /// Imports the logs as they are now, and resumes from a state that was saved in the same run.
     pub(crate) fn new(
-        config: &SiteConfig,
-        site: SiteId,
-        storage: Storage,
+source: Arc<LogSource>,        storage: Storage,
         first_round: u64,
         spec: RunSpec,
     ) -> Result<Self, Problem> {
         let (task, settings) = parse_spec(&spec)
             .map_err(|cause| Problem::new("the agent cannot read this run's task or settings; upgrade it", cause))?;
-        let (log, report) = import_log(&task, &config.list_log_paths(), &config.get_plant())
-            .map_err(|error| Problem::new(error.get_safe_summary(), error))?;
-        report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
+        let (log, analysis) = source.import_for_upload(&task)?;
         let mut learner =
-            SiteLearner::new(&task, &log, &settings, site.as_str()).map_err(Problem::from_training_error)?;
-        let transition_count = log.count_transitions() as u64;
+            SiteLearner::new(&task, &log, &settings, source.site.as_str()).map_err(Problem::from_training_error)?;
         drop(log);
         if let Ok(Some((saved_first_round, state))) = storage.read_slot(Slot::Learner)
             && saved_first_round == first_round
@@ -103,9 +71,7 @@ impl Trainer {
         Ok(Self {
             first_round,
             spec,
-            transition_count,
-            site,
-            storage,
+analysis, source, has_recorded_upload: false,            storage,
             learner,
             round_training_time: Duration::ZERO,
             unsaved_training_time: Duration::ZERO,
@@ -137,14 +103,29 @@ impl Trainer {
             Problem::from_training_error(error)
         })?;
         tensors.metadata.extend(encode_upload_header(&UploadHeader {
-            site: self.site.clone(),
+            site: self.source.site.clone(),
             round: round.round,
             base_version: round.base_version,
             base_hash: round.base_hash,
             task_hash: self.spec.task_hash,
         }));
+        tensors.metadata.insert(LEARNER_VERSION_KEY.into(), LEARNER_VERSION.to_string());
+        self.analysis.site_model.get_evaluator().insert_tensor(&mut tensors);
         self.round_training_time = start.elapsed();
-        Ok(tensors.to_bytes().into())
+        let upload = tensors.to_bytes();
+        if !self.has_recorded_upload {
+            let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.shape.clone()));
+            let record = UploadRecord {
+                round: round.round,
+                size_bytes: upload.len() as u64,
+                tensor_shapes: shapes.collect(),
+                metadata: tensors.metadata.clone(),
+            };
+            let path = self.source.config.data_directory.join(SENT_UPLOAD_FILE);
+            write_record(&path, &record, PUBLIC_MODE).map_err(Problem::from_storage_error)?;
+            self.has_recorded_upload = true;
+        }
+        Ok(upload.into())
     }
 
     /// Starts the training that the upload did not need, within what is left of the round's timeout.

@@ -15,7 +15,7 @@ impl Agent<'_> {
     /// Reports last, so that a cluster which has heard from every site also has everything that they hold.
     pub(super) async fn hand_back_history(&mut self, view: &SiteView) -> anyhow::Result<()> {
         let mut manifests = Vec::new();
-        read_history(&self.config.data_directory, self.client.get_credentials(), |record| {
+        read_history(&self.source.config.data_directory, self.client.get_credentials(), |record| {
             if let Record::Manifest(text) = record
                 && Some(Version::parse_manifest(text.as_bytes())?.manifest.version) > view.latest_version
             {
@@ -24,6 +24,9 @@ impl Agent<'_> {
             Ok(())
         })?;
         let mut results = Vec::new();
+        if let Some((_, text)) = self.storage.read_slot(Slot::Revocations)? {
+            results.push(self.client.restore_revocations(String::from_utf8(text.into())?).await);
+        }
         for batch in manifests.chunks(HAND_BACK_BATCH_SIZE) {
             results.push(self.client.restore_manifests(batch.to_vec()).await);
         }

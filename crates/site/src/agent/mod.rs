@@ -1,6 +1,8 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
 mod hand_back;
+mod log_check;
+mod policy_updates;
 mod release;
 mod training;
 mod upload;
@@ -11,14 +13,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Round, SiteId, UploadStatus, Version};
+use pessimist_learn::LEARNER_VERSION;
+use pessimist_ledger::{Hash, Round, UploadStatus, Version};
 use pessimist_protocol::pki::{Credentials, Role};
-use pessimist_protocol::wire::{PageQuery, SiteHealth, SiteView};
+use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
+use self::log_check::run_log_checks;
+use self::policy_updates::PolicyUpdater;
 use crate::SiteConfig;
-use crate::heartbeat::{Report, WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
+use crate::log_source::LogSource;
+use crate::policy_store::PolicyStore;
+use crate::report::Report;
+use crate::site_policy::ReleaseContents;
+use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
 use crate::history::HistoryWriter;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
@@ -38,37 +47,44 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)? {
         state.fill_outbox(round);
     }
-    if !storage.has_policy() {
+    let release = state.get_release().map(|release| storage.read_release(release)).transpose()?.flatten();
+    if release.is_none() {
         state.forget_release();
     }
+    let store = PolicyStore::new(&config);
     let report = RefCell::new(Report {
+        share_costs: config.share_costs,
         highest_seen: state.get_highest_seen(),
-        progress: Default::default(),
-        health: SiteHealth { agent_version: env!("CARGO_PKG_VERSION").into(), ..SiteHealth::default() },
-        timing: Default::default(),
+        policy: store.read_status().ok(),
+        ..Report::default()
     });
     let (view_sender, views) = watch::channel(None);
+    let (release_sender, releases) = watch::channel(release);
     let follows_addresses = config.replica_addresses.is_none();
+    let source = Arc::new(LogSource::new(credentials.get_identity().name.parse()?, config));
+    let updater = PolicyUpdater { source: source.clone(), store, report: &report };
     let agent = Agent {
-        site: credentials.get_identity().name.parse()?,
-        config: Arc::new(config),
+        source: source.clone(),
         client: &client,
         report: &report,
-        views,
-        storage,
+        views: views.clone(),
+        releases: release_sender,
+        storage: storage.clone(),
         history,
         state,
         trainer: None,
         latest_model: None,
-        training_problem: None,
         trained_round: None,
         has_gone_stale: false,
     };
-    tracing::info!(site = %agent.site, replicas = ?credentials.get_replica_addresses(), "starting");
+    tracing::info!(site = %source.site, replicas = ?credentials.get_replica_addresses(), "starting");
     tokio::select! {
         biased;
-        result = run_heartbeat(&client, &report, view_sender, follows_addresses) => result,
+        result = run_heartbeat(&client, &report, &storage, view_sender, follows_addresses) => result,
         result = agent.run_steps() => result,
+        result = updater.run_updates(views.clone(), releases) => result,
+        result = updater.report_status() => result,
+        result = run_log_checks(&client, &source, &report, views) => result,
         result = run_renewal(&client) => result,
     }
 }
@@ -86,18 +102,17 @@ pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
 }
 
 struct Agent<'a> {
-    site: SiteId,
-    config: Arc<SiteConfig>,
+    source: Arc<LogSource>,
     client: &'a Client,
     report: &'a RefCell<Report>,
     views: watch::Receiver<Option<SiteView>>,
+    releases: watch::Sender<Option<ReleaseContents>>,
     storage: Storage,
     history: HistoryWriter,
     state: AgentState,
     trainer: Option<BusyTrainer>,
     /// With the hash of its manifest.
     latest_model: Option<(Hash, Bytes)>,
-    training_problem: Option<String>,
     /// The round of the last upload that this process trained.
     trained_round: Option<Round>,
     /// The last round's work went stale before it was finished.
@@ -115,10 +130,9 @@ impl Agent<'_> {
             {
                 let mut report = self.report.borrow_mut();
                 report.highest_seen = self.state.get_highest_seen();
-                report.health.release = self.state.get_release().map(|release| release.release);
-                // Only import and training touch the log, and they report through `training_problem`.
+                // No step's error quotes the log: import and training return a `Problem` instead.
                 let error = result.as_ref().err().filter(|error| !error.is::<ClientError>());
-                report.health.problem = error.map(|error| format!("{error:#}")).or(self.training_problem.clone());
+                report.step_problem = error.map(|error| format!("{error:#}")).or_else(|| find_version_mismatch(&view));
             }
             retry_delay =
                 compute_retry_delay(result.as_ref().err().and_then(|error| error.downcast_ref()), retry_delay);
@@ -168,9 +182,13 @@ impl Agent<'_> {
                 result.with_context(|| format!("cannot install release {}", release.release))?;
             }
             Step::Train(round) => {
-                if let Err(problem) = self.train_round(round).await? {
+                if let Some(problem) = find_version_mismatch(view) {
+                    tracing::error!(round = round.round, "{problem}");
+                    self.state.skip_round(round.round);
+                } else if let Err(problem) = self.train_round(round).await? {
                     tracing::error!(round = round.round, "{}: {:#}", problem.summary, problem.cause);
-                    self.training_problem = Some(problem.summary);
+                    let mut report = self.report.borrow_mut();
+                    report.training_problem = Some(problem.summary).filter(|_| report.log_problem.is_none());
                     self.state.skip_round(round.round);
                 }
             }
@@ -216,6 +234,12 @@ impl Agent<'_> {
         self.latest_model = Some((version.hash, model.clone()));
         Ok(model)
     }
+}
+
+fn find_version_mismatch(view: &SiteView) -> Option<String> {
+    let expected = view.learner_version.filter(|version| *version != LEARNER_VERSION)?;
+    let remedy = if expected > LEARNER_VERSION { "must upgrade" } else { "waits for the cluster's upgrade" };
+    Some(format!("{remedy}: the agent has learner version {LEARNER_VERSION}, the cluster {expected}"))
 }
 
 fn get_first_round(round: &Round) -> u64 {

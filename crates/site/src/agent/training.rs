@@ -7,7 +7,8 @@ use pessimist_ledger::Round;
 use super::{Agent, get_first_round};
 use crate::state::is_work_obsolete;
 use crate::storage::Slot;
-use crate::trainer::{Problem, Trainer, run_in_background};
+use crate::background::{Problem, run_in_background};
+use crate::trainer::Trainer;
 
 impl Agent<'_> {
     /// The outer error is worth a retry in the same round. A `Problem` is not.
@@ -36,7 +37,7 @@ impl Agent<'_> {
             }
             storage
                 .write_slot(Slot::Outbox, job_round.round, &upload)
-                .map_err(|error| Problem::new(format!("{error:#}"), error))?;
+                .map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))
         });
         let (trainer, upload) = match result.await {
@@ -45,7 +46,7 @@ impl Agent<'_> {
         };
         let is_job_obsolete = is_obsolete.clone();
         self.trainer = Some(trainer.finish_round(move || is_job_obsolete(version_margin)));
-        self.training_problem = None;
+        self.report.borrow_mut().training_problem = None;
         self.has_gone_stale = is_obsolete(version_margin);
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         let Some(upload) = upload else {
@@ -66,10 +67,13 @@ impl Agent<'_> {
         let spec = self.client.get_run_description(run).await?.spec;
         self.storage.write_task(&spec.task_text)?;
         self.report.borrow_mut().timing = spec.timing;
-        let (config, site, storage) = (self.config.clone(), self.site.clone(), self.storage.clone());
-        let result = run_in_background(move || Trainer::new(&config, site, storage, first_round, spec)).await;
-        let transition_count = result.as_ref().ok().map(|trainer| trainer.transition_count);
-        self.report.borrow_mut().health.transition_count = transition_count;
-        Ok(result.inspect(|_| tracing::info!(run, transition_count, "imported the log")))
+        let (source, storage) = (self.source.clone(), self.storage.clone());
+        let result = run_in_background(move || Trainer::new(source, storage, first_round, spec)).await;
+        let transition_count = result.as_ref().map(|trainer| trainer.analysis.transition_count);
+        self.report.borrow_mut().record_import(transition_count);
+        if let Ok(transition_count) = transition_count {
+            tracing::info!(run, transition_count, "imported the log");
+        }
+        Ok(result)
     }
 }

@@ -9,7 +9,7 @@ use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::Agent;
-use crate::state::{Record, is_work_obsolete};
+use crate::state::{Record, get_current_release, is_work_obsolete};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -17,7 +17,7 @@ impl Agent<'_> {
     pub(super) async fn send_upload(&mut self, round: u64, contents: Bytes, is_retry: bool) -> anyhow::Result<()> {
         let unsent_bytes = Arc::new(AtomicUsize::new(contents.len()));
         let result = tokio::select! {
-            result = self.client.send_upload_with_progress(&self.site, round, contents.clone(), is_retry, &unsent_bytes) => result,
+            result = self.client.send_upload_with_progress(&self.source.site, round, contents.clone(), is_retry, &unsent_bytes) => result,
             is_obsolete = self.watch_transfer(round, contents.len(), &unsent_bytes) => {
                 if is_obsolete {
                     tracing::warn!(round, "abandoned the upload, since its run ended or its base version is stale");
@@ -42,7 +42,7 @@ impl Agent<'_> {
     /// Reports the transfer's progress. Returns true once the upload cannot be merged, and false when a new release
     /// must be installed first; the transfer resumes afterwards.
     async fn watch_transfer(&self, round: u64, size_bytes: usize, unsent_bytes: &AtomicUsize) -> bool {
-        let get_release = || self.views.borrow().as_ref().and_then(|view| view.release);
+        let get_release = || self.views.borrow().as_ref().and_then(get_current_release);
         let initial_release = get_release();
         let trained_round = self.trained_round.as_ref().filter(|trained_round| trained_round.round == round);
         loop {
@@ -63,7 +63,7 @@ impl Agent<'_> {
     }
 
     pub(super) async fn follow_upload(&mut self, round: u64) -> anyhow::Result<()> {
-        match self.client.get_upload(&self.site, round).await {
+        match self.client.get_upload(&self.source.site, round).await {
             Ok(upload) if self.state.is_upload_new(&upload) => self.append_records(&[Record::Upload(upload)]).await?,
             Ok(_) => {}
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {

@@ -1,0 +1,69 @@
+//! Checks the log against the next run's task, so that the operator hears of a problem before the night.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pessimist_protocol::Client;
+use pessimist_protocol::wire::SiteView;
+use pessimist_task::Task;
+use tokio::sync::watch;
+
+use crate::background::{Problem, run_in_background};
+use crate::log_source::LogSource;
+use crate::report::Report;
+
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const TASK_INTERVAL: Duration = Duration::from_secs(60);
+/// A log that grows all the time is imported for at most 1% of the time.
+const IDLE_TIME_FACTOR: u32 = 100;
+
+/// Returns the earliest time for the next import, after one that lasted from `start` until now.
+pub(super) fn compute_next_import_time(start: Instant) -> Instant {
+    Instant::now() + (start.elapsed() * IDLE_TIME_FACTOR).max(MIN_CHECK_INTERVAL)
+}
+
+pub(super) async fn run_log_checks(
+    client: &Client,
+    source: &Arc<LogSource>,
+    report: &RefCell<Report>,
+    mut views: watch::Receiver<Option<SiteView>>,
+) -> anyhow::Result<()> {
+    let (mut task_text, mut task_due_at) = (None, Instant::now());
+    let (mut checked_inputs, mut previous_inputs, mut import_due_at) = (None, None, Instant::now());
+    let mut interval = tokio::time::interval(MIN_CHECK_INTERVAL);
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        interval.tick().await;
+        // A run imports the log itself.
+        views.wait_for(|view| view.as_ref().is_some_and(|view| view.active_run.is_none())).await?;
+        if Instant::now() >= task_due_at {
+            // The heartbeat reports connection failures, and the operator's commands an invalid task.
+            task_text = client.get_next_task().await.ok().or(task_text);
+            task_due_at = Instant::now() + TASK_INTERVAL;
+        }
+        let Some(task_text) = task_text.clone() else { continue };
+        let fingerprint_source = source.clone();
+        let fingerprint = tokio::task::spawn_blocking(move || fingerprint_source.compute_fingerprint()).await?;
+        let inputs = Some((task_text.clone(), fingerprint));
+        let has_settled = std::mem::replace(&mut previous_inputs, inputs.clone()) == inputs;
+        // A correction is confirmed as soon as the files stop changing.
+        let is_due = Instant::now() >= import_due_at || (has_settled && report.borrow().log_problem.is_some());
+        if inputs == checked_inputs || !is_due {
+            continue;
+        }
+        let (source, start) = (source.clone(), Instant::now());
+        let result = run_in_background(move || {
+            let task = Task::parse_toml(&task_text)
+                .map_err(|error| Problem::new("the agent cannot read the next run's task; upgrade it", error))?;
+            let analysis = source.analyze_log(&task)?;
+            analysis.check_upload_size().map(|()| analysis.transition_count)
+        })
+        .await;
+        if let Err(problem) = &result {
+            tracing::error!("the log cannot be used in the next run: {}: {:#}", problem.summary, problem.cause);
+        }
+        report.borrow_mut().record_import(result.as_ref().copied());
+        (checked_inputs, import_due_at) = (inputs, compute_next_import_time(start));
+    }
+}

@@ -1,0 +1,93 @@
+//! The JSON files of the data directory. They tell the plant what was read, decided and sent.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use pessimist_ledger::Release;
+use pessimist_protocol::wire::{GainInterval, SavingsReport};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{read_if_present, write_if_changed};
+
+/// Holds an [`ImportRecord`].
+pub const IMPORT_FILE: &str = "import.json";
+/// Holds an [`UploadRecord`].
+pub const SENT_UPLOAD_FILE: &str = "sent-upload.json";
+/// Holds the `SiteHealth` of the heartbeats.
+pub const SENT_HEALTH_FILE: &str = "sent-health.json";
+/// Holds [`SharedColumns`].
+pub const SHARED_COLUMNS_FILE: &str = "shared-columns.json";
+const FORMAT_VERSION: u32 = 1;
+
+/// `release.json`: a release, and what this plant made of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PolicyRecord {
+    #[serde(flatten)]
+    pub release: Release,
+    /// When the agent last tried to derive the site policy. Absent beside a shared policy, as version 0.1 installed.
+    pub checked_at_ms: Option<u64>,
+    pub adopted: bool,
+    /// Why the policy was adopted or vetoed, or why there is none.
+    pub reason: String,
+    /// In reward units per step.
+    pub estimated_gain: Option<GainInterval>,
+    pub estimated_gain_percent: Option<GainInterval>,
+    pub measured_savings: Option<SavingsReport>,
+    /// Why the last derivation failed. It never quotes the log.
+    pub problem: Option<String>,
+}
+
+/// The last import of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ImportRecord {
+    pub imported_at_ms: u64,
+    pub task_hash: String,
+    /// What `pessimist check-log --json` prints. Null if the files could not be read.
+    pub report: serde_json::Value,
+    pub error: Option<String>,
+}
+
+/// The first upload that the agent made in the last run. The history has the receipts of all.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UploadRecord {
+    pub round: u64,
+    pub size_bytes: u64,
+    pub tensor_shapes: BTreeMap<String, Vec<usize>>,
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// The default of `shared_columns`: the columns of the first task that the site trained on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SharedColumns {
+    pub columns: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    /// The first release.json had none.
+    #[serde(default)]
+    format_version: u32,
+    #[serde(flatten)]
+    record: T,
+}
+
+/// Returns `None` if there is no file at `path`.
+pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let Some(bytes) = read_if_present(path)? else { return Ok(None) };
+    let Versioned { format_version, record } =
+        serde_json::from_slice(&bytes).with_context(|| format!("invalid {}", path.display()))?;
+    ensure!(
+        format_version <= FORMAT_VERSION,
+        "{} has format_version {format_version}, expected at most {FORMAT_VERSION}; upgrade pessimist",
+        path.display()
+    );
+    Ok(Some(record))
+}
+
+pub(crate) fn write_record(path: &Path, record: &impl Serialize, mode: u32) -> Result<()> {
+    let bytes = serde_json::to_vec_pretty(&Versioned { format_version: FORMAT_VERSION, record })?;
+    Ok(write_if_changed(path, &bytes, mode)?)
+}

@@ -1,0 +1,91 @@
+//! What the agent's tasks tell the heartbeat. Every field of a site's health is chosen here.
+
+use pessimist_learn::LEARNER_VERSION;
+use pessimist_ledger::RoundTiming;
+use pessimist_protocol::wire::{Adoption, SavingsReport, SiteHealth, VersionMark};
+
+use crate::background::Problem;
+use crate::policy_store::PolicyStatus;
+use crate::progress::ProgressTracker;
+
+#[derive(Default)]
+pub(crate) struct Report {
+    pub(crate) share_costs: bool,
+    pub(crate) highest_seen: Option<VersionMark>,
+    pub(crate) progress: ProgressTracker,
+    pub(crate) timing: RoundTiming,
+    pub(crate) transition_count: Option<u64>,
+    pub(crate) policy: Option<PolicyStatus>,
+    /// The failure of the main loop's last step.
+    pub(crate) step_problem: Option<String>,
+    pub(crate) log_problem: Option<String>,
+    pub(crate) training_problem: Option<String>,
+    pub(crate) installation_problem: Option<String>,
+}
+
+impl Report {
+    /// `result` holds the transition count.
+    pub(crate) fn record_import(&mut self, result: Result<u64, &Problem>) {
+        self.transition_count = result.ok();
+        self.log_problem = result.err().map(|problem| problem.summary.clone());
+    }
+
+    pub(crate) fn create_health(&self) -> SiteHealth {
+        let policy = self.policy.as_ref();
+        let installed = policy.and_then(|policy| policy.installed.as_ref());
+        let latest = policy.and_then(|policy| policy.latest.as_ref());
+        let problems = [&self.step_problem, &self.log_problem, &self.training_problem, &self.installation_problem];
+        let adoption = match installed.filter(|_| policy.is_some_and(|policy| policy.has_policy)) {
+            Some(record) if record.adopted => Adoption::Adopted,
+            Some(_) => Adoption::Vetoed,
+            None => Adoption::NoPolicy,
+        };
+        SiteHealth {
+            agent_version: env!("CARGO_PKG_VERSION").into(),
+            learner_version: Some(LEARNER_VERSION),
+            transition_count: self.transition_count,
+            problem: problems.into_iter().chain(latest.map(|record| &record.problem)).find_map(Clone::clone),
+            release: installed.map(|record| record.release.release),
+            adoption: latest.map(|_| adoption),
+            is_held: policy.is_some_and(|policy| policy.is_held),
+            estimated_gain_percent: installed.and_then(|record| record.estimated_gain_percent),
+            estimated_gain: installed.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
+            measured_savings: latest
+                .and_then(|record| record.measured_savings.clone())
+                .map(|savings| SavingsReport { total: savings.total.filter(|_| self.share_costs), ..savings }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_protocol::wire::GainInterval;
+
+    use super::*;
+    use crate::records::PolicyRecord;
+
+    #[test]
+    fn reward_units_are_reported_only_with_share_costs() {
+        let [percent, cost] = [2.0, 777.0].map(|mean| GainInterval { mean, lower: mean, upper: mean });
+        let record = PolicyRecord {
+            reason: "the gain is 777".into(),
+            estimated_gain: Some(cost),
+            estimated_gain_percent: Some(percent),
+            measured_savings: Some(SavingsReport {
+                percent,
+                standard_error_percent: 1.0,
+                baseline_block_count: 9,
+                trial_days: 9.0,
+                total: Some(cost),
+            }),
+            ..PolicyRecord::default()
+        };
+        for (share_costs, expected_count) in [(false, 0), (true, 6)] {
+            let (installed, latest) = (Some(record.clone()), Some(record.clone()));
+            let policy = Some(PolicyStatus { is_held: false, has_policy: true, installed, latest });
+            let health = Report { share_costs, policy, ..Report::default() }.create_health();
+            assert_eq!(serde_json::to_string(&health).unwrap().matches("777").count(), expected_count);
+            assert_eq!(health.estimated_gain_percent, Some(percent));
+        }
+    }
+}
