@@ -88,7 +88,9 @@ pub(crate) async fn run_heartbeat(
             warnings.log_warning(error);
         }
         // Only the first view of a revision has the list, and the main loop may skip that view.
-        if let Some(text) = view.revocations.clone().filter(|_| !view.is_restoring && view.revocations != stored_revocations) {
+        if let Some(text) =
+            view.revocations.clone().filter(|_| !view.is_restoring && view.revocations != stored_revocations)
+        {
             let (storage, epoch) = (storage.clone(), view.epoch);
             match run_blocking(move || storage.write_slot(Slot::Revocations, epoch, text.as_bytes())).await {
                 Ok(()) => stored_revocations.clone_from(&view.revocations),

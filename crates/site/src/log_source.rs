@@ -37,7 +37,8 @@ impl LogAnalysis {
         if self.transition_count >= MIN_TRANSITION_COUNT {
             return Ok(());
         }
-        let summary = format!("the log is too small to hide its rows; an upload needs {MIN_TRANSITION_COUNT} transitions");
+        let summary =
+            format!("the log is too small to hide its rows; an upload needs {MIN_TRANSITION_COUNT} transitions");
         Err(Problem::new(summary, anyhow!("transition_count is {}", self.transition_count)))
     }
 }
@@ -137,7 +138,8 @@ impl LogSource {
     }
 
     fn fit_site_model(&self, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
-        let _schedule = self.config.trial.as_ref().map(|trial| Schedule::new(trial, self.site.as_str(), task.step_seconds));
+        let _schedule =
+            self.config.trial.as_ref().map(|trial| Schedule::new(trial, self.site.as_str(), task.step_seconds));
         SiteModel::from_log(task, log)
     }
 
@@ -145,7 +147,9 @@ impl LogSource {
         let savings = measure_savings(log, &self.config.get_released_directory().join(POLICY_FILE))
             .inspect_err(|error| tracing::warn!("cannot measure the trial's savings: {error:#}"))
             .ok()??;
-        let convert_interval = |interval: pessimist_advice::Interval| GainInterval::from_finite(interval.mean, interval.lower, interval.upper);
+        let convert_interval = |interval: pessimist_advice::Interval| {
+            GainInterval::from_finite(interval.mean, interval.lower, interval.upper)
+        };
         Some(SavingsReport {
             percent: convert_interval(savings.percent)?,
             standard_error_percent: savings.standard_error_percent,

@@ -10,49 +10,58 @@ use pessimist_task::LogFormat;
 
 use crate::SiteConfig;
 
+const LOG_SUFFIXES: [&str; 5] = [".parquet", ".csv", ".csv.gz", ".zip", ".xlsx"];
+
 #[derive(Debug)]
 pub struct SiteLog {
     pub path: PathBuf,
     /// The `[format]` table of the config beside the log, or the default if there is no such file.
     pub format: LogFormat,
+    /// The file `<site_id>.toml` beside the log, or the default if there is none.
+    pub config: SiteConfig,
 }
 
-fn get_config_path(log_path: &Path) -> PathBuf {
-    log_path.with_extension("toml")
+/// Returns the site ID in the name of a log file or a directory of logs.
+fn strip_log_suffix(name: &str, is_directory: bool) -> Option<&str> {
+    let suffix = LOG_SUFFIXES.into_iter().find(|suffix| name.to_ascii_lowercase().ends_with(suffix));
+    suffix.map(|suffix| &name[..name.len() - suffix.len()]).or(is_directory.then_some(name))
 }
 
-fn load_log_format(log_path: &Path) -> Result<LogFormat> {
-    let path = get_config_path(log_path);
-    Ok(if path.exists() { SiteConfig::load_partial(&path)?.format } else { LogFormat::default() })
-}
-
-/// Prints a warning for each file in `sites/` that belongs to no site.
+/// Prints a warning for each entry of `sites/` that belongs to no site.
 pub fn list_site_logs(task_directory: &Path) -> Result<BTreeMap<SiteId, SiteLog>> {
     let directory = &task_directory.join("sites");
+    let get_config_path = |site: &SiteId| directory.join(format!("{site}.toml"));
     let (mut site_logs, mut other_paths) = (BTreeMap::new(), Vec::new());
     for entry in fs::read_dir(directory).with_context(|| format!("cannot read {}", directory.display()))? {
         let path = entry?.path();
-        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
         // File managers and spreadsheets leave metadata and lock files with these prefixes.
-        if stem.starts_with('.') || stem.starts_with("~$") {
+        if name.starts_with('.') || name.starts_with("~$") {
             continue;
         }
-        if extension != "parquet" && extension != "csv" {
+        // Without its config, a directory is more likely an archive of other sites' logs.
+        let is_site_directory = path.is_dir() && directory.join(format!("{name}.toml")).exists();
+        let Some(stem) = strip_log_suffix(&name, is_site_directory) else {
             other_paths.push(path);
             continue;
-        }
+        };
         let site: SiteId = stem.parse().with_context(|| format!("the name of {} is not a site ID", path.display()))?;
-        let log = SiteLog { format: load_log_format(&path)?, path: path.clone() };
+        let config_path = get_config_path(&site);
+        let config = if config_path.exists() { SiteConfig::load_partial(&config_path)? } else { SiteConfig::default() };
+        let log = SiteLog { format: config.format.clone(), config, path: path.clone() };
         if let Some(other_log) = site_logs.insert(site.clone(), log) {
             bail!("site {site} has two logs, {} and {}; remove one", other_log.path.display(), path.display());
         }
     }
-    let config_paths: BTreeSet<PathBuf> = site_logs.values().map(|log| get_config_path(&log.path)).collect();
+    let config_paths: BTreeSet<PathBuf> = site_logs.keys().map(get_config_path).collect();
+    let suffixes = LOG_SUFFIXES.join(", ");
     for path in other_paths.iter().filter(|path| !config_paths.contains(*path)) {
-        eprintln!("warning: ignoring {}, which is not a .parquet or .csv log or a log's .toml", path.display());
+        eprintln!(
+            "warning: ignoring {}, which is not a log ({suffixes}), a log's .toml or a directory with its own .toml",
+            path.display()
+        );
     }
-    ensure!(!site_logs.is_empty(), "{} has no .parquet or .csv file", directory.display());
+    ensure!(!site_logs.is_empty(), "{} has no log ({suffixes})", directory.display());
     Ok(site_logs)
 }
 
@@ -71,13 +80,14 @@ mod tests {
 
     #[test]
     fn only_log_files_become_sites() {
-        let site_ids = list_site_ids(&["b.parquet", "b.toml", "a.CSV", "._a.csv", "~$a.csv", "notes.txt"]).unwrap();
-        assert_eq!(site_ids, ["a", "b"]);
+        let site_ids =
+            list_site_ids(&["b.parquet", "b.toml", "a.CSV", "._a.csv", "~$a.csv", "notes.txt", "c.1.csv.gz"]).unwrap();
+        assert_eq!(site_ids, ["a", "b", "c.1"]);
     }
 
     #[test]
     fn ambiguous_and_empty_directories_are_refused() {
         assert!(list_site_ids(&["a.csv", "a.parquet"]).unwrap_err().to_string().contains("site a has two logs"));
-        assert!(list_site_ids(&[]).unwrap_err().to_string().contains("no .parquet or .csv file"));
+        assert!(list_site_ids(&[]).unwrap_err().to_string().contains("has no log"));
     }
 }

@@ -98,7 +98,13 @@ impl Derivation {
         };
         match self {
             Self::Policy(record, files) => {
-                tracing::info!(release.release, release.version, record.adopted, record.reason, "derived the site policy");
+                tracing::info!(
+                    release.release,
+                    release.version,
+                    record.adopted,
+                    record.reason,
+                    "derived the site policy"
+                );
                 store.store_latest(&PolicyRecord { release, checked_at_ms, ..*record }, Some(&files))
             }
             Self::Withdrawn => {

@@ -231,7 +231,9 @@ impl AgentState {
                 self.highest_round = self.highest_round.max(receipt.target_round);
             }
             Record::UploadLost { round } => _ = self.pending_rounds.remove(round),
-            Record::Release { release, epoch } => (self.release, self.is_release_lost) = (Some((*release, *epoch)), false),
+            Record::Release { release, epoch } => {
+                (self.release, self.is_release_lost) = (Some((*release, *epoch)), false)
+            }
         }
         Ok(())
     }
@@ -279,7 +281,8 @@ impl AgentState {
         // A restore that never heard from this site may have used the installed release's number again.
         !self.attempts.has_tried_release
             && self.release.is_none_or(|(installed, installed_epoch)| {
-                self.is_release_lost || release.release > installed.release
+                self.is_release_lost
+                    || release.release > installed.release
                     || (epoch > installed_epoch && release.released_at_ms > installed.released_at_ms)
             })
     }

@@ -50,8 +50,8 @@ impl Storage {
             Slot::Learner => "learner.bin",
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
-Slot::ReleasedTask => "released-task.bin",
-Slot::Revocations => "revocations.bin",
+            Slot::ReleasedTask => "released-task.bin",
+            Slot::Revocations => "revocations.bin",
         })
     }
 

@@ -50,7 +50,8 @@ impl BusyTrainer {
 impl Trainer {
     /// Imports the logs as they are now, and resumes from a state that was saved in the same run.
     pub(crate) fn new(
-source: Arc<LogSource>,        storage: Storage,
+        source: Arc<LogSource>,
+        storage: Storage,
         first_round: u64,
         spec: RunSpec,
     ) -> Result<Self, Problem> {
@@ -71,7 +72,10 @@ source: Arc<LogSource>,        storage: Storage,
         Ok(Self {
             first_round,
             spec,
-analysis, source, has_recorded_upload: false,            storage,
+            analysis,
+            source,
+            has_recorded_upload: false,
+            storage,
             learner,
             round_training_time: Duration::ZERO,
             unsaved_training_time: Duration::ZERO,

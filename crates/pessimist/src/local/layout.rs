@@ -1,5 +1,6 @@
 //! Creates the certificates and configuration files of a local cluster under OUT/state.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -10,7 +11,8 @@ use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_ledger::SiteId;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
-use pessimist_site::{SiteConfig, SiteLog};
+use pessimist_site::records::SHARED_COLUMNS_FILE;
+use pessimist_site::{PolicyStore, SiteConfig, SiteLog};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,7 @@ pub struct Layout {
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
+    pub policy_stores: BTreeMap<SiteId, PolicyStore>,
     pub log_directory: PathBuf,
     /// Excludes a second `local` from the output directory.
     _lock: File,
@@ -58,8 +61,15 @@ impl Layout {
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
-        let sites = sites.collect::<Result<_>>()?;
-        Ok(Self { operator_credentials, replicas, sites, log_directory: writer.log_directory, _lock: lock })
+        let (sites, policy_stores) = sites.collect::<Result<_>>()?;
+        Ok(Self {
+            operator_credentials,
+            replicas,
+            sites,
+            policy_stores,
+            log_directory: writer.log_directory,
+            _lock: lock,
+        })
     }
 }
 
@@ -104,21 +114,46 @@ impl LayoutWriter<'_> {
         Ok(ProcessSpec { kind, config_path, log_path: self.log_directory.join(format!("{}.log", node.name)) })
     }
 
-    fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<ProcessSpec> {
+    fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(ProcessSpec, (SiteId, PolicyStore))> {
         let directory = self.state_directory.join("sites").join(site.as_str());
-        let credentials_directory = directory.join("credentials");
-        self.issue_credentials(&credentials_directory, Role::Site, site.as_str())?;
-        let mut config = SiteConfig {
-            credentials_directory,
+        let config = SiteConfig {
+            credentials_directory: directory.join("credentials"),
             data_directory: directory.join("data"),
             logs: vec![site_log.path.clone()],
-            ..SiteConfig::default()
+            proxy: None,
+            replica_addresses: None,
+            ..site_log.config.clone()
         };
-        config.format = site_log.format.clone();
+        self.issue_credentials(&config.credentials_directory, Role::Site, site.as_str())?;
+        self.prepare_data_directory(site, &config)
+            .with_context(|| format!("cannot prepare {}", config.data_directory.display()))?;
         let config_path = directory.join("site.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
         let log_path = get_agent_log_path(&self.log_directory, site);
-        Ok(ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path })
+        let process = ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path };
+        Ok((process, (site.clone(), PolicyStore::new(&config))))
+    }
+
+    /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial also keeps its state.
+    fn prepare_data_directory(&self, site: &SiteId, config: &SiteConfig) -> std::io::Result<()> {
+        let (sites_directory, link) = (self.state_directory.with_file_name("sites"), config.get_released_directory());
+        fs::create_dir_all(sites_directory.join(site.as_str()))?;
+        if !link.is_symlink() {
+            // An OUT of version 0.1, or a copy that followed the link, has a directory here.
+            fs::create_dir_all(&link)?;
+            for entry in fs::read_dir(&link)? {
+                let name = entry?.file_name();
+                let target = sites_directory.join(site.as_str()).join(&name);
+                if !target.exists() {
+                    fs::rename(link.join(name), target)?;
+                }
+            }
+            fs::remove_dir_all(&link)?;
+            std::os::unix::fs::symlink(Path::new("../../../../sites").join(site.as_str()), link)?;
+        }
+        // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
+        let columns_path = config.data_directory.join(SHARED_COLUMNS_FILE);
+        if columns_path.exists() { fs::remove_file(columns_path) } else { Ok(()) }
     }
 }
 

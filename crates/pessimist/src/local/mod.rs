@@ -1,9 +1,11 @@
 //! Commands that run a whole cluster on one machine.
 
+mod evaluation;
 mod layout;
 mod night;
 mod outputs;
 mod progress;
+mod site_results;
 mod supervisor;
 mod task_directory;
 
@@ -12,8 +14,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pessimist_learn::{Method, Settings};
 use pessimist_plant::{Fleet, FleetSettings};
+use serde_json::json;
 
 use crate::DEFAULT_ROUND_COUNT;
+use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 const DEMO_SITE_COUNT: usize = 12;
@@ -59,18 +63,23 @@ pub struct LocalArguments {
 }
 
 impl LocalArguments {
-    fn parse_settings(&self) -> Result<Settings> {
-        let mut settings = Settings::from_json(self.settings.as_deref().unwrap_or("{}"))?;
-        settings.method = self.method.unwrap_or(settings.method);
-        settings.seed = self.seed.unwrap_or(settings.seed);
-        Ok(settings)
+    /// Returns the learner settings that differ from the defaults, as JSON.
+    fn format_overrides(&self) -> Result<String> {
+        let text = self.settings.as_deref().unwrap_or("{}");
+        Settings::from_json(text)?;
+        let mut overrides: serde_json::Map<_, _> = serde_json::from_str(text)?;
+        overrides.extend(self.method.map(|method| ("method".into(), json!(method))));
+        overrides.extend(self.seed.map(|seed| ("seed".into(), json!(seed))));
+        Ok(serde_json::to_string(&overrides)?)
     }
 }
 
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Demo { output_directory } => run_demo(output_directory),
-        Command::Local(arguments) => night::run_night(&arguments),
+        Command::Local(arguments) => {
+            print_text(&night::run_night(&arguments, true)?.format_result(&arguments.output_directory))
+        }
     }
 }
 
@@ -81,7 +90,7 @@ fn run_demo(output_directory: PathBuf) -> Result<()> {
         let settings = FleetSettings { site_count: DEMO_SITE_COUNT, scale: DEMO_SCALE, ..FleetSettings::default() };
         Fleet::new(settings)?.write_directory(&task_directory)?;
     }
-    night::run_night(&LocalArguments {
+    run_command(Command::Local(LocalArguments {
         task_directory,
         output_directory,
         round_count: DEFAULT_ROUND_COUNT,
@@ -89,5 +98,5 @@ fn run_demo(output_directory: PathBuf) -> Result<()> {
         method: None,
         seed: None,
         settings: None,
-    })
+    }))
 }

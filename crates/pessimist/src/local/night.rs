@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{RoundTiming, RunStatus, SiteId, SiteStatus};
+use pessimist_ledger::{RoundTiming, Run, RunStatus, SiteId, SiteStatus};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,6 +15,7 @@ use super::LocalArguments;
 use super::layout::{Layout, get_agent_log_path};
 use super::outputs::Outputs;
 use super::progress::Progress;
+use super::site_results::wait_for_site_policies;
 use super::supervisor::Supervisor;
 use super::task_directory::TaskDirectory;
 
@@ -24,12 +26,13 @@ const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const HEALTH_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Returns the outputs of a night that produced a usable policy.
 #[tokio::main(flavor = "current_thread")]
-pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
-    let started_at = Instant::now();
+pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outputs> {
+    let (started_at, started_at_ms) = (Instant::now(), get_now_ms());
     let parameters = RunParameters {
         task_text: None,
-        learner_settings: Some(serde_json::to_string(&arguments.parse_settings()?)?),
+        learner_settings: Some(arguments.format_overrides()?),
         round_count: arguments.round_count,
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
         timing: RoundTiming { grace_percent: 300, ..RoundTiming::default() },
@@ -43,16 +46,19 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     let mut wait_for_signal = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
 
     eprintln!("Starting {} replicas and {} sites", arguments.replica_count, task_directory.site_logs.len());
-    let progress = Progress::new();
+    let progress = Progress::new(prints_rounds);
     let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
         // An agent that the roster does not list exits.
         run_number = Some(supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?);
+        // Agents that find a run active skip the work that they do on their logs between runs.
+        let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
         supervisor.start_processes(&layout.sites)?;
         supervisor.write_cluster_file()?;
-        supervisor.supervise_during(drive_run(&client, parameters, &layout.log_directory, &progress)).await
+        supervisor.supervise_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
+        supervisor.supervise_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
     };
     let run_result = tokio::select! {
         result = run_cluster => result,
@@ -62,7 +68,7 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
         cancel_active_run(&client).await?;
-        Outputs::fetch_from_cluster(&client, run_number).await
+        Outputs::fetch_from_cluster(&client, &layout, run_number).await
     });
     let outputs = tokio::select! {
         outputs = fetch_outputs => outputs,
@@ -71,9 +77,10 @@ pub async fn run_night(arguments: &LocalArguments) -> Result<()> {
     };
     drop(supervisor);
     drop(progress);
-    let write_result = outputs.and_then(|outputs| {
+    let write_result = outputs.and_then(|mut outputs| {
         outputs.write_files(&task_directory, &arguments.output_directory, started_at.elapsed())?;
-        outputs.check_outcome()
+        outputs.print_warnings();
+        outputs.check_outcome().map(|()| outputs)
     });
     run_result.and(write_result)
 }
@@ -85,13 +92,7 @@ async fn cancel_active_run(client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn drive_run(
-    client: &Client,
-    parameters: RunParameters,
-    log_directory: &Path,
-    progress: &Progress,
-) -> Result<()> {
-    let run = client.start_run(parameters, None).await?;
+async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: &Progress) -> Result<()> {
     tokio::select! {
         result = follow_rounds(client, run.run, run.first_round, progress) => result,
         result = watch_site_health(client, log_directory, progress) => result,

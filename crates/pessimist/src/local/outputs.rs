@@ -1,132 +1,153 @@
-//! The files that `local` leaves in OUT.
+//! The files that `local` leaves in OUT, and the night's outcome.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use pessimist_ledger::{Manifest, Round, RunStatus};
-use pessimist_nn::Policy;
-use pessimist_plant::{Evaluation, Evaluator, Fleet, ReferenceSimulator};
+use pessimist_ledger::{Manifest, RejectionReason, Round, RunStatus, SiteId};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
-use pessimist_report::{Benchmarks, Night, format_score, format_variant, render_report};
+use pessimist_report::{Night, format_score, format_variant, render_report};
+use pessimist_site::POLICY_FILE;
 
+use super::evaluation::NightEvaluation;
+use super::layout::Layout;
+use super::site_results::{SiteResult, read_site_results};
 use super::task_directory::TaskDirectory;
-use crate::output::print_text;
+use crate::output::format_reason;
+
+const SUMMARY_FORMAT_VERSION: u32 = 1;
 
 /// Everything that the files need from the cluster.
 pub struct Outputs {
     night: Night,
     ledger: Vec<u8>,
+    /// Absent if the release in effect belongs to another task than this night's.
     released_policy: Option<Vec<u8>>,
     upload_bytes_max: u64,
+    /// The number of uploads that were rejected for their contents.
+    rejection_counts: BTreeMap<(SiteId, String), usize>,
+    pub sites: Vec<SiteResult>,
+    /// Set by [`Self::write_files`] for a generated fleet.
+    pub evaluation: Option<NightEvaluation>,
 }
 
 impl Outputs {
     /// `run_number` is this night's run. If it has not started, no earlier run is reported as this night's.
-    pub async fn fetch_from_cluster(client: &Client, run_number: Option<u64>) -> Result<Self> {
+    pub async fn fetch_from_cluster(client: &Client, layout: &Layout, run_number: Option<u64>) -> Result<Self> {
         let (mut night, ledger) = (Night::fetch_from_cluster(client).await?, client.export_ledger().await?);
         if night.status.run.take_if(|run| Some(run.run) != run_number).is_some() {
             night.rounds.clear();
         }
-        let released_policy = match night.status.release {
+        let released_task_hash = night.released_version.as_ref().map(|version| version.manifest.task_hash);
+        let release =
+            night.status.release.filter(|_| released_task_hash == night.status.run.as_ref().map(|run| run.task_hash));
+        let released_policy = match release {
             Some(release) => Some(client.download_onnx(release.version).await?),
             None => None,
         };
-        let mut upload_bytes_max = 0;
+        let (mut upload_bytes_max, mut rejection_counts) = (0, BTreeMap::new());
         for rounds in night.rounds.chunks(8) {
             let uploads = try_join_all(rounds.iter().map(|round| client.list_round_uploads(round.round))).await?;
-            let sizes = uploads.iter().flatten().map(|upload| upload.receipt.size_bytes);
-            upload_bytes_max = sizes.fold(upload_bytes_max, u64::max);
+            for upload in uploads.into_iter().flatten() {
+                upload_bytes_max = upload.receipt.size_bytes.max(upload_bytes_max);
+                if let Some(reason @ (RejectionReason::Malformed | RejectionReason::NonFinite)) = upload.reason {
+                    *rejection_counts.entry((upload.receipt.site, format_variant(reason))).or_default() += 1;
+                }
+            }
         }
-        Ok(Self { night, ledger, released_policy, upload_bytes_max })
+        let sites = read_site_results(layout, &night.sites, release)?;
+        Ok(Self { night, ledger, released_policy, upload_bytes_max, rejection_counts, sites, evaluation: None })
     }
 
-    /// Also prints the policy's held-out result, if the task directory is a generated fleet.
     pub fn write_files(
-        &self,
+        &mut self,
         task_directory: &TaskDirectory,
         output_directory: &Path,
         wall_time: Duration,
     ) -> Result<()> {
-        let write_file = |name: &str, contents: &[u8]| {
-            let path = output_directory.join(name);
-            write_atomically(&path, contents, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))
-        };
+        let write_file =
+            |name: &str, contents: &[u8]| write_atomically(&output_directory.join(name), contents, PUBLIC_MODE);
         write_file("ledger.json", &self.ledger)?;
         write_file("summary.json", &serde_json::to_vec_pretty(&self.create_summary(wall_time))?)?;
-        let mut benchmarks = None;
-        if let (Some(policy), Some(version)) = (&self.released_policy, &self.night.released_version) {
-            write_file("policy.onnx", policy)?;
-            if Fleet::is_generated(&task_directory.path) {
-                // After a change of the task, the last release can belong to the old one.
-                match evaluate_policy(&task_directory.path, policy) {
-                    Ok((evaluation, fleet_benchmarks)) => {
-                        print_text(&evaluation.to_string())?;
-                        benchmarks = Some(fleet_benchmarks);
-                    }
-                    Err(error) => eprintln!("warning: cannot evaluate the released policy: {error:#}"),
-                }
+        if let Some(policy) = &self.released_policy {
+            write_file(POLICY_FILE, policy)?;
+            if self.check_outcome().is_ok() && pessimist_plant::Evaluator::has_ground_truth(&task_directory.path) {
+                // The simulator does not fit a task that was edited.
+                self.evaluation = NightEvaluation::simulate_policies(task_directory, output_directory, policy)
+                    .inspect_err(|error| eprintln!("warning: cannot evaluate the released policy: {error:#}"))
+                    .ok();
             }
-            let Manifest { version, run, score, .. } = version.manifest;
-            let (path, score) = (output_directory.join("policy.onnx"), format_score(score));
-            print_text(&format!(
-                "Policy: {} (version {version} from run {run}, reference score {score})",
-                path.display()
-            ))?;
+        } else if self.night.status.release.is_none() && output_directory.join(POLICY_FILE).exists() {
+            std::fs::remove_file(output_directory.join(POLICY_FILE)).context("cannot remove the withdrawn policy")?;
         }
-        let report = render_report(&task_directory.task.name, &self.night, benchmarks.as_ref());
-        write_file("report.html", report.as_bytes())?;
-        print_text(&format!("Report: {}", output_directory.join("report.html").display()))
+        let benchmarks = self.evaluation.as_ref().and_then(|evaluation| evaluation.benchmarks.as_ref());
+        Ok(write_file("report.html", render_report(&task_directory.task.name, &self.night, benchmarks).as_bytes())?)
+    }
+
+    pub fn print_warnings(&self) {
+        for ((site, reason), count) in &self.rejection_counts {
+            eprintln!(
+                "warning: site {site} had {count} uploads rejected as {reason}; run `pessimist check-log` on its log"
+            );
+        }
+        for site in self.sites.iter().filter(|site| site.flagged) {
+            eprintln!("warning: site {} was flagged for disagreeing with the fleet", site.id);
+        }
+    }
+
+    /// Describes a night that passed [`Self::check_outcome`].
+    pub fn format_result(&self, output_directory: &Path) -> String {
+        let format_path = |name: &str| output_directory.join(name).display().to_string();
+        let mut lines = Vec::from_iter(self.evaluation.as_ref().map(NightEvaluation::format_costs));
+        lines.extend(self.night.status.run.as_ref().map(|run| format!("Outcome: {}", run.describe_outcome())));
+        if let Some(version) = &self.night.released_version {
+            let Manifest { version, run, score, .. } = version.manifest;
+            let (path, score) = (format_path(POLICY_FILE), format_score(score));
+            lines.push(format!("Policy: {path} (version {version} from run {run}, reference score {score})"));
+        }
+        let (adopted_count, site_count) = (self.sites.iter().filter(|site| site.adopted).count(), self.sites.len());
+        lines.push(format!(
+            "Site policies: {} (adopted by {adopted_count} of {site_count} sites)",
+            format_path("sites")
+        ));
+        lines.push(format!("Report: {}", format_path("report.html")));
+        lines.join("\n")
     }
 
     fn create_summary(&self, wall_time: Duration) -> serde_json::Value {
         let status = &self.night.status;
         let get_seconds = |round: &Round| Some(round.closed_at_ms?.saturating_sub(round.opened_at_ms) as f64 / 1000.0);
         serde_json::json!({
+            "format_version": SUMMARY_FORMAT_VERSION,
             "final_version": status.state.latest_version,
-            "released_version": status.release.map(|release| release.version),
+            "released_version": status.release.filter(|_| self.released_policy.is_some()).map(|release| release.version),
             "status": status.run.as_ref().map(|run| run.status),
+            "error": self.check_outcome().err().map(|error| error.to_string()),
             "wall_seconds": wall_time.as_secs_f64(),
             "round_seconds": self.night.rounds.iter().filter_map(get_seconds).collect::<Vec<_>>(),
             "rounds_refused": status.run.as_ref().map_or(0, |run| run.refused_count),
             "upload_bytes_max": self.upload_bytes_max,
+            "sites": self.sites,
         })
     }
 
-    /// Fails unless the run completed and a policy has been released, now or in an earlier night.
+    /// Fails unless the run completed with a usable version, and a policy for its task is released.
     pub fn check_outcome(&self) -> Result<()> {
-        let run = self.night.status.run.as_ref().context("the ledger has no run")?;
-        let append_detail = |text: String, detail: &Option<String>| match detail {
-            Some(detail) => format!("{text}: {detail}"),
-            None => text,
-        };
+        let run = self.night.status.run.as_ref().context("the run did not start")?;
         if run.status != RunStatus::Completed {
-            bail!(append_detail(format!("the run ended as {}", format_variant(run.status)), &run.detail));
+            bail!("the run ended as {}", format_reason(run.status, run.detail.as_ref()));
         }
-        if let (None, Some(round)) = (&self.released_policy, self.night.rounds.last()) {
-            let text =
-                format!("no policy was released; the last round was refused as {}", format_variant(round.reason));
-            bail!(append_detail(text, &round.detail));
+        let failure = run.describe_failure().or_else(|| self.released_policy.is_none().then(|| run.describe_outcome()));
+        match (failure, self.night.rounds.iter().rfind(|round| round.reason.is_some())) {
+            (None, _) => Ok(()),
+            (Some(failure), None) => bail!(failure),
+            (Some(failure), Some(round)) => {
+                let (number, reason) = (round.index_in_run + 1, format_reason(round.reason, round.detail.as_ref()));
+                bail!("{failure}; round {number} was refused as {reason}")
+            }
         }
-        Ok(())
     }
-}
-
-fn evaluate_policy(fleet_directory: &Path, onnx: &[u8]) -> Result<(Evaluation, Benchmarks)> {
-    let fleet = Fleet::load_directory(fleet_directory)?;
-    let evaluator = Evaluator::new(&fleet);
-    let evaluation = evaluator.evaluate_policy(&Policy::from_onnx(onnx)?)?;
-    let best_operator = &evaluator.get_best_site().operator;
-    let benchmarks = Benchmarks {
-        best_plant_reference_score: ReferenceSimulator::new(fleet.settings.form).score_operator(best_operator),
-        held_out_scores: vec![
-            ("Each plant's own operator", evaluation.own_operators),
-            ("The best plant's operator", evaluation.best_logging_policy),
-            ("The released policy", evaluation.score),
-            ("Ceiling: a controller optimised on the simulator", evaluation.ceiling),
-        ],
-    };
-    Ok((evaluation, benchmarks))
 }

@@ -9,21 +9,26 @@ use pessimist_report::{format_score, format_variant};
 
 pub struct Progress {
     bar: ProgressBar,
+    prints_rounds: bool,
     /// The first round includes the import, so the estimate of the remaining time leaves it out.
     first_closed_at: OnceCell<Instant>,
 }
 
 impl Progress {
-    pub fn new() -> Self {
-        Self { bar: ProgressBar::new_spinner(), first_closed_at: OnceCell::new() }
+    pub fn new(prints_rounds: bool) -> Self {
+        Self { bar: ProgressBar::new_spinner(), prints_rounds, first_closed_at: OnceCell::new() }
     }
 
     pub fn print_line(&self, line: String) {
         self.bar.suspend(|| eprintln!("{line}"));
     }
 
+    pub fn show_message(&self, message: String) {
+        self.bar.set_message(message);
+    }
+
     pub fn show_open_round(&self, run: &Run, round: &Round) {
-        self.bar.set_message(describe_round(run, round));
+        self.show_message(describe_round(run, round));
     }
 
     pub fn print_closed_round(&self, run: &Run, round: &Round) {
@@ -38,7 +43,7 @@ impl Progress {
             let remaining = elapsed / round.index_in_run * remaining_count;
             line += &format!(", {:#} left", HumanDuration(remaining));
         }
-        self.print_line(line);
+        if self.prints_rounds { self.print_line(line) } else { self.show_message(line) }
     }
 }
 

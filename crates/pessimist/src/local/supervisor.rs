@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use super::progress::Progress;
 
+const CLUSTER_FORMAT_VERSION: u32 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A process that exits by itself this many times in a row, each within `STARTUP_DURATION`, will not recover.
@@ -140,7 +141,11 @@ impl<'a> Supervisor<'a> {
             let processes = self.processes.iter().filter(|process| process.spec.is_site() == is_site);
             processes.map(|process| Entry { pid: process.child.id(), kind: &process.spec.kind }).collect()
         };
-        let cluster = serde_json::json!({ "replicas": list_entries(false), "sites": list_entries(true) });
+        let cluster = serde_json::json!({
+            "format_version": CLUSTER_FORMAT_VERSION,
+            "replicas": list_entries(false),
+            "sites": list_entries(true),
+        });
         Ok(write_atomically(&self.cluster_path, &serde_json::to_vec_pretty(&cluster)?, PUBLIC_MODE)?)
     }
 

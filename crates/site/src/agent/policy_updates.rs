@@ -79,7 +79,8 @@ impl PolicyUpdater<'_> {
                         }
                     };
                     failed_fingerprint = fingerprint.filter(|_| matches!(derivation, Derivation::UnusableLog(_)));
-                    refresh_at = failed_fingerprint.map_or(start + REFRESH_INTERVAL, |_| compute_next_import_time(start));
+                    refresh_at =
+                        failed_fingerprint.map_or(start + REFRESH_INTERVAL, |_| compute_next_import_time(start));
                     let store = self.store.clone();
                     let error = run_blocking(move || derivation.store_result(release, &store)).await.err();
                     is_release_new = error.is_some();

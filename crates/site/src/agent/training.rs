@@ -5,9 +5,9 @@ use std::time::Instant;
 use pessimist_ledger::Round;
 
 use super::{Agent, get_first_round};
+use crate::background::{Problem, run_in_background};
 use crate::state::is_work_obsolete;
 use crate::storage::Slot;
-use crate::background::{Problem, run_in_background};
 use crate::trainer::Trainer;
 
 impl Agent<'_> {
@@ -35,9 +35,7 @@ impl Agent<'_> {
             if is_job_obsolete(0) {
                 return Ok((trainer, None));
             }
-            storage
-                .write_slot(Slot::Outbox, job_round.round, &upload)
-                .map_err(Problem::from_storage_error)?;
+            storage.write_slot(Slot::Outbox, job_round.round, &upload).map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))
         });
         let (trainer, upload) = match result.await {

@@ -1,5 +1,7 @@
 //! Commands that enrol and run a site.
 
+mod policy;
+
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
@@ -7,6 +9,7 @@ use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site::{SiteConfig, SiteRevoked, run_agent};
+pub use policy::format_percent_interval;
 use serde_json::json;
 
 use crate::operator::run_to_completion;
@@ -28,12 +31,14 @@ pub enum Command {
         #[command(flatten)]
         output: Output,
     },
-    /// Run a site's agent: train in every round and keep the released policy
+    /// Run a site's agent: train in every round and derive the plant's policy from each release
     Site {
         /// The site's site.toml
         #[arg(long)]
         config: PathBuf,
     },
+    /// Show, hold, approve or withdraw the policy at this plant
+    Policy(policy::Arguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -42,6 +47,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let config = SiteConfig::load_file(&config)?;
             run_to_completion(enrol_site(config, read_token(token_file)?, output))
         }
+        Command::Policy(arguments) => policy::run_command(arguments),
         Command::Site { config } => match run_to_completion(run_agent(SiteConfig::load_file(&config)?)) {
             Err(error) if error.is::<SiteRevoked>() => {
                 eprintln!("error: {error}");

@@ -1,0 +1,87 @@
+//! `pessimist policy`: a plant's own control over releases. It needs no cluster and no running agent.
+
+use std::path::PathBuf;
+
+use pessimist_protocol::wire::GainInterval;
+use pessimist_site::records::PolicyRecord;
+use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The site's site.toml
+    #[arg(long, global = true, default_value = "site.toml")]
+    config: PathBuf,
+    #[command(flatten)]
+    output: Output,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Print the installed release, and one that waits for approval
+    Show,
+    /// Keep the installed policy; later releases wait for approval
+    Hold,
+    /// Install the waiting release, and keep holding later ones
+    Approve {
+        /// Fail unless the waiting release has this number
+        release: Option<u64>,
+    },
+    /// Remove the policy, so that the plant's own controller acts, and hold later releases
+    Withdraw,
+    /// Install the latest release, and each later one as it arrives
+    Resume,
+}
+
+pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::Result<()> {
+    let store = PolicyStore::new(&SiteConfig::load_file(&config)?);
+    match command {
+        Command::Show => {}
+        Command::Hold => store.hold_releases()?,
+        Command::Approve { release } => store.approve_release(release)?,
+        Command::Withdraw => store.withdraw_policy()?,
+        Command::Resume => store.resume_releases()?,
+    }
+    let status = store.read_status()?;
+    output.print_result(&status, || format_status(&status))
+}
+
+pub fn format_percent_interval(interval: Option<GainInterval>) -> String {
+    interval.map_or("-".into(), |GainInterval { mean, lower, upper }| format!("{mean:.1}% ({lower:.1} to {upper:.1})"))
+}
+
+fn format_status(status: &PolicyStatus) -> String {
+    let installed = status.installed.as_ref().filter(|_| status.has_policy);
+    let mut text = installed.map_or("No policy is installed, so the plant's own controller acts.\n".into(), |record| {
+        format_record("Installed", record)
+    });
+    if let Some(latest) =
+        status.latest.as_ref().filter(|latest| installed.is_none_or(|record| record.release != latest.release))
+    {
+        text += &format_record("Latest", latest);
+    }
+    if let Some(savings) = status.latest.as_ref().and_then(|record| record.measured_savings.as_ref()) {
+        let percent = format_percent_interval(Some(savings.percent));
+        text += &format!("Saving measured in {:.0} days of trial: {percent}\n", savings.trial_days);
+    }
+    if status.is_held {
+        text += "Releases are held. `pessimist policy approve` installs the latest, and `resume` ends the hold.";
+    }
+    text
+}
+
+fn format_record(
+    label: &str,
+    PolicyRecord { release, adopted, reason, estimated_gain_percent, .. }: &PolicyRecord,
+) -> String {
+    format!(
+        "{label}: release {} (version {})\n  {}: {reason}\n  Estimated saving: {}\n",
+        release.release,
+        release.version,
+        if *adopted { "Adopted" } else { "Not adopted" },
+        format_percent_interval(*estimated_gain_percent)
+    )
+}

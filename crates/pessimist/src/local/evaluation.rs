@@ -1,0 +1,77 @@
+//! The true results of a night's policies, which only a generated fleet has.
+
+use std::path::Path;
+
+use anyhow::Result;
+use pessimist_nn::{Matrix, Policy};
+use pessimist_plant::{Evaluation, Evaluator, Fleet, ReferenceSimulator, SiteTruth};
+use pessimist_report::Benchmarks;
+use pessimist_safety::SitePolicy;
+use pessimist_site::POLICY_FILE;
+
+use super::task_directory::TaskDirectory;
+
+pub struct NightEvaluation {
+    pub shared_policy: Evaluation,
+    pub site_policies: Evaluation,
+    /// Present if the reference check is the simulator.
+    pub benchmarks: Option<Benchmarks>,
+}
+
+impl NightEvaluation {
+    pub fn simulate_policies(
+        task_directory: &TaskDirectory,
+        output_directory: &Path,
+        shared_onnx: &[u8],
+    ) -> Result<Self> {
+        let TaskDirectory { path, task, .. } = task_directory;
+        let evaluator = Evaluator::load_directory(path)?;
+        let shared_policy = evaluator.evaluate_policy(&Policy::from_onnx(shared_onnx)?)?;
+        let load_policy = |site: &SiteTruth| {
+            let path = output_directory.join("sites").join(&site.id).join(POLICY_FILE);
+            Ok(if path.exists() { Some(SitePolicy::from_onnx(&std::fs::read(path)?)?) } else { None })
+        };
+        let policies: Vec<_> = evaluator.get_sites().iter().map(load_policy).collect::<Result<_>>()?;
+        let site_policies = evaluator.evaluate_controller(|site_index, observations| match &policies[site_index] {
+            Some(policy) => policy.compute_actions(observations),
+            None => {
+                let row_count = observations.get_row_count();
+                (Matrix::create_zeros(row_count, task.actions.len()), vec![false; row_count])
+            }
+        })?;
+        let mut benchmarks = None;
+        if Fleet::is_generated(path) && task.reference.get_builtin().is_some_and(|name| name.starts_with("heating")) {
+            let fleet = Fleet::load_directory(path)?;
+            let best_operator = &fleet.sites[evaluator.get_best_site_index()].operator;
+            benchmarks = Some(Benchmarks {
+                best_plant_reference_score: ReferenceSimulator::new(fleet.settings.form).score_operator(best_operator),
+                held_out_scores: vec![
+                    ("Each plant's own operator", shared_policy.own_operators),
+                    ("The best plant's operator", shared_policy.best_logging_policy),
+                    ("The site policies", site_policies.score),
+                    ("The released policy", shared_policy.score),
+                    ("Ceiling: a controller optimised on the simulator", shared_policy.ceiling),
+                ],
+            });
+        }
+        Ok(Self { shared_policy, site_policies, benchmarks })
+    }
+
+    pub fn format_costs(&self) -> String {
+        let Self { shared_policy, site_policies, .. } = self;
+        let format_policy = |evaluation: &Evaluation| {
+            format!(
+                "{:+6.1}% (worst plant {:+.1}%)",
+                evaluation.cost_change_percent, evaluation.worst_plant_cost_change_percent
+            )
+        };
+        [
+            "Simulated cost on held-out weather, against each plant's own operator:".to_owned(),
+            format!("  site policies, which the plants run  {}", format_policy(site_policies)),
+            format!("  shared policy, without safeguards    {}", format_policy(shared_policy)),
+            format!("  the best plant's operator            {:+6.1}%", shared_policy.best_operator_cost_change_percent),
+            format!("  a controller tuned on the simulator  {:+6.1}%", shared_policy.ceiling_cost_change_percent),
+        ]
+        .join("\n")
+    }
+}

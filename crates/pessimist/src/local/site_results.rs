@@ -1,0 +1,92 @@
+//! What each site made of the night's release.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use pessimist_ledger::{Release, SiteId};
+use pessimist_protocol::Client;
+use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteReport};
+use pessimist_site::records::PolicyRecord;
+use serde::Serialize;
+
+use super::layout::{Layout, get_agent_log_path};
+use super::progress::Progress;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A site without a heartbeat for this long is paused, and is not awaited.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const DERIVATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// An entry of `sites` in summary.json.
+#[derive(Serialize)]
+pub struct SiteResult {
+    pub id: SiteId,
+    pub adopted: bool,
+    pub flagged: bool,
+    pub reason: String,
+    pub estimated_gain: Option<GainInterval>,
+    pub estimated_gain_percent: Option<GainInterval>,
+    pub measured_savings: Option<SavingsReport>,
+}
+
+/// Waits until every live site has derived its policy for the current release from the log as of `started_at_ms`.
+pub async fn wait_for_site_policies(
+    client: &Client,
+    layout: &Layout,
+    started_at_ms: u64,
+    progress: &Progress,
+) -> Result<()> {
+    let status = client.get_status().await?;
+    if status.state.last_release == 0 {
+        return Ok(());
+    }
+    let is_current = |record: PolicyRecord| {
+        record.release.release == status.state.last_release && record.checked_at_ms >= Some(started_at_ms)
+    };
+    let (mut awaited_sites, start) = (layout.policy_stores.clone(), Instant::now());
+    loop {
+        awaited_sites.retain(|_, store| !store.read_status().is_ok_and(|status| status.latest.is_some_and(is_current)));
+        if awaited_sites.is_empty() {
+            return Ok(());
+        }
+        progress.show_message(format!("{} sites are deriving their policies", awaited_sites.len()));
+        for SiteReport { site, seen_at_ms, .. } in client.list_sites().await? {
+            let silence = Duration::from_millis(get_now_ms().saturating_sub(seen_at_ms.unwrap_or(started_at_ms)));
+            if (silence > SILENCE_TIMEOUT || start.elapsed() > DERIVATION_TIMEOUT)
+                && awaited_sites.remove(&site.id).is_some()
+            {
+                let log_path = get_agent_log_path(&layout.log_directory, &site.id);
+                progress.print_line(format!(
+                    "warning: site {} did not derive its policy (see {})",
+                    site.id,
+                    log_path.display()
+                ));
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A site counts as adopting only if its installed policy is that of `release`.
+pub fn read_site_results(layout: &Layout, reports: &[SiteReport], release: Option<Release>) -> Result<Vec<SiteResult>> {
+    let mut results = Vec::new();
+    for SiteReport { site, .. } in reports {
+        let Some(store) = layout.policy_stores.get(&site.id) else { continue };
+        let status = store.read_status()?;
+        let record = status.installed.filter(|record| Some(record.release) == release).unwrap_or_else(|| {
+            let reason = if release.is_some() { "the release is not installed" } else { "the night has no release" };
+            PolicyRecord { reason: reason.into(), ..PolicyRecord::default() }
+        });
+        results.push(SiteResult {
+            id: site.id.clone(),
+            adopted: record.adopted,
+            flagged: site.statistics.last_evidence.as_ref().is_some_and(|evidence| evidence.flagged),
+            reason: record.reason,
+            estimated_gain: record.estimated_gain,
+            estimated_gain_percent: record.estimated_gain_percent,
+            measured_savings: status.latest.and_then(|record| record.measured_savings),
+        });
+    }
+    Ok(results)
+}
