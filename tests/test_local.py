@@ -18,6 +18,7 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 from local_night import Night, check_ledger, generate_fleet, run_night, wait_until
+from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log
 
 
 @pytest.fixture(scope="module")
@@ -44,6 +45,8 @@ def test_second_night_continues_the_ledger_with_a_site_removed_and_a_port_taken(
     command = [binary, "evaluate", fleet, tmp_path / "out/policy.onnx", "--json"]
     evaluation = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
     assert evaluation["score"] > evaluation["own_operators"]
+    assert summary["format_version"] == first.read_json("cluster.json")["format_version"] == 1
+    assert [site["id"] for site in summary["sites"]] == [log.stem for log in list_site_logs(fleet)]
 
     list_site_logs(fleet)[0].unlink()
     host, port = first.read_json("cluster.json")["replicas"][0]["address"].split(":")
@@ -148,6 +151,42 @@ def test_failing_reference_command_is_named_and_releases_nothing(binary, fleet, 
     assert "no licence" in night.read_log()
     assert not (tmp_path / "out/policy.onnx").exists()
     assert "&lt;b&gt;no licence" in (tmp_path / "out/report.html").read_text()
+
+
+def write_tank_task(directory, check_script="echo 1"):
+    """Three sites and no reference log, so the first round's policy is untrained."""
+    for site in SITES:
+        write_log(directory / f"sites/{site}.csv", create_rows(site))
+    (directory / "task.toml").write_text(TASK.replace('log = "reference.csv"', ""))
+    (directory / "check.sh").write_text(check_script)
+    return directory
+
+
+def run_tank_night(binary, task, round_count):
+    return run_night(
+        binary, task, task.with_name("out"), "--rounds", str(round_count), "--settings", json.dumps(SETTINGS)
+    )
+
+
+def test_night_with_only_an_untrained_version_fails_and_writes_no_policy(binary, tmp_path):
+    night = run_tank_night(binary, write_tank_task(tmp_path / "task"), 1)
+    assert night.process.returncode == 1
+    assert "untrained" in night.read_json("summary.json")["error"]
+    assert list((tmp_path / "out").rglob("policy.onnx")) == []
+
+
+def test_refused_night_after_a_task_change_does_not_name_the_old_policy(binary, tmp_path):
+    task = write_tank_task(tmp_path / "task")
+    assert run_tank_night(binary, task, 3).process.returncode == 0
+    site_policy = (tmp_path / "out/sites/north/policy.onnx").read_bytes()
+    (task / "task.toml").write_text((task / "task.toml").read_text() + NEW_SENSOR)
+    (task / "check.sh").write_text("if [ -e scored ]; then echo -1000; else touch scored; echo 1; fi")
+    night = run_tank_night(binary, task, 3)
+    summary = night.read_json("summary.json")
+    assert night.process.returncode == 1 and summary["error"] in night.read_log()
+    assert "policy.onnx" not in night.read_log() and summary["released_version"] is None
+    assert not any(site["adopted"] or site["estimated_gain"] for site in summary["sites"])
+    assert (tmp_path / "out/sites/north/policy.onnx").read_bytes() == site_policy
 
 
 def test_pendulum_night_with_a_python_check_exports_a_policy_that_onnxruntime_reproduces(binary, tmp_path):

@@ -10,6 +10,8 @@ import ssl
 import threading
 import time
 
+from deployment import wait_until
+
 
 class Server(socketserver.ThreadingTCPServer):
     daemon_threads = True
@@ -96,6 +98,16 @@ class Relay(Server):
         self.upstream = (deployment.addresses["a"], client_credentials_directory)
         self.requests = []
         self.alter_reply = lambda path, body: body
+        self.refused_methods = set()
+
+    def wait_for_request(self, prefix, *body_parts):
+        """Returns the body of the first request that starts with `prefix` and contains all `body_parts`."""
+
+        def list_bodies():
+            bodies = [body for head, body in self.requests if head.startswith(prefix)]
+            return [body for body in bodies if all(part in body for part in body_parts)]
+
+        return wait_until(list_bodies, f"a request {prefix}")[0]
 
 
 class RelayHandler(http.server.BaseHTTPRequestHandler):
@@ -105,6 +117,8 @@ class RelayHandler(http.server.BaseHTTPRequestHandler):
         assert "Transfer-Encoding" not in self.headers
         body = self.rfile.read(int(self.headers["Content-Length"] or 0))
         self.server.requests.append((f"{self.requestline}\n{self.headers}", body))
+        if self.command in self.server.refused_methods:
+            return self.send_error(503)
         status, reply = send_request(*self.server.upstream, self.command, self.path, body, self.headers["Content-Type"])
         reply = self.server.alter_reply(self.path, reply)
         self.send_response_only(status)

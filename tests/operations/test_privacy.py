@@ -1,11 +1,13 @@
-"""Canary rows in a site's log must appear in nothing that the site sends."""
+"""What a site sends holds no row, no column that it does not share and, by default, no cost."""
 
+import json
 import struct
 
+import numpy as np
 import psutil
 import safetensors.numpy
 from blake3 import blake3
-from deployment import SITE_CONFIG, create_rows, write_log
+from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, wait_until, write_log
 from intermediaries import Relay, send_request
 
 # The first two rows hold the log's extremes, which exact ranges would reveal. The third is an ordinary row.
@@ -69,3 +71,60 @@ def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
         path = f"/v1/sites/north/uploads/4?hash={blake3(leaky).hexdigest()}&size_bytes={len(leaky)}"
         send_request(relay.address, directory / "credentials", "PUT", path, leaky)
         assert find_canaries(relay.requests) == {struct.pack("<f", value) for value in CANARY_ROWS[450].values()}
+
+
+def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
+    """The site's directory is copied, and each copy trains in the same round. The relay keeps the uploads back."""
+    directory = cluster.root / "north"
+    cluster.add_site("north")
+    cluster.complete_run()
+    cluster.stop_process("north")
+    cluster.start_run(10)
+    uploads, healths = [], []
+    for reward_factor in [1, 1024]:
+        with Relay(cluster, directory / "credentials") as relay:
+            relay.refused_methods = {"PUT"}
+            config = SITE_CONFIG.replace('"data"', f'"data-{reward_factor}"')
+            (directory / "site.toml").write_text(f'{config}replica_addresses = ["{relay.address}"]\n')
+            rows = [row | {"reward": reward_factor * row["reward"]} for row in create_rows("north")]
+            write_log(directory / "logs/log.csv", rows)
+            cluster.start_agent("north")
+            uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT", b"")))
+            healths.append(json.loads(relay.wait_for_request("POST /v1/poll", b'"release":1', b":599"))["health"])
+            cluster.stop_process("north")
+    assert healths[0] == healths[1] and healths[0]["estimated_gain"] is None
+    for name, tensor in uploads[0].items():
+        np.testing.assert_allclose(uploads[1][name], tensor, rtol=0.01, atol=0.001, err_msg=name)
+
+
+def test_later_task_reads_only_shared_columns_and_no_cost_as_an_observation(cluster):
+    def run_task(text, expected_problem):
+        for name in "abc":
+            (cluster.root / name / "task/task.toml").write_text(text)
+        cluster.start_run(3)
+        cluster.wait_for_health("north", "problem", lambda problem: expected_problem in (problem or ""))
+        cluster.run_command("runs", "cancel")
+        assert len(cluster.run_command("uploads", "--site", "north")) == 3
+
+    cluster.add_site("north")
+    cluster.complete_run()
+    run_task(TASK + NEW_SENSOR, "(outflow)")
+
+    cluster.stop_process("north")
+    shared_columns = 'shared_columns = ["level", "inflow", "outflow", "reward"]\n'
+    (cluster.root / "north/site.toml").write_text(SITE_CONFIG + shared_columns)
+    cluster.start_agent("north")
+    run_task(
+        TASK.replace('reward = "reward"', 'reward = "outflow"')
+        + NEW_SENSOR.replace("outflow", "Reward").replace("min = 0", "min = -1000"),
+        "share_costs",
+    )
+
+
+def test_log_too_small_to_hide_its_rows_is_not_uploaded_from(cluster):
+    cluster.add_site("north")
+    write_log(cluster.root / "north/logs/log.csv", create_rows("north", row_count=200))
+    cluster.start_run(1)
+    wait_until(lambda: "transition_count is 199 round=1" in cluster.read_output("north"), "the skipped round")
+    assert "too small to hide its rows" in cluster.wait_for_health("north", "problem")
+    assert cluster.run_command("uploads", "--site", "north") == []

@@ -118,7 +118,7 @@ impl Trainer {
         self.round_training_time = start.elapsed();
         let upload = tensors.to_bytes();
         if !self.has_recorded_upload {
-            let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.shape.clone()));
+            let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.get_shape().to_vec()));
             let record = UploadRecord {
                 round: round.round,
                 size_bytes: upload.len() as u64,

@@ -1,0 +1,89 @@
+"""The policy file at a plant: its derivation, and the engineer's control over it."""
+
+import json
+
+import onnxruntime
+from deployment import create_rows, wait_until, write_log
+
+
+def run_policy_command(cluster, *arguments):
+    return cluster.run_command("policy", *arguments, machine="north")
+
+
+def read_installed_version(cluster):
+    path = cluster.root / "north/data/released/policy.onnx"
+    return (
+        int(onnxruntime.InferenceSession(path).get_modelmeta().custom_metadata_map["version"])
+        if path.exists()
+        else None
+    )
+
+
+def wait_for_latest_release(cluster, release):
+    wait_until(lambda: run_policy_command(cluster, "show")["latest"]["release"] == release, f"release {release}")
+
+
+def test_engineer_holds_approves_and_withdraws_without_the_cluster(cluster):
+    cluster.add_site("north")
+    first_version = cluster.complete_run()["released_version"]
+    cluster.wait_for_policy("north", first_version)
+    run_policy_command(cluster, "hold")
+    second_version = cluster.complete_run()["released_version"]
+    wait_for_latest_release(cluster, 2)
+    assert read_installed_version(cluster) == first_version
+    cluster.wait_for_health("north", "is_held")
+    assert cluster.get_site("north")["health"]["release"] == 1
+
+    cluster.kill_processes()
+    run_policy_command(cluster, "approve", 2)
+    assert read_installed_version(cluster) == second_version
+    run_policy_command(cluster, "withdraw")
+    checked_at_ms = run_policy_command(cluster, "show")["latest"]["checked_at_ms"]
+    cluster.start_agent("north")
+    wait_until(lambda: run_policy_command(cluster, "show")["latest"]["checked_at_ms"] > checked_at_ms, "a derivation")
+    assert read_installed_version(cluster) is None
+    run_policy_command(cluster, "resume")
+    assert read_installed_version(cluster) == second_version
+
+
+def test_alliance_withdrawal_overrides_a_hold_and_survives_a_restart(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    run_policy_command(cluster, "hold")
+    cluster.run_command("releases", "withdraw")
+    wait_for_latest_release(cluster, 2)
+    assert read_installed_version(cluster) is None
+
+    cluster.stop_process("north")
+    assert "the alliance withdrew" in cluster.run_process("policy", "approve", machine="north").stderr
+    run_policy_command(cluster, "resume")
+    cluster.start_agent("north")
+    cluster.wait_for_health("north", "release", lambda release: release == 2)
+    assert cluster.get_site("north")["health"]["adoption"] == "no_policy"
+    assert read_installed_version(cluster) is None
+
+
+def test_policy_is_derived_again_from_a_longer_log_without_a_new_release(cluster):
+    cluster.add_site("north")
+    version = cluster.complete_run()["released_version"]
+    policy = cluster.wait_for_policy("north", version)
+    write_log(cluster.root / "north/data/recorded/today.csv", create_rows("today", first_row=600))
+    cluster.run_command("releases", "hold")
+    assert cluster.complete_run()["released_version"] is None
+    wait_until(lambda: (cluster.root / "north/data/released/policy.onnx").read_bytes() != policy, "another policy")
+    assert read_installed_version(cluster) == version
+    record = json.loads((cluster.root / "north/data/import.json").read_text())
+    assert (record["format_version"], record["report"]["transition_count"]) == (1, 1199)
+
+
+def test_unusable_log_is_reported_before_the_first_run_and_cleared_when_corrected(cluster):
+    cluster.prepare_site("north")
+    write_log(cluster.root / "north/logs/log.csv", create_rows("north"), omitted_column="level")
+    assert cluster.enrol_site("north").returncode == 0
+    cluster.start_agent("north")
+    cluster.wait_for_health("north", "problem")
+    [entry] = cluster.run_command("status")["site_problems"]
+    assert "lacks a column (level)" in entry["problem"]
+    write_log(cluster.root / "north/logs/log.csv", create_rows("north"))
+    cluster.wait_for_health("north", "problem", lambda problem: problem is None)
+    assert cluster.run_command("runs", "list") == []
