@@ -14,6 +14,7 @@ mod policy_store;
 pub mod progress;
 pub mod records;
 mod report;
+mod sharing;
 mod site_logs;
 mod site_policy;
 pub mod state;

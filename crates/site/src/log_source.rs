@@ -11,12 +11,13 @@ use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{GainInterval, SavingsReport};
 use pessimist_safety::SiteModel;
-use pessimist_task::{Log, PlantConfig, RowReader, Task, import_log, list_log_files};
+use pessimist_task::{Log, Task, import_log, list_log_files};
 
 use crate::SiteConfig;
 use crate::background::Problem;
 use crate::policy_store::POLICY_FILE;
-use crate::records::{IMPORT_FILE, ImportRecord, SHARED_COLUMNS_FILE, SharedColumns, read_record, write_record};
+use crate::records::{IMPORT_FILE, ImportRecord, write_record};
+use crate::sharing::{record_first_columns, restrict_plant_config};
 
 /// An upload describes up to 16 clusters of states, and each must average at least 16 rows.
 const MIN_TRANSITION_COUNT: u64 = 256;
@@ -75,7 +76,7 @@ impl LogSource {
     pub(crate) fn import_for_upload(&self, task: &Task) -> Result<(Log, Arc<LogAnalysis>), Problem> {
         let (analysis, log) = self.update_analysis(task)?;
         analysis.check_upload_size()?;
-        self.record_shared_columns(task).map_err(Problem::from_storage_error)?;
+        record_first_columns(&self.config, task).map_err(Problem::from_storage_error)?;
         Ok((log.map_or_else(|| self.import_files(task), Ok)?, analysis))
     }
 
@@ -100,7 +101,7 @@ impl LogSource {
     }
 
     fn import_files(&self, task: &Task) -> Result<Log, Problem> {
-        let plant = self.read_plant_config().map_err(Problem::from_storage_error)?;
+        let plant = restrict_plant_config(&self.config, task)?;
         let result = import_log(task, &self.config.list_log_paths(), &plant);
         let report = result.as_ref().map_or_else(|error| error.report.as_deref(), |(_, report)| Some(report));
         let record = ImportRecord {
@@ -117,30 +118,10 @@ impl LogSource {
         Ok(log)
     }
 
-    fn read_plant_config(&self) -> anyhow::Result<PlantConfig> {
-        let mut plant = self.config.get_plant();
-        if plant.shared_columns.is_none() {
-            let record = read_record(&self.config.data_directory.join(SHARED_COLUMNS_FILE))?;
-            plant.shared_columns = record.map(|SharedColumns { columns }| columns);
-        }
-        Ok(plant)
-    }
-
-    fn record_shared_columns(&self, task: &Task) -> anyhow::Result<()> {
-        let plant = self.read_plant_config()?;
-        if plant.shared_columns.is_some() {
-            return Ok(());
-        }
-        let columns = RowReader::new(task, &plant)?.list_tags().into_iter().map(|tag| tag.column);
-        let columns = columns.chain([task.columns.timestamp.clone()]).chain(task.columns.series.clone()).collect();
-        tracing::info!(?columns, "later tasks may read only these columns; set shared_columns to change that");
-        write_record(&self.config.data_directory.join(SHARED_COLUMNS_FILE), &SharedColumns { columns }, PUBLIC_MODE)
-    }
-
     fn fit_site_model(&self, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
-        let _schedule =
-            self.config.trial.as_ref().map(|trial| Schedule::new(trial, self.site.as_str(), task.step_seconds));
-        SiteModel::from_log(task, log)
+        let Some(trial) = &self.config.trial else { return SiteModel::from_log(task, log) };
+        let schedule = Schedule::new(trial, self.site.as_str(), task.step_seconds);
+        SiteModel::from_trial_log(task, log, &|series, time| schedule.is_reserved_for_baseline(series, time))
     }
 
     fn measure_savings(&self, log: &Log) -> Option<SavingsReport> {

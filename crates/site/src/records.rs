@@ -63,6 +63,8 @@ pub struct UploadRecord {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SharedColumns {
     pub columns: Vec<String>,
+    /// The names and tags of those that only the reward used.
+    pub cost_columns: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

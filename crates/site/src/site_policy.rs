@@ -66,6 +66,7 @@ impl ReleaseContents {
         let analysis = source.analyze_log(task)?;
         let policy = analysis.site_model.derive_site_policy(&model.get_site_policy(&analysis.profile), prior);
         let mut policy = policy.map_err(Problem::from_training_error)?;
+        policy.metadata.insert("site_id".into(), source.site.to_string());
         policy.metadata.insert("version".into(), self.release.version.to_string());
         policy.metadata.insert("version_hash".into(), self.release.hash.to_string());
         let verdict = &policy.verdict;
