@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{RoundTiming, Run, RunStatus, SiteId, SiteStatus};
+use pessimist_ledger::{ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
@@ -126,6 +126,10 @@ async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, pr
             }
         }
         if run.status != RunStatus::Running {
+            // The user who changed the task is the operator, and each site still checks the policy against its log.
+            if let (Some(ReleaseOutcome::NotCompared), Some(best)) = (run.release_outcome, run.best) {
+                client.release_version(best.version).await?;
+            }
             return Ok(());
         }
         tokio::time::sleep(STATUS_INTERVAL).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use pessimist_ledger::{Manifest, RejectionReason, Round, RunStatus, SiteId};
+use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_report::{Night, format_score, format_variant, render_report};
@@ -102,7 +102,9 @@ impl Outputs {
     pub fn format_result(&self, output_directory: &Path) -> String {
         let format_path = |name: &str| output_directory.join(name).display().to_string();
         let mut lines = Vec::from_iter(self.evaluation.as_ref().map(NightEvaluation::format_costs));
-        lines.extend(self.night.status.run.as_ref().map(|run| format!("Outcome: {}", run.describe_outcome())));
+        if let Some(run) = self.night.status.run.as_ref().filter(|run| !self.is_release_from_run(run)) {
+            lines.push(format!("The earlier release stays: {}", run.describe_outcome()));
+        }
         if let Some(version) = &self.night.released_version {
             let Manifest { version, run, score, .. } = version.manifest;
             let (path, score) = (format_path(POLICY_FILE), format_score(score));
@@ -134,11 +136,18 @@ impl Outputs {
         })
     }
 
+    fn is_release_from_run(&self, run: &Run) -> bool {
+        self.night.released_version.as_ref().is_some_and(|version| version.manifest.run == run.run)
+    }
+
     /// Fails unless the run completed with a usable version, and a policy for its task is released.
     pub fn check_outcome(&self) -> Result<()> {
         let run = self.night.status.run.as_ref().context("the run did not start")?;
         if run.status != RunStatus::Completed {
             bail!("the run ended as {}", format_reason(run.status, run.detail.as_ref()));
+        }
+        if self.is_release_from_run(run) {
+            return Ok(());
         }
         let failure = run.describe_failure().or_else(|| self.released_policy.is_none().then(|| run.describe_outcome()));
         match (failure, self.night.rounds.iter().rfind(|round| round.reason.is_some())) {
