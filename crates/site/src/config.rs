@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_advice::TrialConfig;
-use pessimist_task::{Limits, LogFormat, PlantConfig, read_text_file};
+use pessimist_advice::{Schedule, TrialConfig};
+use pessimist_safety::SiteModel;
+use pessimist_task::{Limits, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// Settings of one site. Its ID is the name in its certificate.
@@ -44,6 +45,13 @@ impl SiteConfig {
     pub fn get_plant(&self) -> PlantConfig {
         let Self { format, constants, limits, shared_columns, .. } = self.clone();
         PlantConfig { format, constants, limits, shared_columns }
+    }
+
+    /// In a trial, only the blocks that are reserved for the plant's own controller define today's operation.
+    pub fn fit_site_model(&self, site_id: &str, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
+        let Some(trial) = &self.trial else { return SiteModel::from_log(task, log) };
+        let schedule = Schedule::new(trial, site_id, task.step_seconds);
+        SiteModel::from_trial_log(task, log, &|series, time| schedule.is_reserved_for_baseline(series, time))
     }
 
     /// Holds the policy that the plant runs.

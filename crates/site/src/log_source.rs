@@ -4,17 +4,18 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::anyhow;
-use pessimist_advice::Schedule;
+use pessimist_advice::{Interval, measure_savings};
 use pessimist_learn::SiteProfile;
 use pessimist_ledger::SiteId;
 use pessimist_protocol::files::PRIVATE_MODE;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::SavingsReport;
+use pessimist_protocol::wire::{GainInterval, SavingsReport};
 use pessimist_safety::SiteModel;
 use pessimist_task::{Log, Task, import_log, list_log_files};
 
 use crate::SiteConfig;
 use crate::background::Problem;
+use crate::policy_store::POLICY_FILE;
 use crate::records::{IMPORT_FILE, ImportRecord, write_record};
 use crate::sharing::{record_first_columns, restrict_plant_config};
 
@@ -93,8 +94,11 @@ impl LogSource {
             fingerprint,
             transition_count: log.count_transitions() as u64,
             profile: SiteProfile::from_log(&log),
-            site_model: self.fit_site_model(task, &log).map_err(Problem::from_training_error)?,
-            measured_savings: None,
+            site_model: self
+                .config
+                .fit_site_model(self.site.as_str(), task, &log)
+                .map_err(Problem::from_training_error)?,
+            measured_savings: self.measure_savings(&log),
         };
         Ok((last_analysis.insert(Arc::new(analysis)).clone(), Some(log)))
     }
@@ -117,9 +121,18 @@ impl LogSource {
         Ok(log)
     }
 
-    fn fit_site_model(&self, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
-        let Some(trial) = &self.config.trial else { return SiteModel::from_log(task, log) };
-        let schedule = Schedule::new(trial, self.site.as_str(), task.step_seconds);
-        SiteModel::from_trial_log(task, log, &|series, time| schedule.is_reserved_for_baseline(series, time))
+    fn measure_savings(&self, log: &Log) -> Option<SavingsReport> {
+        let savings = measure_savings(log, &self.config.get_released_directory().join(POLICY_FILE))
+            .inspect_err(|error| tracing::warn!("cannot measure the trial's savings: {error:#}"))
+            .ok()??;
+        let convert_interval =
+            |interval: Interval| GainInterval::from_finite(interval.mean, interval.lower, interval.upper);
+        Some(SavingsReport {
+            percent: convert_interval(savings.percent)?,
+            standard_error_percent: savings.standard_error_percent,
+            baseline_block_count: savings.baseline_block_count as u64,
+            trial_days: savings.trial_days,
+            total: convert_interval(savings.total),
+        })
     }
 }

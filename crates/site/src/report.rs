@@ -11,6 +11,7 @@ use crate::progress::ProgressTracker;
 #[derive(Default)]
 pub(crate) struct Report {
     pub(crate) share_costs: bool,
+    pub(crate) is_run_active: bool,
     pub(crate) highest_seen: Option<VersionMark>,
     pub(crate) progress: ProgressTracker,
     pub(crate) timing: RoundTiming,
@@ -34,7 +35,10 @@ impl Report {
         let policy = self.policy.as_ref();
         let installed = policy.and_then(|policy| policy.installed.as_ref());
         let latest = policy.and_then(|policy| policy.latest.as_ref());
-        let problems = [&self.step_problem, &self.log_problem, &self.training_problem, &self.installation_problem];
+        let problems = [&self.step_problem, &self.log_problem, &self.training_problem];
+        // During a run, a problem means that the site cannot train.
+        let policy_problems = [&self.installation_problem].into_iter().chain(latest.map(|record| &record.problem));
+        let policy_problems = policy_problems.filter(|_| !self.is_run_active);
         let adoption = match installed.filter(|_| policy.is_some_and(|policy| policy.has_policy)) {
             Some(record) if record.adopted => Adoption::Adopted,
             Some(_) => Adoption::Vetoed,
@@ -44,7 +48,7 @@ impl Report {
             agent_version: env!("CARGO_PKG_VERSION").into(),
             learner_version: Some(LEARNER_VERSION),
             transition_count: self.transition_count,
-            problem: problems.into_iter().chain(latest.map(|record| &record.problem)).find_map(Clone::clone),
+            problem: problems.into_iter().chain(policy_problems).find_map(Clone::clone),
             release: installed.map(|record| record.release.release),
             adoption: latest.map(|_| adoption),
             is_held: policy.is_some_and(|policy| policy.is_held),

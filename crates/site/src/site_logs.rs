@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_ledger::SiteId;
-use pessimist_task::LogFormat;
 
 use crate::SiteConfig;
 
@@ -15,8 +14,6 @@ const LOG_SUFFIXES: [&str; 5] = [".parquet", ".csv", ".csv.gz", ".zip", ".xlsx"]
 #[derive(Debug)]
 pub struct SiteLog {
     pub path: PathBuf,
-    /// The `[format]` table of the config beside the log, or the default if there is no such file.
-    pub format: LogFormat,
     /// The file `<site_id>.toml` beside the log, or the default if there is none.
     pub config: SiteConfig,
 }
@@ -48,7 +45,7 @@ pub fn list_site_logs(task_directory: &Path) -> Result<BTreeMap<SiteId, SiteLog>
         let site: SiteId = stem.parse().with_context(|| format!("the name of {} is not a site ID", path.display()))?;
         let config_path = get_config_path(&site);
         let config = if config_path.exists() { SiteConfig::load_partial(&config_path)? } else { SiteConfig::default() };
-        let log = SiteLog { format: config.format.clone(), config, path: path.clone() };
+        let log = SiteLog { config, path: path.clone() };
         if let Some(other_log) = site_logs.insert(site.clone(), log) {
             bail!("site {site} has two logs, {} and {}; remove one", other_log.path.display(), path.display());
         }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{Hash, Round, UploadStatus, Version};
+use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus, Version};
 use pessimist_protocol::pki::{Credentials, Role};
 use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
@@ -53,6 +53,8 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     }
     let store = PolicyStore::new(&config);
     let report = RefCell::new(Report {
+        // Assumed until the first view.
+        is_run_active: true,
         share_costs: config.share_costs,
         highest_seen: state.get_highest_seen(),
         policy: store.read_status().ok(),
@@ -129,10 +131,14 @@ impl Agent<'_> {
             let result = self.run_step(&view).await;
             {
                 let mut report = self.report.borrow_mut();
+                report.is_run_active = view.active_run.is_some();
                 report.highest_seen = self.state.get_highest_seen();
                 // No step's error quotes the log: import and training return a `Problem` instead.
                 let error = result.as_ref().err().filter(|error| !error.is::<ClientError>());
-                report.step_problem = error.map(|error| format!("{error:#}")).or_else(|| find_version_mismatch(&view));
+                report.step_problem = error
+                    .map(|error| format!("{error:#}"))
+                    .or_else(|| find_version_mismatch(&view))
+                    .or_else(|| find_invalid_upload(&view));
             }
             retry_delay =
                 compute_retry_delay(result.as_ref().err().and_then(|error| error.downcast_ref()), retry_delay);
@@ -240,6 +246,14 @@ fn find_version_mismatch(view: &SiteView) -> Option<String> {
     let expected = view.learner_version.filter(|version| *version != LEARNER_VERSION)?;
     let remedy = if expected > LEARNER_VERSION { "must upgrade" } else { "waits for the cluster's upgrade" };
     Some(format!("{remedy}: the agent has learner version {LEARNER_VERSION}, the cluster {expected}"))
+}
+
+/// A site whose upload for the current round was invalid cannot count toward that round's quorum.
+fn find_invalid_upload(view: &SiteView) -> Option<String> {
+    let (upload, round) = (view.last_upload.as_ref()?, view.round.as_ref()?.round);
+    let is_invalid = matches!(upload.reason, Some(RejectionReason::Malformed | RejectionReason::NonFinite));
+    let detail = upload.detail.as_deref().unwrap_or_default();
+    (is_invalid && upload.receipt.round == round).then(|| format!("its upload of round {round} was rejected: {detail}"))
 }
 
 fn get_first_round(round: &Round) -> u64 {
