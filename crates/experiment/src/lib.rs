@@ -13,6 +13,8 @@ mod result;
 mod single_site;
 mod site;
 mod tampering;
+mod trial;
 
 pub use deployment::evaluate_site_policies;
 pub use options::Experiment;
+pub use trial::{DirectoryTrial, TrialOptions, TrialReport};
