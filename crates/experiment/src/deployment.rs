@@ -9,6 +9,7 @@ use pessimist_safety::{GainEstimate, SitePolicy};
 use serde::Serialize;
 
 use crate::site::SiteOutcome;
+use crate::trial::TrialReport;
 
 #[derive(Serialize)]
 pub(crate) struct Deployment {
@@ -16,7 +17,17 @@ pub(crate) struct Deployment {
     /// Present on a generated fleet.
     #[serde(flatten)]
     changes: Option<CostChanges>,
+    #[serde(flatten)]
+    trial: Option<TrialResult>,
     pub sites: Vec<SiteResult>,
+}
+
+#[derive(Serialize)]
+struct TrialResult {
+    /// These two are for the site policy files alone, without the offsets that the advisor adds during a trial.
+    site_policy_cost_change_percent: f64,
+    site_policy_worst_plant_cost_change_percent: f64,
+    trial: TrialReport,
 }
 
 /// The fields of [`Evaluation`] that compare with the plants' own operators.
@@ -28,7 +39,7 @@ struct CostChanges {
     ceiling_cost_change_percent: f64,
     worst_plant_violation_change_points: f64,
     #[serde(flatten)]
-    rates: Rates,
+    rates: Option<Rates>,
 }
 
 #[derive(Serialize)]
@@ -51,8 +62,25 @@ impl SiteResult {
     }
 }
 
+impl CostChanges {
+    fn replace_with_trial(&mut self, trial: TrialReport) -> TrialResult {
+        let site_policy_cost_change_percent = self.cost_change_percent;
+        let site_policy_worst_plant_cost_change_percent = self.worst_plant_cost_change_percent;
+        *self = Self {
+            cost_change_percent: trial.cost_change_percent,
+            worst_plant_cost_change_percent: trial.worst_plant_cost_change_percent,
+            best_operator_cost_change_percent: trial.best_operator_cost_change_percent,
+            ceiling_cost_change_percent: trial.ceiling_cost_change_percent,
+            worst_plant_violation_change_points: trial.worst_plant_violation_change_points,
+            rates: None,
+        };
+        TrialResult { site_policy_cost_change_percent, site_policy_worst_plant_cost_change_percent, trial }
+    }
+}
+
 impl Deployment {
-    pub fn new(evaluator: Option<&Evaluator>, outcomes: &[SiteOutcome]) -> Result<Self> {
+    /// After a trial the plants run its advisor, so the cost changes are those of `trial`.
+    pub fn new(evaluator: Option<&Evaluator>, outcomes: &[SiteOutcome], trial: Option<TrialReport>) -> Result<Self> {
         let find_policy = |id: &str| outcomes.iter().find(|outcome| outcome.id == id)?.policy.as_ref();
         let evaluate_policies = |evaluator: &Evaluator| {
             let policies: Vec<_> = evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect();
@@ -79,15 +107,16 @@ impl Deployment {
         };
         let sites: Vec<_> = outcomes.iter().map(summarize_site).collect();
         let adopted_sites = sites.iter().filter(|site| site.adopted).count();
-        let changes = evaluation.map(|evaluation| CostChanges {
+        let mut changes = evaluation.map(|evaluation| CostChanges {
             cost_change_percent: evaluation.cost_change_percent,
             worst_plant_cost_change_percent: evaluation.worst_plant_cost_change_percent,
             best_operator_cost_change_percent: evaluation.best_operator_cost_change_percent,
             ceiling_cost_change_percent: evaluation.ceiling_cost_change_percent,
             worst_plant_violation_change_points: evaluation.worst_plant_violation_change_points,
-            rates: evaluation.rates,
+            rates: Some(evaluation.rates),
         });
-        Ok(Self { adopted_sites, changes, sites })
+        let trial = changes.as_mut().zip(trial).map(|(changes, trial)| changes.replace_with_trial(trial));
+        Ok(Self { adopted_sites, changes, trial, sites })
     }
 }
 
@@ -102,7 +131,8 @@ impl fmt::Display for Deployment {
             changes.worst_plant_cost_change_percent,
             changes.best_operator_cost_change_percent,
             changes.ceiling_cost_change_percent
-        )
+        )?;
+        self.trial.as_ref().map_or(Ok(()), |result| write!(formatter, ", {}", result.trial))
     }
 }
 

@@ -4,17 +4,18 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pessimist_learn::{Method, Settings};
 use pessimist_plant::{FleetSettings, Form};
 use rayon::prelude::*;
 
-use crate::benchmark::Benchmark;
+use crate::benchmark::{Benchmark, Source};
 use crate::cluster::{Cluster, NightOptions, NightOutcome};
 use crate::deployment::Deployment;
 use crate::files::OutputFiles;
 use crate::result::NightResult;
 use crate::single_site::find_best_single_site;
+use crate::trial::{TrialOptions, TrialReport, run_trial};
 
 #[derive(clap::Args)]
 pub struct Experiment {
@@ -31,6 +32,8 @@ pub struct Experiment {
     settings: String,
     #[command(flatten)]
     night: NightOptions,
+    #[command(flatten)]
+    trial: TrialOptions,
     /// Compare with the best single-site learner, and cache each site's result in this directory
     #[arg(long, value_name = "DIRECTORY")]
     single_site: Option<PathBuf>,
@@ -78,10 +81,10 @@ impl Experiment {
         let mut score_before_adaptation = None;
         for night in 1..=self.night_count {
             let start = Instant::now();
-            let outcome = self.train_sites(&benchmark, &mut cluster, &site_indices)?;
+            let (outcome, trial) = self.train_sites(&benchmark, &mut cluster, &site_indices)?;
             let wall_seconds = start.elapsed().as_secs_f64();
             self.files.write_outcome(&cluster, &outcome)?;
-            let mut result = NightResult::new(&benchmark, &outcome, best_single_site.as_ref(), wall_seconds)?;
+            let mut result = NightResult::new(&benchmark, &outcome, trial, best_single_site.as_ref(), wall_seconds)?;
             result.score_before_adaptation = score_before_adaptation.take();
             result.alone = self.alone.then(|| self.train_each_site_alone(&benchmark, &settings)).transpose()?;
             writeln!(output, "{}", if self.json { serde_json::to_string(&result)? } else { result.to_string() })?;
@@ -96,30 +99,44 @@ impl Experiment {
         Ok(())
     }
 
+    /// Runs one night, or a trial with its nights.
     fn train_sites(
         &self,
         benchmark: &Benchmark,
         cluster: &mut Cluster,
         site_indices: &[usize],
-    ) -> Result<NightOutcome> {
+    ) -> Result<(NightOutcome, Option<TrialReport>)> {
+        let round_count = self.night.round_count;
+        if self.trial.day_count > 0 {
+            let (Source::Field(fleet), Some(evaluator)) = (&benchmark.source, benchmark.held_out.get_evaluator())
+            else {
+                bail!("--trial-days needs --form field");
+            };
+            ensure!(!self.night.pooled, "--trial-days excludes --pooled");
+            let (outcome, report) = run_trial(&self.trial, fleet, evaluator, site_indices, cluster, round_count)?;
+            return Ok((outcome, Some(report)));
+        }
         let sites = if self.night.pooled {
             vec![benchmark.create_pooled_site(cluster)?]
         } else {
             benchmark.create_sites(site_indices, cluster)?
         };
-        benchmark.run_night(cluster, sites, self.night.round_count)
+        Ok((benchmark.run_night(cluster, sites, round_count)?, None))
     }
 
     /// Runs each site as a cluster of its own, so that it has the same learner, gate and veto as in the fleet.
     fn train_each_site_alone(&self, benchmark: &Benchmark, settings: &Settings) -> Result<Deployment> {
         let train_site = |(index, id): (usize, &String)| {
-            let outcome =
-                self.train_sites(benchmark, &mut Cluster::new(&benchmark.task, settings, &self.night)?, &[index]);
-            Ok(outcome.with_context(|| format!("site {id} alone"))?.sites.remove(0))
+            let cluster = &mut Cluster::new(&benchmark.task, settings, &self.night)?;
+            let (mut outcome, trial) =
+                self.train_sites(benchmark, cluster, &[index]).with_context(|| format!("site {id} alone"))?;
+            Ok((outcome.sites.remove(0), trial))
         };
-        let outcomes: Vec<_> =
+        let (outcomes, trials): (Vec<_>, Vec<_>) =
             benchmark.site_ids.par_iter().enumerate().with_max_len(1).map(train_site).collect::<Result<_>>()?;
-        Deployment::new(benchmark.held_out.get_evaluator(), &outcomes)
+        let plants: Vec<_> = trials.into_iter().flatten().flat_map(|trial| trial.plants).collect();
+        let trial = (!plants.is_empty()).then(|| TrialReport::from_plants(plants));
+        Deployment::new(benchmark.held_out.get_evaluator(), &outcomes, trial)
     }
 
     fn parse_settings(&self) -> Result<Settings> {

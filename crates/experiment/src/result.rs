@@ -10,6 +10,7 @@ use crate::benchmark::Benchmark;
 use crate::cluster::{NightOutcome, ScoredPolicy};
 use crate::deployment::{Deployment, SiteResult};
 use crate::held_out::{HeldOutScores, UnmetDemand};
+use crate::trial::TrialReport;
 
 /// Scores are those of the shared policy on held-out conditions, or on the reference check if there are none.
 #[derive(Serialize)]
@@ -49,6 +50,7 @@ impl NightResult {
     pub fn new(
         benchmark: &Benchmark,
         outcome: &NightOutcome,
+        trial: Option<TrialReport>,
         best_single_site: Option<&HeldOutScores>,
         wall_seconds: f64,
     ) -> Result<Self> {
@@ -73,7 +75,7 @@ impl NightResult {
         });
         let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
-        let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites)?;
+        let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites, trial)?;
         let count_sites =
             |predicate: fn(&SiteResult) -> bool| deployment.sites.iter().filter(|site| predicate(site)).count();
         Ok(Self {
