@@ -119,10 +119,13 @@ impl PlantReport {
 impl TrialReport {
     pub(super) fn new(plants: &[TrialPlant], best_site_index: usize) -> Result<Self> {
         let reports = plants.par_iter().with_max_len(1).map(|plant| PlantReport::new(plant, best_site_index));
-        let plants: Vec<_> = reports.collect::<Result<_>>()?;
+        Ok(Self::from_plants(reports.collect::<Result<_>>()?))
+    }
+
+    pub(crate) fn from_plants(plants: Vec<PlantReport>) -> Self {
         let compute_mean = |get: fn(&PlantReport) -> f64| plants.iter().map(get).sum::<f64>() / plants.len() as f64;
         let find_max = |get: fn(&PlantReport) -> f64| plants.iter().map(get).fold(f64::MIN, f64::max);
-        Ok(Self {
+        Self {
             cost_change_percent: compute_mean(|plant| plant.cost_change_percent),
             worst_plant_cost_change_percent: find_max(|plant| plant.cost_change_percent),
             best_operator_cost_change_percent: compute_mean(|plant| plant.best_operator_cost_change_percent),
@@ -130,7 +133,7 @@ impl TrialReport {
             worst_fortnight_cost_change_percent: find_max(|plant| plant.worst_fortnight_cost_change_percent),
             worst_plant_violation_change_points: find_max(|plant| plant.violation_change_points),
             plants,
-        })
+        }
     }
 }
 
