@@ -7,7 +7,7 @@ use pessimist_check::ReferenceCheck;
 use pessimist_nn::Policy;
 use pessimist_plant::field::FieldFleet;
 use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form, Quality, ReferenceSimulator, Scenario};
-use pessimist_site::{SiteConfig, SiteLog, list_site_logs};
+use pessimist_site::{SiteLog, list_site_logs};
 use pessimist_task::{Log, Task, import_log, import_reference_log};
 use rayon::prelude::*;
 
@@ -88,9 +88,7 @@ impl Benchmark {
             }
             Source::Field(fleet) => fleet.import_rows(site_index, &fleet.generate_rows(site_index)),
             Source::Directory { site_logs, .. } => {
-                let SiteLog { path, .. } = &site_logs[site_index];
-                let config_path = Some(path.with_extension("toml")).filter(|path| path.exists());
-                let config = config_path.map(|path| SiteConfig::load_partial(&path)).transpose()?.unwrap_or_default();
+                let SiteLog { path, config, .. } = &site_logs[site_index];
                 Ok(import_log(&self.task, &[path], &config.get_plant())?.0)
             }
         }
@@ -106,7 +104,13 @@ impl Benchmark {
         let create_site = |&index: &usize| {
             let id = &self.site_ids[index];
             let log = self.load_site_log(index).with_context(|| format!("site {id}"))?;
-            let mut site = SimulatedSite::new(&self.task, &log, cluster.settings, id)?;
+            let mut site = if let Source::Directory { site_logs, .. } = &self.source {
+                let model = site_logs[index].config.fit_site_model(id, &self.task, &log);
+                let model = model.with_context(|| format!("site {id}"))?;
+                SimulatedSite::with_model(&self.task, &log, cluster.settings, id, model)?
+            } else {
+                SimulatedSite::new(&self.task, &log, cluster.settings, id)?
+            };
             if let (Some(scenario), Some(truth)) = (scenario, self.held_out.find_site_truth(id)) {
                 site.fault = truth.fault;
                 site.is_always_reporting = scenario != Scenario::LowParticipation || truth.quality == Quality::Poor;

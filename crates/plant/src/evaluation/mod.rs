@@ -53,7 +53,6 @@ pub struct Evaluator {
     sites: Vec<SiteTruth>,
     episodes: Box<dyn HeldOutEpisodes>,
     best_site_index: usize,
-    best_site: Option<crate::Site>,
     best_outcomes: Vec<Outcome>,
     own_outcomes: Vec<Outcome>,
     ceiling_outcomes: Vec<Outcome>,
@@ -67,8 +66,7 @@ impl Evaluator {
             quality: site.operator.quality,
             fault: site.fault,
         });
-        let evaluator = Self::from_episodes(fleet.settings.form, sites.collect(), Box::new(FleetEpisodes::new(fleet)));
-        Self { best_site: Some(fleet.sites[evaluator.best_site_index].clone()), ..evaluator }
+        Self::from_episodes(fleet.settings.form, sites.collect(), Box::new(FleetEpisodes::new(fleet)))
     }
 
     pub fn from_field_fleet(fleet: &FieldFleet) -> Self {
@@ -116,7 +114,6 @@ impl Evaluator {
             sites,
             episodes,
             best_site_index,
-            best_site: None,
             best_outcomes,
             own_outcomes,
             ceiling_outcomes,
@@ -135,10 +132,6 @@ impl Evaluator {
     /// Returns the index of the site whose operator scores highest when it runs every plant.
     pub fn get_best_site_index(&self) -> usize {
         self.best_site_index
-    }
-
-    pub fn get_best_site(&self) -> &crate::Site {
-        self.best_site.as_ref().expect("the evaluator is from Evaluator::new")
     }
 
     /// Returns the score of that site's operator on each held-out episode.
