@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site::{SiteConfig, SiteRevoked, run_agent};
+pub use policy::format_percent_interval;
 use serde_json::json;
 
 use crate::operator::run_to_completion;

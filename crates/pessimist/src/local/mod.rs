@@ -1,5 +1,6 @@
 //! Commands that run a whole cluster on one machine.
 
+mod demo;
 mod evaluation;
 mod layout;
 mod night;
@@ -13,19 +14,16 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use pessimist_learn::{Method, Settings};
-use pessimist_plant::{Fleet, FleetSettings};
 use serde_json::json;
 
 use crate::DEFAULT_ROUND_COUNT;
 use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
-const DEMO_SITE_COUNT: usize = 12;
-const DEMO_SCALE: f64 = 0.5;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Generate a small fleet, run one night on it, and compare the policy with the best plant's
+    /// Take a few simulated plants from their logs through nights and trials to measured savings
     Demo {
         /// Receives the fleet and the results; the same directory again runs the next night
         #[arg(long = "output", value_name = "OUT", default_value = "demo")]
@@ -76,27 +74,11 @@ impl LocalArguments {
 
 pub fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Demo { output_directory } => run_demo(output_directory),
-        Command::Local(arguments) => {
-            print_text(&night::run_night(&arguments, true)?.format_result(&arguments.output_directory))
-        }
+        Command::Demo { output_directory } => demo::run_demo(output_directory),
+        Command::Local(arguments) => run_local(&arguments),
     }
 }
 
-fn run_demo(output_directory: PathBuf) -> Result<()> {
-    let task_directory = output_directory.join("fleet");
-    if !Fleet::is_generated(&task_directory) {
-        eprintln!("Generating {DEMO_SITE_COUNT} heating plants in {}", task_directory.display());
-        let settings = FleetSettings { site_count: DEMO_SITE_COUNT, scale: DEMO_SCALE, ..FleetSettings::default() };
-        Fleet::new(settings)?.write_directory(&task_directory)?;
-    }
-    run_command(Command::Local(LocalArguments {
-        task_directory,
-        output_directory,
-        round_count: DEFAULT_ROUND_COUNT,
-        replica_count: DEFAULT_REPLICA_COUNT,
-        method: None,
-        seed: None,
-        settings: None,
-    }))
+fn run_local(arguments: &LocalArguments) -> Result<()> {
+    print_text(&night::run_night(arguments, true)?.format_result(&arguments.output_directory))
 }

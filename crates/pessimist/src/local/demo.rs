@@ -1,0 +1,86 @@
+//! `pessimist demo`: unlike plants, from their logs to measured savings.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use pessimist_advice::PercentEstimate;
+use pessimist_experiment::{DirectoryTrial, TrialOptions};
+use pessimist_plant::field::{FieldFleet, FieldSite};
+use pessimist_plant::{Evaluator, FleetSettings, Form};
+
+use super::night::run_night;
+use super::site_results::SiteResult;
+use super::{DEFAULT_REPLICA_COUNT, LocalArguments, run_local};
+use crate::agent::format_percent_interval;
+use crate::output::{format_table, format_variant, print_text};
+
+const SITE_COUNT: usize = 8;
+const LOG_SCALE: f64 = 0.25;
+const FIRST_ROUND_COUNT: u32 = 20;
+const LATER_ROUND_COUNT: u32 = 6;
+const TRIAL_PERIOD_COUNT: usize = 3;
+const PERIOD_DAY_COUNT: usize = 20;
+
+pub fn run_demo(output_directory: PathBuf) -> Result<()> {
+    let mut arguments = LocalArguments {
+        task_directory: output_directory.join("fleet"),
+        output_directory,
+        round_count: FIRST_ROUND_COUNT,
+        replica_count: DEFAULT_REPLICA_COUNT,
+        method: None,
+        seed: None,
+        settings: None,
+    };
+    if Evaluator::has_ground_truth(&arguments.task_directory) {
+        return run_local(&arguments);
+    }
+    eprintln!("Simulating the logs of {SITE_COUNT} unlike heating plants in {}", arguments.task_directory.display());
+    let settings =
+        FleetSettings { form: Form::Field, site_count: SITE_COUNT, scale: LOG_SCALE, ..FleetSettings::default() };
+    let fleet = FieldFleet::new(settings)?;
+    fleet.write_directory(&arguments.task_directory)?;
+    let mut trial = DirectoryTrial::new(&fleet, &arguments.task_directory, &TrialOptions::default())?;
+
+    eprintln!("\nNight 1: the plants learn one policy from their logs, with no simulator");
+    let mut outputs = run_night(&arguments, false)?;
+    let adopted_count = outputs.sites.iter().filter(|site| site.adopted).count();
+    eprintln!(
+        "{adopted_count} of {SITE_COUNT} plants find evidence of a gain in their logs, and adopt their site policies"
+    );
+
+    arguments.round_count = LATER_ROUND_COUNT;
+    for period in 1..=TRIAL_PERIOD_COUNT {
+        let day = period * PERIOD_DAY_COUNT;
+        eprintln!("\nTrial to day {day}: random blocks of hours go to the policy or to the plant's own controller");
+        trial.run_days(&arguments.output_directory, PERIOD_DAY_COUNT)?;
+        eprintln!("Night {}: the plants learn from the longer logs", period + 1);
+        outputs = run_night(&arguments, false)?;
+        eprintln!("{}", format_pooled_saving(&outputs.sites)?);
+    }
+    let header = ["plant", "size", "operator", "site policy", "measured saving (90%)"];
+    let table = format_table(header, fleet.sites.iter().zip(&outputs.sites).map(format_plant));
+    let (saving, result) = (format_pooled_saving(&outputs.sites)?, outputs.format_result(&arguments.output_directory));
+    print_text(&format!("\n{table}{saving}\n\n{result}"))
+}
+
+fn format_plant((site, result): (&FieldSite, &SiteResult)) -> [String; 5] {
+    [
+        site.id.clone(),
+        format!("{:.0} MW", site.design.power_megawatts),
+        format_variant(site.operator.quality),
+        if result.adopted { "adopted" } else { "vetoed" }.into(),
+        format_percent_interval(result.measured_savings.as_ref().map(|savings| savings.percent)),
+    ]
+}
+
+fn format_pooled_saving(sites: &[SiteResult]) -> Result<String> {
+    let reports: Vec<_> = sites.iter().filter_map(|site| site.measured_savings.as_ref()).collect();
+    let estimates: Vec<PercentEstimate> = serde_json::from_value(serde_json::json!(reports))?;
+    Ok(PercentEstimate::pool_plants(&estimates).map_or("No saving can be measured yet".into(), |pooled| {
+        format!(
+            "Saving measured in the policy's blocks, mean of {} plants, in percent: {}",
+            estimates.len(),
+            pooled.percent
+        )
+    }))
+}
