@@ -162,31 +162,50 @@ def write_tank_task(directory, check_script="echo 1"):
     return directory
 
 
-def run_tank_night(binary, task, round_count):
+def run_tank_night(binary, task, round_count, *options):
     return run_night(
-        binary, task, task.with_name("out"), "--rounds", str(round_count), "--settings", json.dumps(SETTINGS)
+        binary, task, task.with_name("out"), "--rounds", str(round_count), "--settings", json.dumps(SETTINGS), *options
     )
 
 
 def test_night_with_only_an_untrained_version_fails_and_writes_no_policy(binary, tmp_path):
     night = run_tank_night(binary, write_tank_task(tmp_path / "task"), 1)
     assert night.process.returncode == 1
-    assert "untrained" in night.read_json("summary.json")["error"]
+    assert "no trained policy" in night.read_json("summary.json")["error"]
     assert list((tmp_path / "out").rglob("policy.onnx")) == []
 
 
-def test_refused_night_after_a_task_change_does_not_name_the_old_policy(binary, tmp_path):
+def test_worse_night_after_a_task_change_does_not_name_the_old_policy(binary, tmp_path):
     task = write_tank_task(tmp_path / "task")
     assert run_tank_night(binary, task, 3).process.returncode == 0
     site_policy = (tmp_path / "out/sites/north/policy.onnx").read_bytes()
     (task / "task.toml").write_text((task / "task.toml").read_text() + NEW_SENSOR)
-    (task / "check.sh").write_text("if [ -e scored ]; then echo -1000; else touch scored; echo 1; fi")
+    (task / "check.sh").write_text("echo -1000")
     night = run_tank_night(binary, task, 3)
     summary = night.read_json("summary.json")
     assert night.process.returncode == 1 and summary["error"] in night.read_log()
     assert "policy.onnx" not in night.read_log() and summary["released_version"] is None
     assert not any(site["adopted"] or site["estimated_gain"] for site in summary["sites"])
     assert (tmp_path / "out/sites/north/policy.onnx").read_bytes() == site_policy
+
+    assert run_tank_night(binary, task, 1, "--release-uncompared").process.returncode == 0
+    assert onnxruntime.InferenceSession(tmp_path / "out/sites/north/policy.onnx").get_inputs()[0].shape[1] == 2
+
+
+def test_first_night_on_unlike_plants_saves_cost_and_harms_none(binary, tmp_path):
+    fleet, output_directory = tmp_path / "fleet", tmp_path / "out"
+    options = ["--form", "field", "--sites", "8", "--scale", "0.5", "--seed", "300"]
+    subprocess.run([binary, "generate", fleet, *options], check=True)
+    night = run_night(binary, fleet, output_directory, "--rounds", "12")
+    assert night.process.returncode == 0, night.read_log()
+    evaluation = json.loads(subprocess.check_output([binary, "evaluate", fleet, output_directory, "--json"]))
+    assert evaluation["cost_change_percent"] < -0.5
+    assert evaluation["worst_plant_cost_change_percent"] <= 1
+    assert evaluation["worst_plant_violation_change_points"] <= 0.1
+    for site, plant in zip(night.read_json("summary.json")["sites"], evaluation["plants"], strict=True):
+        assert (site["id"], site["adopted"]) == (plant["site"], plant["control_percent"] > 0)
+        assert plant["limit_excess_percent"] == 0
+        assert not site["adopted"] or 0 < site["estimated_gain"]["lower"] < site["estimated_gain"]["upper"]
 
 
 def test_pendulum_night_with_a_python_check_exports_a_policy_that_onnxruntime_reproduces(binary, tmp_path):

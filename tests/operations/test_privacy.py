@@ -1,6 +1,7 @@
 """What a site sends holds no row, no column that it does not share and, by default, no cost."""
 
 import json
+import re
 import struct
 
 import numpy as np
@@ -106,19 +107,19 @@ def test_later_task_reads_only_shared_columns_and_no_cost_as_an_observation(clus
         cluster.run_command("runs", "cancel")
         assert len(cluster.run_command("uploads", "--site", "north")) == 3
 
-    cluster.add_site("north")
+    config_path = cluster.root / "north/site.toml"
+    cluster.prepare_site("north")
+    config_path.write_text(re.sub("shared_columns = .*", "", SITE_CONFIG))
+    assert cluster.enrol_site("north").returncode == 0
+    cluster.start_agent("north")
     cluster.complete_run()
     run_task(TASK + NEW_SENSOR, "(outflow)")
 
     cluster.stop_process("north")
-    shared_columns = 'shared_columns = ["level", "inflow", "outflow", "reward"]\n'
-    (cluster.root / "north/site.toml").write_text(SITE_CONFIG + shared_columns)
+    config_path.write_text(SITE_CONFIG)
     cluster.start_agent("north")
-    run_task(
-        TASK.replace('reward = "reward"', 'reward = "outflow"')
-        + NEW_SENSOR.replace("outflow", "Reward").replace("min = 0", "min = -1000"),
-        "share_costs",
-    )
+    cost_sensor = NEW_SENSOR.replace("outflow", "Reward").replace("min = 0", "min = -1000")
+    run_task(TASK.replace('reward = "reward"', 'reward = "outflow"') + cost_sensor, "share_costs")
 
 
 def test_log_too_small_to_hide_its_rows_is_not_uploaded_from(cluster):

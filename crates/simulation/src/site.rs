@@ -234,7 +234,7 @@ impl Agent {
             self.site.first_cycle_end_ms.set(world.get_wall_clock_ms(0) + self.site.speed.upload_ms);
         }
         self.progress.borrow_mut().finish_phase(self.get_instant());
-        self.has_gone_stale.set(self.is_work_obsolete(round, version_margin));
+        self.has_gone_stale.set(!is_first_cycle && self.is_work_obsolete(round, version_margin));
         if self.is_work_obsolete(round, 0) {
             self.state.borrow_mut().skip_round(round.round);
             return Some(());

@@ -100,25 +100,25 @@ impl Derivation {
         match self {
             Self::Policy(record, files) => {
                 tracing::info!(
-                    release.release,
-                    release.version,
-                    record.adopted,
-                    record.reason,
+                    release = release.release,
+                    version = release.version,
+                    adopted = record.adopted,
+                    reason = record.reason,
                     "derived the site policy"
                 );
                 store.store_latest(&PolicyRecord { release, checked_at_ms, ..*record }, Some(&files))
             }
             Self::Withdrawn => {
-                tracing::warn!(release.release, "the alliance withdrew the policy");
+                tracing::warn!(release = release.release, "the alliance withdrew the policy");
                 store.store_latest(&create_record("the alliance withdrew the policy".into(), false), None)
             }
             Self::UnusableRelease(error) => {
                 let reason = format!("version {} cannot be installed: {error:#}", release.version);
-                tracing::error!(release.release, "{reason}");
+                tracing::error!(release = release.release, "{reason}");
                 store.store_latest(&create_record(reason, true), None)
             }
             Self::UnusableLog(Problem { summary, cause }) => {
-                tracing::error!(release.release, "cannot derive the site policy: {summary}: {cause:#}");
+                tracing::error!(release = release.release, "cannot derive the site policy: {summary}: {cause:#}");
                 store.store_log_problem(&create_record(summary, true))
             }
         }

@@ -30,6 +30,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         method: None,
         seed: None,
         settings: None,
+        release_uncompared: false,
     };
     if Evaluator::has_ground_truth(&arguments.task_directory) {
         return run_local(&arguments);

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_nn::{Matrix, Policy};
+use pessimist_experiment::evaluate_site_policies;
+use pessimist_nn::Policy;
 use pessimist_plant::{Evaluation, Evaluator, Fleet, ReferenceSimulator, SiteTruth};
 use pessimist_report::Benchmarks;
 use pessimist_safety::SitePolicy;
@@ -32,13 +33,8 @@ impl NightEvaluation {
             Ok(if path.exists() { Some(SitePolicy::from_onnx(&std::fs::read(path)?)?) } else { None })
         };
         let policies: Vec<_> = evaluator.get_sites().iter().map(load_policy).collect::<Result<_>>()?;
-        let site_policies = evaluator.evaluate_controller(|site_index, observations| match &policies[site_index] {
-            Some(policy) => policy.compute_actions(observations),
-            None => {
-                let row_count = observations.get_row_count();
-                (Matrix::create_zeros(row_count, task.actions.len()), vec![false; row_count])
-            }
-        })?;
+        let site_policies =
+            evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?;
         let mut benchmarks = None;
         if Fleet::is_generated(path) && task.reference.get_builtin().is_some_and(|name| name.starts_with("heating")) {
             let fleet = Fleet::load_directory(path)?;

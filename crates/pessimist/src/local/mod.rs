@@ -58,6 +58,9 @@ pub struct LocalArguments {
     /// Learner settings as a JSON object; see docs/method.md
     #[arg(long, value_name = "JSON")]
     settings: Option<String>,
+    /// After a change of the task's columns, release the best version even if it scores below the previous release
+    #[arg(long)]
+    release_uncompared: bool,
 }
 
 impl LocalArguments {

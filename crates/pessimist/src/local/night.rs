@@ -5,10 +5,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
+use pessimist_ledger::{Baselines, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus, check_gate};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_report::format_score;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::LocalArguments;
@@ -58,6 +59,7 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
         supervisor.start_processes(&layout.sites)?;
         supervisor.write_cluster_file()?;
         supervisor.supervise_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
+        supervisor.supervise_during(release_changed_task(&client, arguments.release_uncompared, &progress)).await?;
         supervisor.supervise_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
     };
     let run_result = tokio::select! {
@@ -83,6 +85,28 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
         outputs.check_outcome().map(|()| outputs)
     });
     run_result.and(write_result)
+}
+
+/// The check cannot run a policy with other columns, so the cluster leaves its replacement to the operator. This
+/// compares the night's best version with the score that the released one had on its own task.
+async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progress) -> Result<()> {
+    let status = client.get_status().await?;
+    let run = status.run.filter(|run| run.release_outcome == Some(ReleaseOutcome::NotCompared));
+    let (Some(best), Some(release)) = (run.and_then(|run| run.best), status.release) else { return Ok(()) };
+    let released_score = client.get_version(release.version).await?.manifest.score;
+    let baselines = Baselines { check_id: String::new(), previous_score: released_score, best_score: released_score };
+    let is_released = is_forced || check_gate(best.score, &baselines).is_ok();
+    if is_released {
+        client.release_version(best.version).await?;
+    }
+    progress.print_line(format!(
+        "version {} scores {}, and the previous release scored {} on its own task; {}",
+        best.version,
+        format_score(best.score),
+        format_score(released_score),
+        if is_released { "releasing it" } else { "run again with --release-uncompared to release such a version" }
+    ));
+    Ok(())
 }
 
 async fn cancel_active_run(client: &Client) -> Result<()> {
@@ -126,10 +150,6 @@ async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, pr
             }
         }
         if run.status != RunStatus::Running {
-            // The user who changed the task is the operator, and each site still checks the policy against its log.
-            if let (Some(ReleaseOutcome::NotCompared), Some(best)) = (run.release_outcome, run.best) {
-                client.release_version(best.version).await?;
-            }
             return Ok(());
         }
         tokio::time::sleep(STATUS_INTERVAL).await;

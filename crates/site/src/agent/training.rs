@@ -15,6 +15,8 @@ impl Agent<'_> {
     pub(super) async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
         let head = self.state.get_head().expect("training needs a head").clone();
         let model = self.fetch_latest_model(&head).await?;
+        // A first cycle also prepares the run, so it says nothing about the later ones.
+        let is_first_cycle = self.trainer.is_none();
         let trainer = match self.trainer.take() {
             Some(trainer) => trainer.wait_until_idle().await,
             None => self.create_trainer(round).await?,
@@ -45,7 +47,7 @@ impl Agent<'_> {
         let is_job_obsolete = is_obsolete.clone();
         self.trainer = Some(trainer.finish_round(move || is_job_obsolete(version_margin)));
         self.report.borrow_mut().training_problem = None;
-        self.has_gone_stale = is_obsolete(version_margin);
+        self.has_gone_stale = !is_first_cycle && is_obsolete(version_margin);
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         let Some(upload) = upload else {
             tracing::info!(
