@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use pessimist_task::{LogBuilder, LogFormat, Task, import_log, write_csv, write_parquet};
+use pessimist_task::{LogBuilder, PlantConfig, Task, import_log, write_csv, write_parquet};
 
 const SERIES_COUNT: usize = 15;
 const ROWS_PER_SERIES: usize = 200_000;
@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         [mode, path] if mode == "read" => {
             let start = std::time::Instant::now();
-            let (log, report) = import_log(&task, &[path], &LogFormat::default())?;
+            let (log, report) = import_log(&task, &[path], &PlantConfig::default())?;
             let (seconds, megabytes) = (start.elapsed().as_secs_f64(), log.count_rows() * 80 / 1_000_000);
             let status = std::fs::read_to_string("/proc/self/status")?;
             let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();

@@ -8,7 +8,7 @@ use crate::report::convert_timestamp;
 use crate::schema::{MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table};
-use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
+use crate::{ImportErrorKind, ImportReport, WarningKind};
 
 pub(crate) struct AlignedRows {
     pub table: Table,
@@ -17,8 +17,14 @@ pub(crate) struct AlignedRows {
     pub series_names: Vec<String>,
     /// The median distance between a series' rows in the files, for messages.
     pub row_interval_seconds: Option<f64>,
+    /// The same for the rows that have a reward.
+    pub reward_interval_seconds: Option<f64>,
     /// For each field, whether it is optional and the site lacks it.
     pub is_absent: Vec<bool>,
+    /// For each field, the files or headers that lack it.
+    pub lacking_locations: Vec<Vec<String>>,
+    /// The file's name, or the number of files.
+    pub log_name: String,
     pub report: ImportReport,
 }
 
@@ -26,15 +32,26 @@ impl AlignedRows {
     pub fn find_chain(&self, row: usize) -> &SeriesRows {
         &self.chains[self.chains.partition_point(|chain| chain.rows.end <= row)]
     }
+
+    /// Returns all rows of the series that `row` belongs to.
+    pub fn find_series_rows(&self, row: usize) -> Range<usize> {
+        let (earlier, later) = self.chains.split_at(self.chains.partition_point(|chain| chain.rows.end <= row));
+        let is_same_series = |chain: &&SeriesRows| chain.series_index == later[0].series_index;
+        let first = earlier.iter().rev().take_while(is_same_series).last().unwrap_or(&later[0]);
+        first.rows.start..later.iter().take_while(is_same_series).last().unwrap_or(first).rows.end
+    }
 }
 
-pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
-    let RawRows { mut table, series_indexes, series_names, origins, mut report, .. } = rows;
+pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> AlignedRows {
+    let RawRows { mut table, series_indexes, series_names, origins, lacking_locations, mut report, .. } = rows;
     let (order, mut all_series) = sort_rows(&table, series_indexes, &series_names);
     table.permute_rows(&order);
-    merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)?;
+    merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report);
     drop(order);
-    let row_interval_seconds = find_row_interval_seconds(&table, &all_series);
+    let row_interval_seconds = find_interval_seconds(&table, &all_series, 0, |_| true);
+    let has_reward = |row: usize| !table.rewards[row].is_nan();
+    let reward_interval_seconds =
+        find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward);
     if settings.holds_values() {
         table = hold_values(&table, &mut all_series, settings);
     }
@@ -50,7 +67,18 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     let is_absent = settings.schema.mark_absent_fields(|index| {
         (0..table.count_rows()).all(|row| table.get_value(row, settings.schema.fields[index].slot).is_nan())
     });
-    Ok(AlignedRows { table, chains, series_names, row_interval_seconds, is_absent, report })
+    let log_name = origins.describe_files();
+    AlignedRows {
+        table,
+        chains,
+        series_names,
+        row_interval_seconds,
+        reward_interval_seconds,
+        is_absent,
+        lacking_locations,
+        log_name,
+        report,
+    }
 }
 
 /// Returns the permutation that sorts by series name and time, with skipped rows last, and each series' rows.
@@ -88,7 +116,7 @@ fn merge_duplicates(
     settings: &Settings,
     (order, origins): (&[u32], &Origins),
     report: &mut ImportReport,
-) -> Result<(), ImportError> {
+) {
     let mut kept_count = 0_usize;
     for series in all_series {
         let (start, mut kept_source) = (kept_count, 0);
@@ -109,9 +137,17 @@ fn merge_duplicates(
             for field in &settings.schema.fields {
                 let (kept, other) = (table.get_value(kept_row, field.slot), table.get_value(row, field.slot));
                 let conflicts = kept.is_finite() && other.is_finite() && kept != other;
-                if conflicts && settings.format.duplicates == Duplicates::Error {
+                // A recorded row holds what the policy saw and did, so it wins over a historian's sample.
+                let duplicates = match conflicts.then(|| [kept_source, row].map(|row| origins.is_recorded(order[row])))
+                {
+                    Some([_, true]) => Duplicates::Last,
+                    Some([true, false]) | None => Duplicates::First,
+                    Some([false, false]) => settings.format.duplicates,
+                };
+                if duplicates == Duplicates::Error {
+                    report.add_error(ImportErrorKind::ConflictingRows, None, || {
                     let [location, kept_location] = [row, kept_source].map(|row| origins.describe_row(order[row]));
-                    let message = format!(
+                    format!(
                         "{location}: {} is {} at {}, but {} in the row that starts at {kept_location}. If these are \
                          local times, set format.time_zone; if they are different control loops or episodes, add a \
                          series column; otherwise set format.duplicates to \"first\" or \"last\"",
@@ -119,10 +155,9 @@ fn merge_duplicates(
                         other as f32,
                         convert_timestamp(table.timestamps[row]),
                         kept as f32
-                    );
-                    return Err(ImportError::new(ImportErrorKind::ConflictingRows, message));
+                    )});
                 }
-                let replaces = conflicts && settings.format.duplicates == Duplicates::Last;
+                let replaces = duplicates == Duplicates::Last;
                 if replaces || kept.is_nan() || other.is_finite() && !kept.is_finite() {
                     table.set_value(kept_row, field.slot, other);
                 }
@@ -131,20 +166,36 @@ fn merge_duplicates(
         series.rows = start..kept_count;
     }
     table.set_row_count(kept_count);
-    Ok(())
 }
 
-fn find_row_interval_seconds(table: &Table, all_series: &[SeriesRows]) -> Option<f64> {
+/// Returns the median distance between the rows that `is_selected` selects, among distances over `min_microseconds`.
+fn find_interval_seconds(
+    table: &Table,
+    all_series: &[SeriesRows],
+    min_microseconds: i64,
+    is_selected: impl Fn(usize) -> bool,
+) -> Option<f64> {
     const SAMPLE_COUNT: usize = 1000;
-    let pairs = all_series.iter().flat_map(|series| table.timestamps[series.rows.clone()].windows(2));
-    let mut intervals: Vec<_> =
-        pairs.step_by(1 + table.count_rows() / SAMPLE_COUNT).map(|pair| pair[1] - pair[0]).collect();
+    let (mut intervals, mut next_sample_row) = (Vec::new(), 0);
+    for series in all_series {
+        let mut rows = series.rows.clone();
+        loop {
+            rows.start = rows.start.max(next_sample_row);
+            let Some((first, second)) = rows.find(|&row| is_selected(row)).zip(rows.find(|&row| is_selected(row)))
+            else {
+                break;
+            };
+            intervals.push(table.timestamps[second] - table.timestamps[first]);
+            (rows.start, next_sample_row) = (second, first + table.count_rows() / SAMPLE_COUNT);
+        }
+    }
+    intervals.retain(|&interval| interval > min_microseconds);
     intervals.sort_unstable();
     intervals.get(intervals.len() / 2).map(|&interval| interval as f64 / 1e6)
 }
 
 /// Returns the first multiple of the step that is not before `timestamp`, within the tolerance.
-fn find_grid_time(timestamp: i64, settings: &Settings) -> i64 {
+pub(crate) fn find_grid_time(timestamp: i64, settings: &Settings) -> i64 {
     let earliest = timestamp - settings.tolerance_microseconds;
     earliest + (-earliest).rem_euclid(settings.step_microseconds)
 }
@@ -181,9 +232,7 @@ impl HeldValues {
 /// Returns a table with a row at each multiple of the step, holding each field's newest value.
 fn hold_values(table: &Table, all_series: &mut [SeriesRows], settings: &Settings) -> Table {
     let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
-    let value_fields =
-        settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal && !field.is_optional);
-    let shortest_hold = value_fields.map(|(index, _)| settings.fields[index].hold_microseconds).min().unwrap_or(0);
+    let shortest_hold = settings.find_shortest_hold_microseconds();
     let mut held_table = Table::new(&settings.schema);
     for series in all_series {
         let (start, mut held_values) = (held_table.count_rows(), HeldValues::new(settings));
@@ -196,6 +245,21 @@ fn hold_values(table: &Table, all_series: &mut [SeriesRows], settings: &Settings
             for grid_time in (find_grid_time(timestamp, settings)..=last_time.min(expiry)).step_by(step as usize) {
                 let held_row = held_table.push_row(grid_time);
                 held_values.fill_row(&mut held_table, held_row, settings);
+                if let Some(aggregation @ (RewardAggregation::Mean | RewardAggregation::Sum)) =
+                    settings.format.reward_aggregation
+                {
+                    let find_row = |time| {
+                        series.rows.start
+                            + table.timestamps[series.rows.clone()].partition_point(|&other| other < time - tolerance)
+                    };
+                    let rewards = table.rewards[find_row(grid_time)..find_row(grid_time + step)].iter().copied();
+                    let rewards: Vec<_> = rewards.filter(|reward| !reward.is_nan()).collect();
+                    // A rate can be held, but an amount would be counted again.
+                    if !rewards.is_empty() || aggregation == RewardAggregation::Sum {
+                        let reward = if rewards.is_empty() { MISSING } else { aggregate_rewards(&rewards, settings) };
+                        held_table.set_value(held_row, Slot::Reward, reward);
+                    }
+                }
             }
             if table.is_terminal(row) && held_table.count_rows() > start {
                 held_table.set_value(held_table.count_rows() - 1, Slot::Terminal, 1.0);
@@ -269,8 +333,8 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
 fn aggregate_rewards(rewards: &[f32], settings: &Settings) -> f64 {
     let sum: f64 = rewards.iter().copied().map(f64::from).sum();
     match settings.format.reward_aggregation {
-        RewardAggregation::First => rewards[0].into(),
-        RewardAggregation::Mean => sum / rewards.len() as f64,
-        RewardAggregation::Sum => sum,
+        None | Some(RewardAggregation::First) => rewards[0].into(),
+        Some(RewardAggregation::Mean) => sum / rewards.len() as f64,
+        Some(RewardAggregation::Sum) => sum,
     }
 }

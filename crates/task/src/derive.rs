@@ -2,15 +2,49 @@
 
 use std::ops::Range;
 
+use crate::WarningKind;
+use crate::align::AlignedRows;
 use crate::expression::{ClockPart, Expression, Term};
 use crate::report::convert_timestamp;
 use crate::schema::{Field, MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
 
+/// Evaluates only `running` and what it reads.
+pub(crate) fn derive_running(rows: &mut AlignedRows, settings: &Settings) {
+    let is_selected = settings.schema.mark_dependencies(|slot| Some(slot) == settings.schema.running_slot);
+    for chain in &rows.chains {
+        derive_selected_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent, |index| {
+            is_selected[index]
+        });
+    }
+}
+
+pub(crate) fn derive_rows(rows: &mut AlignedRows, settings: &Settings) {
+    for chain in &rows.chains {
+        derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
+    }
+    if settings.schema.uses_clock() && settings.format.time_zone.is_none() {
+        let format_message =
+            || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
+        rows.report.add_warning(WarningKind::NoTimeZone, None, format_message);
+    }
+}
+
 /// Fills the derived fields of the rows of one chain.
 pub(crate) fn derive_fields(table: &mut Table, chain: Range<usize>, settings: &Settings, is_absent: &[bool]) {
-    let fields = || settings.schema.fields.iter().zip(is_absent);
+    derive_selected_fields(table, chain, settings, is_absent, |_| true);
+}
+
+fn derive_selected_fields(
+    table: &mut Table,
+    chain: Range<usize>,
+    settings: &Settings,
+    is_absent: &[bool],
+    is_selected: impl Fn(usize) -> bool,
+) {
+    let indexes = (0..is_absent.len()).filter(|&index| is_selected(index));
+    let fields = || indexes.clone().map(|index| (&settings.schema.fields[index], &is_absent[index]));
     for (field, _) in fields().filter(|&(_, &is_absent)| is_absent) {
         chain.clone().for_each(|row| table.set_value(row, field.slot, field.placeholder));
     }

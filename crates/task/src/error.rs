@@ -1,41 +1,69 @@
 //! Why a log could not be imported.
 
 use std::fmt::Display;
-use std::path::Path;
+
+use serde::Serialize;
 
 use crate::ImportReport;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ImportErrorKind {
     InvalidSettings,
     UnreadableFile,
     MissingColumn,
     UnsharedColumn,
     InvalidValue,
+    InvalidEncoding,
+    UnexpectedUnit,
+    AmbiguousTime,
+    DamagedRows,
     ConflictingRows,
     NoTransitions,
     TooLarge,
 }
 
 /// The message may quote the log, so it must stay at the site. [`Self::get_safe_summary`] may leave it.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Serialize, thiserror::Error)]
 #[error("{message}")]
 pub struct ImportError {
     pub kind: ImportErrorKind,
-    message: String,
+    pub(crate) message: String,
     /// A name from the task file, never from the log.
-    task_column: Option<String>,
-    /// Present when every file was read but no transition was left.
+    #[serde(rename = "column")]
+    pub(crate) task_column: Option<String>,
+    /// Whether it concerns one damaged or unrelated file, without which the rest of the log is still right.
+    #[serde(skip)]
+    pub(crate) is_skippable: bool,
+    /// Present if at least one file was read.
+    #[serde(skip)]
     pub report: Option<Box<ImportReport>>,
 }
 
 impl ImportError {
     pub(crate) fn new(kind: ImportErrorKind, message: impl Display) -> Self {
-        Self { kind, message: message.to_string(), task_column: None, report: None }
+        Self { kind, message: message.to_string(), task_column: None, is_skippable: false, report: None }
     }
 
-    pub(crate) fn from_unreadable_file(path: &Path, cause: impl Display) -> Self {
-        Self::new(ImportErrorKind::UnreadableFile, format!("cannot read {}: {cause}", path.display()))
+    pub(crate) fn from_unreadable_file(name: impl Display, cause: impl Display) -> Self {
+        Self {
+            is_skippable: true,
+            ..Self::new(ImportErrorKind::UnreadableFile, format!("cannot read {name}: {cause}"))
+        }
+    }
+
+    /// Returns the first of `errors`, which must not be empty, with the messages of all.
+    pub(crate) fn combine_errors(mut errors: Vec<Self>) -> Self {
+        const MAX_MESSAGE_COUNT: usize = 20;
+        if errors.len() > 1 {
+            let messages = errors.iter().take(MAX_MESSAGE_COUNT).map(|error| format!("\n- {error}"));
+            errors[0].message = format!("{} problems:{}", errors.len(), messages.collect::<String>());
+        }
+        errors.swap_remove(0)
+    }
+
+    pub(crate) fn append_message(self, text: &str) -> Self {
+        Self { message: self.message + text, ..self }
     }
 
     pub(crate) fn with_task_column(self, name: &str) -> Self {
@@ -50,6 +78,10 @@ impl ImportError {
             ImportErrorKind::MissingColumn => "the log lacks a column",
             ImportErrorKind::UnsharedColumn => "the task reads a column that the site does not share",
             ImportErrorKind::InvalidValue => "the log has an invalid or ambiguous value",
+            ImportErrorKind::InvalidEncoding => "the log has another text encoding than the site declares",
+            ImportErrorKind::UnexpectedUnit => "the log states a unit that the site does not declare",
+            ImportErrorKind::AmbiguousTime => "the log's timestamps are ambiguous",
+            ImportErrorKind::DamagedRows => "too many of the log's rows are unreadable",
             ImportErrorKind::ConflictingRows => "the log has different rows with the same timestamp",
             ImportErrorKind::NoTransitions => "the log has no transitions",
             ImportErrorKind::TooLarge => "the log has too many rows for this machine",

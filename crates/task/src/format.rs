@@ -17,7 +17,7 @@ pub struct LogFormat {
     pub(crate) timestamp_unit: Option<TimestampUnit>,
     pub(crate) timestamp_tolerance_seconds: Option<f64>,
     pub(crate) hold_seconds: Option<f64>,
-    pub(crate) reward_aggregation: RewardAggregation,
+    pub(crate) reward_aggregation: Option<RewardAggregation>,
     pub(crate) duplicates: Duplicates,
     pub(crate) missing_values: Vec<Marker>,
     pub(crate) tag_column: Option<String>,
@@ -25,39 +25,65 @@ pub struct LogFormat {
     pub(crate) quality_column: Option<String>,
     pub(crate) good_quality: Vec<Marker>,
     pub(crate) series_from_file_name: bool,
+    pub(crate) keep_suspect_values: bool,
     /// Keyed by the task's column name.
     pub(crate) columns: BTreeMap<String, ColumnEntry>,
 }
 
 impl LogFormat {
-    pub(crate) fn get_column_format(&self, task_column: &str) -> ColumnFormat {
-        match self.columns.get(task_column) {
-            Some(ColumnEntry::Tag(tag)) => ColumnFormat { tag: Some(tag.clone()), ..ColumnFormat::default() },
-            Some(ColumnEntry::Table(format)) => format.clone(),
-            None => ColumnFormat::default(),
-        }
+    /// Returns each tag that the column has had, oldest first, with its format. There is at least one.
+    pub(crate) fn list_column_tags(&self, task_column: &str) -> Vec<(String, ColumnFormat)> {
+        let tags = self.columns.get(task_column).map(|entry| entry.list_tags(task_column));
+        tags.filter(|tags| !tags.is_empty()).unwrap_or_else(|| vec![(task_column.into(), ColumnFormat::default())])
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = "expected a tag name, or a table of tag, unit, scale, offset, missing_values and hold_seconds"
+    expecting = "expected a tag name, a table of tag, unit, scale, offset, missing_values, hold_seconds and \
+                 keep_suspect_values, or a list of those"
 )]
 pub(crate) enum ColumnEntry {
     Tag(String),
+    // Before `Table`, because serde also reads a list as the fields of a struct.
+    List(Vec<ColumnEntry>),
     Table(ColumnFormat),
+}
+
+impl ColumnEntry {
+    fn list_tags(&self, task_column: &str) -> Vec<(String, ColumnFormat)> {
+        match self {
+            Self::Tag(tag) => {
+                vec![(tag.clone(), ColumnFormat { tag: Some(Tags::One(tag.clone())), ..Default::default() })]
+            }
+            Self::List(entries) => entries.iter().flat_map(|entry| entry.list_tags(task_column)).collect(),
+            Self::Table(format) => match &format.tag {
+                None => vec![(task_column.into(), format.clone())],
+                Some(Tags::One(tag)) => vec![(tag.clone(), format.clone())],
+                Some(Tags::Several(tags)) => tags.iter().map(|tag| (tag.clone(), format.clone())).collect(),
+            },
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Tags {
+    One(String),
+    Several(Vec<String>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct ColumnFormat {
-    pub tag: Option<String>,
+    pub tag: Option<Tags>,
     pub unit: Option<String>,
     pub scale: Option<f64>,
     pub offset: Option<f64>,
     pub missing_values: Vec<Marker>,
     pub hold_seconds: Option<f64>,
+    pub keep_suspect_values: Option<bool>,
 }
 
 /// A cell value named in the settings.
@@ -108,15 +134,22 @@ pub(crate) enum TimestampUnit {
     Nanoseconds,
     /// Local days since 1899-12-30.
     SpreadsheetDays,
+    /// WinCC's `Time_ms`: spreadsheet days times a million.
+    SpreadsheetMicrodays,
+    /// 100 ns since 1601 in UTC, as in Windows and OPC UA.
+    Filetime,
+    /// 100 ns since the year 1 in local time.
+    DotnetTicks,
+    /// The local date and time as digits, such as 202401311405.
+    CalendarDigits,
     /// The index of the step in its series.
     Steps,
 }
 
 /// Which value a step's reward takes when the log has several rows in the step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum RewardAggregation {
-    #[default]
     First,
     Mean,
     Sum,

@@ -1,12 +1,13 @@
 //! The import pipeline.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use crate::align::{AlignedRows, align_rows};
-use crate::derive::derive_fields;
-use crate::plant::PlantSource;
+use crate::derive::{derive_rows, derive_running};
+use crate::diagnosis::{check_reward_interval, explain_empty_log, report_lacking_files};
+use crate::files::LogFiles;
 use crate::read::{RawRows, read_files};
-use crate::schema::Slot;
+use crate::schema::{OUT_OF_RANGE, Slot};
 use crate::sensors::inspect_columns;
 use crate::settings::Settings;
 use crate::transitions::build_log;
@@ -16,20 +17,16 @@ use crate::{ImportError, ImportErrorKind, ImportReport, Log, PlantConfig, Task, 
 /// units. The site's settings for the syntax of its exports do not apply to it.
 pub const RECORDED_LOG_PREAMBLE: &str = "# pessimist recorded log, format 1";
 
-const LOG_EXTENSIONS: [&str; 5] = ["parquet", "pq", "csv", "tsv", "txt"];
-
-/// Reads one site's log from Parquet and CSV files, or directories of them. A log without transitions is an error.
+/// Reads one site's log from files, or directories of them. A log without transitions is an error.
 pub fn import_log(
     task: &Task,
     paths: &[impl AsRef<Path>],
-    plant: &impl PlantSource,
+    plant: &PlantConfig,
 ) -> Result<(Log, ImportReport), ImportError> {
-    let settings = Settings::new(task, &plant.to_plant_config())?;
+    let settings = Settings::new(task, plant)?;
     let is_required =
         settings.schema.mark_dependencies(|slot| !matches!(slot, Slot::Input(index) if index < task.inputs.len()));
-    let files = list_log_files(paths)?;
-    let name = if let [file] = &files[..] { file.display().to_string() } else { "the log".into() };
-    import_rows(read_files(&files, &settings, &is_required)?, &settings, &name)
+    import_rows(read_files(LogFiles::from_paths(paths)?, &settings, &is_required)?, &settings)
 }
 
 /// Imports a log from memory, as [`import_log`] would from a file. `columns` are by tag and in the plant's units, and
@@ -42,99 +39,71 @@ pub fn import_columns(
     columns: &[(&str, &[f64])],
 ) -> Result<(Log, ImportReport), ImportError> {
     let settings = Settings::new(task, plant)?;
-    import_rows(RawRows::from_columns(&settings, timestamps_seconds, series, columns), &settings, "the log")
+    import_rows(RawRows::from_columns(&settings, timestamps_seconds, series, columns), &settings)
 }
 
-fn import_rows(rows: RawRows, settings: &Settings, name: &str) -> Result<(Log, ImportReport), ImportError> {
-    let mut rows = derive_rows(rows, settings)?;
-    inspect_columns(&mut rows, settings);
-    let row_interval_seconds = rows.row_interval_seconds;
-    let (log, report) = build_log(rows, settings);
-    if report.transition_count > 0 {
-        return Ok((log, report));
+fn import_rows(rows: RawRows, settings: &Settings) -> Result<(Log, ImportReport), ImportError> {
+    let mut rows = align_rows(rows, settings);
+    check_reward_interval(&mut rows, settings);
+    exclude_sparse_sensors(&mut rows, settings);
+    derive_running(&mut rows, settings);
+    // Faults are marked first, so that they reach every lag, mean and difference that reads them.
+    let mut columns = inspect_columns(&mut rows, settings, |field| field.expression.is_none());
+    report_lacking_files(&mut rows, settings, &columns);
+    derive_rows(&mut rows, settings);
+    columns.extend(inspect_columns(&mut rows, settings, |field| field.expression.is_some()));
+    columns.sort_by_key(|&(index, _)| index);
+    rows.report.columns = columns.into_iter().map(|(_, column)| column).collect();
+    let absent_fields = settings.schema.fields.iter().zip(&rows.is_absent).filter(|&(_, &is_absent)| is_absent);
+    rows.report.absent_columns = absent_fields.map(|(field, _)| field.name.clone()).collect();
+
+    let (name, row_interval_seconds) = (rows.log_name.clone(), rows.row_interval_seconds);
+    let has_rows = rows.table.count_rows() > 0;
+    let (log, mut report) = build_log(rows, settings);
+    if report.transition_count == 0 && (has_rows || report.errors.is_empty()) {
+        let causes = explain_empty_log(&report, row_interval_seconds, settings);
+        if !causes.is_empty() {
+            report.add_error(ImportErrorKind::NoTransitions, None, || {
+                format!("{name} has no transitions: {}", causes.join(".\n  "))
+            });
+        }
     }
-    let cause = explain_empty_log(&report, row_interval_seconds, &settings.task);
-    let mut error = ImportError::new(ImportErrorKind::NoTransitions, format!("{name} has no transitions: {cause}"));
-    error.report = Some(Box::new(report));
-    Err(error)
+    Ok((log, report.check_errors()?))
+}
+
+/// Treats an optional sensor as absent if it is unusable on most rows, which would otherwise all be dropped.
+fn exclude_sparse_sensors(rows: &mut AlignedRows, settings: &Settings) {
+    let (schema, row_count) = (&settings.schema, rows.table.count_rows());
+    let is_observed = schema.mark_dependencies(|slot| matches!(slot, Slot::Observation(_)));
+    let is_essential = schema.mark_dependencies(|slot| match slot {
+        Slot::Input(_) => Some(slot) == schema.running_slot || schema.base_slots.contains(&Some(slot)),
+        Slot::Observation(_) => !schema.fields[schema.find_field_index(slot)].is_optional,
+        _ => true,
+    });
+    let mut is_missing = rows.is_absent.clone();
+    for (index, field) in schema.get_logged_fields() {
+        if !field.is_optional || is_missing[index] || !is_observed[index] || is_essential[index] {
+            continue;
+        }
+        // Values out of range point to a wrong unit, which must not pass for an absent sensor.
+        let values = (0..row_count).map(|row| rows.table.get_value(row, field.slot));
+        let reading_count = values.filter(|&value| value.is_finite() || value == OUT_OF_RANGE).count();
+        if 2 * reading_count < row_count {
+            is_missing[index] = true;
+            rows.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), || {
+                format!(
+                    "the optional column {0} has readings on only {reading_count} of {row_count} rows, so it is not \
+                     used; to use it and drop the other rows, give its tag as format.columns.{0}",
+                    field.name
+                )
+            });
+        }
+    }
+    rows.is_absent = schema.mark_absent_fields(|index| is_missing[index]);
 }
 
 /// Reads the task's public reference log, if it has one. Its columns have the task's names and units.
 pub fn import_reference_log(task: &Task, task_directory: &Path) -> Result<Option<Log>, ImportError> {
     let Some(path) = &task.reference.log else { return Ok(None) };
     Ok(Some(import_log(task, &[task_directory.join(path)], &PlantConfig::default())?.0))
-}
-
-/// Runs the stages that import and advice share.
-pub(crate) fn derive_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
-    let mut rows = align_rows(rows, settings)?;
-    for chain in &rows.chains {
-        derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
-    }
-    if settings.schema.uses_clock() && settings.format.time_zone.is_none() {
-        let format_message =
-            || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
-        rows.report.add_warning(WarningKind::NoTimeZone, None, format_message);
-    }
-    Ok(rows)
-}
-
-/// Replaces each directory in `paths` by the log files under it, sorted by name. Hidden entries are left out.
-pub fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, ImportError> {
-    let mut files = Vec::new();
-    for path in paths.iter().map(AsRef::as_ref) {
-        if !path.is_dir() {
-            files.push(path.into());
-            continue;
-        }
-        let previous_count = files.len();
-        let is_visible =
-            |entry: &walkdir::DirEntry| entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".");
-        for entry in walkdir::WalkDir::new(path).sort_by_file_name().into_iter().filter_entry(is_visible) {
-            let file = entry.map_err(|cause| ImportError::from_unreadable_file(path, cause))?.into_path();
-            let extension = file.extension().unwrap_or_default();
-            if file.is_file() && LOG_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
-                files.push(file);
-            }
-        }
-        if files.len() == previous_count {
-            let cause = format!("the directory has no file that ends in {}", LOG_EXTENSIONS.join(", "));
-            return Err(ImportError::from_unreadable_file(path, cause));
-        }
-    }
-    if files.is_empty() {
-        return Err(ImportError::new(ImportErrorKind::InvalidSettings, "no log file is given"));
-    }
-    Ok(files)
-}
-
-fn explain_empty_log(report: &ImportReport, row_interval_seconds: Option<f64>, task: &Task) -> String {
-    let (dropped, step) = (&report.dropped_transitions, task.step_seconds);
-    let worst_column = report.columns.iter().filter(|column| Some(&column.name) != task.columns.terminal.as_ref());
-    let worst_column =
-        worst_column.rev().max_by_key(|column| column.missing_count + column.invalid_count + column.out_of_range_count);
-    match (row_interval_seconds, worst_column) {
-        _ if report.row_count == 0 => "it is empty".into(),
-        (_, Some(column)) if dropped.missing_value + dropped.invalid_value + dropped.out_of_range > 0 => format!(
-            "{} has {} missing, {} invalid and {} out-of-range values{}",
-            column.name,
-            column.missing_count,
-            column.invalid_count,
-            column.out_of_range_count,
-            match report.warnings.iter().find(|warning| warning.column.as_ref() == Some(&column.name)) {
-                Some(warning) => format!(" ({})", warning.message),
-                None => "; if values are stored only when they change, set format.hold_seconds".into(),
-            }
-        ),
-        _ if dropped.history > 0 => "no series has enough consecutive rows for the task's lags and means".into(),
-        (Some(interval), _) => format!(
-            "its rows are typically {interval} s apart, but step_seconds is {step}. Export it at that interval; or set \
-             format.hold_seconds if values are stored only when they change, or format.timestamp_unit if the \
-             timestamps are numbers in another unit, such as \"steps\""
-        ),
-        (None, _) => match report.warnings.first() {
-            Some(warning) => format!("no series has two rows ({})", warning.message),
-            None => "no series has two rows".into(),
-        },
-    }
 }

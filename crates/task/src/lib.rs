@@ -1,14 +1,15 @@
 //! Task files, log import and transitions.
 //!
-//! A [`Task`] defines the learning problem that all sites share, and a [`LogFormat`] says how one site's files differ
-//! from it. [`import_log`] turns those files into a [`Log`] of transitions in four stages that work on one table in
+//! A [`Task`] defines the learning problem that all sites share, and a [`PlantConfig`] says how one site differs
+//! from it. [`import_log`] turns its files into a [`Log`] of transitions in four stages that work on one table in
 //! place: `read` decodes cells, `align` puts rows one step apart, `derive` evaluates the task's expressions, and
 //! `transitions` drops the rows that cannot be learned from.
 
-mod advice;
 mod align;
 mod derive;
+mod diagnosis;
 mod error;
+mod files;
 mod format;
 mod import;
 mod limits;
@@ -23,10 +24,10 @@ mod transitions;
 mod units;
 mod write;
 
-pub use advice::{Advice, Advisor, PolicyFunction, Recommendation};
 pub use error::{ImportError, ImportErrorKind};
+pub use files::{list_log_files, strip_log_extensions};
 pub use format::LogFormat;
-pub use import::{RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log, list_log_files};
+pub use import::{RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};
 pub use limits::{LimitEntry, Limits, PlantAction};
 pub use pessimist_task_types::*;
 pub use plant::PlantConfig;

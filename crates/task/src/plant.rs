@@ -16,20 +16,3 @@ pub struct PlantConfig {
     pub constants: BTreeMap<String, f64>,
     pub limits: Limits,
 }
-
-/// A whole config, or only its format.
-pub trait PlantSource {
-    fn to_plant_config(&self) -> PlantConfig;
-}
-
-impl PlantSource for PlantConfig {
-    fn to_plant_config(&self) -> PlantConfig {
-        self.clone()
-    }
-}
-
-impl PlantSource for LogFormat {
-    fn to_plant_config(&self) -> PlantConfig {
-        PlantConfig { format: self.clone(), ..PlantConfig::default() }
-    }
-}

@@ -3,6 +3,8 @@
 use jiff::Timestamp;
 use serde::Serialize;
 
+use crate::{ImportError, ImportErrorKind};
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct ImportReport {
     pub transition_count: usize,
@@ -14,11 +16,19 @@ pub struct ImportReport {
     pub first_timestamp: Option<Timestamp>,
     pub last_timestamp: Option<Timestamp>,
     pub skipped_rows: SkippedRows,
+    /// The part of `skipped_rows.not_data` that is truncated or unreadable.
+    pub damaged_row_count: usize,
+    /// The location and cause of the first 100 of them.
+    pub damaged_rows: Vec<String>,
+    /// The name of each file that was not read, with the cause.
+    pub skipped_files: Vec<String>,
     pub dropped_transitions: DroppedTransitions,
     pub columns: Vec<ColumnReport>,
     /// Optional columns that the site lacks, and the constraints that are therefore ignored.
     pub absent_columns: Vec<String>,
     pub warnings: Vec<Warning>,
+    /// Empty if the import succeeded.
+    pub errors: Vec<ImportError>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -53,6 +63,8 @@ pub struct ColumnReport {
     pub name: String,
     pub missing_count: usize,
     pub invalid_count: usize,
+    /// The part of `invalid_count` that import took for frozen, an outage, a meter reset or a spike.
+    pub suspect_count: usize,
     pub out_of_range_count: usize,
     pub min: Option<f32>,
     pub mean: Option<f32>,
@@ -63,7 +75,12 @@ pub struct ColumnReport {
 #[serde(rename_all = "snake_case")]
 pub enum WarningKind {
     AbsentColumn,
+    SkippedFile,
     SkippedRow,
+    DamagedRows,
+    ConvertedUnit,
+    MeterReset,
+    TwoValuedAction,
     StatusText,
     OutOfRange,
     UnknownUnit,
@@ -91,6 +108,30 @@ impl ImportReport {
             self.warnings.push(Warning { kind, column: column.map(String::from), message: message() });
         }
     }
+
+    /// Keeps the first error of each kind for each column.
+    pub(crate) fn add_error(&mut self, kind: ImportErrorKind, column: Option<&str>, message: impl FnOnce() -> String) {
+        if !self.errors.iter().any(|error| error.kind == kind && error.task_column.as_deref() == column) {
+            self.errors
+                .push(ImportError { task_column: column.map(String::from), ..ImportError::new(kind, message()) });
+        }
+    }
+
+    /// Returns the report, or its errors as one that holds it.
+    pub(crate) fn check_errors(self) -> Result<Self, ImportError> {
+        if self.errors.is_empty() {
+            return Ok(self);
+        }
+        let error = ImportError::combine_errors(self.errors.clone());
+        Err(ImportError { report: Some(Box::new(self)), ..error })
+    }
+}
+
+/// Lists the first few of `messages` on indented lines.
+pub(crate) fn join_messages(messages: &[String]) -> String {
+    const MAX_MESSAGE_COUNT: usize = 20;
+    let ellipsis = if messages.len() > MAX_MESSAGE_COUNT { "\n  ..." } else { "" };
+    messages[..messages.len().min(MAX_MESSAGE_COUNT)].join("\n  ") + ellipsis
 }
 
 /// Converts a table's timestamp, which reading has checked to be in range.

@@ -82,6 +82,24 @@ impl Table {
         self.count_rows() - 1
     }
 
+    /// Returns a table with a copy of one row.
+    pub fn extract_row(&self, row: usize) -> Self {
+        let Self { input_count, observation_count, action_count, .. } = *self;
+        let mut table = Self { input_count, observation_count, action_count, ..Self::default() };
+        table.append_row(self, row);
+        table
+    }
+
+    /// Copies the values that the first row of `source` has to `row`.
+    pub fn overwrite_values(&mut self, row: usize, source: &Self, schema: &Schema) {
+        for (_, field) in schema.get_logged_fields() {
+            let value = source.get_value(0, field.slot);
+            if !value.is_nan() {
+                self.set_value(row, field.slot, value);
+            }
+        }
+    }
+
     pub fn remove_first_rows(&mut self, row_count: usize) {
         (row_count..self.count_rows()).for_each(|row| self.copy_row(row, row - row_count));
         self.set_row_count(self.count_rows() - row_count);

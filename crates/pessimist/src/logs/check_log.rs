@@ -3,7 +3,9 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
+use pessimist_safety::{Variation, measure_variation};
 use pessimist_task::{ImportReport, Task, import_log};
+use serde::Serialize;
 
 use super::load_site_config;
 use crate::output::Output;
@@ -13,7 +15,7 @@ pub struct Arguments {
     /// The task file
     #[arg(value_name = "TASK.toml")]
     task: PathBuf,
-    /// Parquet or CSV files, or directories of them [default: the config's logs]
+    /// Log files, or directories of them [default: the config's logs]
     #[arg(value_name = "LOG", required_unless_present = "config")]
     logs: Vec<PathBuf>,
     /// The site's config, whose [format] table describes the files
@@ -23,19 +25,35 @@ pub struct Arguments {
     output: Output,
 }
 
-/// A log without transitions gets both its report and an error.
+#[derive(Serialize)]
+struct LogCheck<'a> {
+    #[serde(flatten)]
+    report: &'a ImportReport,
+    /// One entry for each setpoint that the plant has.
+    variation: Vec<Variation>,
+    /// Why `variation` is empty although the import succeeded.
+    variation_error: Option<String>,
+}
+
+/// A log that was read but cannot be used gets both its report and an error.
 pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     let task = Task::load_file(&arguments.task)?;
     let site = load_site_config(arguments.config.as_deref())?;
-    let logs = if arguments.logs.is_empty() { &site.logs } else { &arguments.logs };
-    let result = import_log(&task, logs, &site.format).map(|(_, report)| report);
-    if let Some(report) = result.as_ref().map_or_else(|error| error.report.as_deref(), Some) {
-        arguments.output.print_result(report, || format_report(report).expect("writing to a string succeeds"))?;
+    let logs = if arguments.logs.is_empty() { site.list_log_paths() } else { arguments.logs.clone() };
+    let result = import_log(&task, &logs, &site.get_plant());
+    let (report, variation) = match &result {
+        Ok((log, report)) => (Some(report), measure_variation(&task, log)),
+        Err(error) => (error.report.as_deref(), Ok(Vec::new())),
+    };
+    if let Some(report) = report {
+        let variation_error = variation.as_ref().err().map(ToString::to_string);
+        let check = LogCheck { report, variation: variation.unwrap_or_default(), variation_error };
+        arguments.output.print_result(&check, || format_check(&check).expect("writing to a string succeeds"))?;
     }
     Ok(result.map(drop)?)
 }
 
-fn format_report(report: &ImportReport) -> Result<String, std::fmt::Error> {
+fn format_check(LogCheck { report, variation, variation_error }: &LogCheck) -> Result<String, std::fmt::Error> {
     let mut output = String::new();
     let ImportReport { transition_count, terminal_count, row_count, series_count, .. } = report;
     write!(output, "{transition_count} transitions ({terminal_count} terminal) from {row_count} rows")?;
@@ -46,15 +64,18 @@ fn format_report(report: &ImportReport) -> Result<String, std::fmt::Error> {
 
     let (skipped, dropped) = (&report.skipped_rows, &report.dropped_transitions);
     let counts = [
-        (skipped.not_data, "rows skipped: not data"),
+        (report.skipped_files.len(), "files skipped"),
+        (skipped.not_data - report.damaged_row_count, "rows skipped: not data"),
+        (report.damaged_row_count, "rows skipped: damaged"),
         (skipped.other_tag, "rows skipped: tag not in the task"),
         (skipped.duplicate, "rows skipped: duplicate"),
         (skipped.daylight_saving, "rows skipped: local time nonexistent or ambiguous"),
         (skipped.between_steps, "rows skipped: between steps"),
         (dropped.gap, "transitions dropped: gap"),
         (dropped.history, "transitions dropped: too few earlier steps for a lag or mean"),
+        (dropped.not_running, "transitions dropped: plant not running"),
         (dropped.missing_value, "transitions dropped: missing value"),
-        (dropped.invalid_value, "transitions dropped: status text, missing-value marker or bad quality"),
+        (dropped.invalid_value, "transitions dropped: status text, missing-value marker, bad quality or suspect value"),
         (dropped.out_of_range, "transitions dropped: value out of range"),
     ];
     for (count, cause) in counts.into_iter().filter(|&(count, _)| count > 0) {
@@ -69,6 +90,17 @@ fn format_report(report: &ImportReport) -> Result<String, std::fmt::Error> {
             write!(output, " {:>12}", value.map_or("-".into(), |value| format!("{value:.4}")))?;
         }
         writeln!(output, " {:>9} {:>9} {:>13}", column.missing_count, column.invalid_count, column.out_of_range_count)?;
+    }
+    if !report.absent_columns.is_empty() {
+        writeln!(output, "\nOptional and absent at this plant: {}", report.absent_columns.join(", "))?;
+    }
+    if let Some(cause) = variation_error {
+        writeln!(output, "\nThe variation of the setpoints cannot be measured: {cause}")?;
+    } else if !variation.is_empty() {
+        writeln!(output, "\nVariation of the setpoints that the observations do not explain:")?;
+    }
+    for setpoint in variation {
+        writeln!(output, "{}{setpoint}", if setpoint.is_usable { "" } else { "warning: " })?;
     }
     report.warnings.iter().try_for_each(|warning| write!(output, "\nwarning: {}", warning.message))?;
     Ok(output)

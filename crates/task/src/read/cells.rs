@@ -5,15 +5,15 @@ use arrow_array::types::Float64Type;
 use arrow_array::{Array, ArrayRef, Float64Array, StringArray};
 use arrow_schema::DataType;
 
-use super::layout::split_unit;
-use super::number::{Readings, parse_boolean, parse_plain_number};
+use super::RawRows;
+use super::dialect::Dialect;
+use super::number::{Readings, is_number, parse_boolean, parse_plain_number};
 use super::source::{Batch, FileLabel, get_cell};
 use crate::error::quote_cell;
-use crate::format::DecimalMark;
 use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE};
 use crate::settings::{FieldSettings, Settings};
-use crate::units::{Conversion, is_expected_unit, is_other_unit};
-use crate::{ImportError, ImportReport, WarningKind};
+use crate::units::{Conversion, StatedUnit, find_conversion, is_known_unit, is_same_unit};
+use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
 
 /// One column of a batch.
 pub(crate) enum Cells {
@@ -32,60 +32,65 @@ impl Cells {
 
     pub fn is_number(&self, index: usize) -> bool {
         match self {
-            Self::Text(cells) => {
-                Readings::parse_cell(get_cell(cells, index)).is_some_and(|number| number.suffix.is_empty())
-            }
+            Self::Text(cells) => is_number(get_cell(cells, index)),
             Self::Numbers(numbers) => numbers.is_valid(index),
         }
     }
 }
 
-/// Decodes the cells of one field in one file.
+/// Decodes the cells of one tag in one file.
 pub(crate) struct CellDecoder<'a> {
     pub field: &'a Field,
-    field_settings: &'a FieldSettings,
-    decimal_mark: Option<DecimalMark>,
+    tag_index: usize,
+    tag: &'a FieldSettings,
+    /// From the unit that the file states, or else the tag's.
+    conversion: Conversion,
+    dialect: Dialect,
     label: &'a FileLabel,
 }
 
 impl<'a> CellDecoder<'a> {
-    pub fn new(settings: &'a Settings, field_index: usize, mark: Option<DecimalMark>, label: &'a FileLabel) -> Self {
-        let (field, field_settings) = (&settings.schema.fields[field_index], &settings.fields[field_index]);
-        Self { field, field_settings, decimal_mark: mark, label }
+    pub fn new(
+        settings: &'a Settings,
+        tag_index: usize,
+        conversion: Conversion,
+        dialect: Dialect,
+        label: &'a FileLabel,
+    ) -> Self {
+        let tag = &settings.tags[tag_index];
+        Self { field: &settings.schema.fields[tag.field_index], tag_index, tag, conversion, dialect, label }
     }
 
     /// Returns the column's values if decoding would leave every one unchanged, which is the usual case in Parquet.
     pub fn find_clean_values<'b>(&self, cells: &'b Cells) -> Option<&'b [f64]> {
         let (Cells::Numbers(numbers), Field { min, max, .. }) = (cells, self.field) else { return None };
-        let FieldSettings { conversion, numeric_markers, .. } = self.field_settings;
         let is_clean = numbers.null_count() == 0
-            && *conversion == Conversion::IDENTITY
-            && numeric_markers.is_empty()
+            && self.conversion == Conversion::IDENTITY
+            && self.tag.numeric_markers.is_empty()
             && numbers.values().iter().fold(true, |is_clean, value| is_clean & (min <= value) & (value <= max));
         is_clean.then_some(numbers.values())
     }
 
     #[inline(always)]
-    pub fn decode_cell(
-        &self,
-        cells: &Cells,
-        index: usize,
-        line: u64,
-        report: &mut ImportReport,
-    ) -> Result<f64, ImportError> {
-        let number = match cells {
-            Cells::Numbers(numbers) if numbers.is_null(index) => MISSING,
-            Cells::Numbers(numbers) => numbers.value(index),
-            Cells::Text(cells) => match parse_plain_number(get_cell(cells, index), self.decimal_mark) {
-                Some(number) => number,
-                None => self.decode_text(get_cell(cells, index), line, report)?,
-            },
+    pub fn decode_cell(&self, cells: &Cells, index: usize, line: u64, rows: &mut RawRows) -> f64 {
+        let (number, conversion) = match cells {
+            Cells::Numbers(numbers) if numbers.is_null(index) => return MISSING,
+            Cells::Numbers(numbers) => (numbers.value(index), self.conversion),
+            Cells::Text(cells) => {
+                let cell = get_cell(cells, index);
+                match parse_plain_number(cell, self.dialect.decimal_mark) {
+                    Some(number) if !(self.dialect.is_point_ambiguous() && cell.contains('.')) => {
+                        (number, self.conversion)
+                    }
+                    _ => self.decode_text(cell, line, rows),
+                }
+            }
         };
-        let value = self.field_settings.decode_number(self.field, number);
+        let value = self.tag.convert_number(self.field, number, conversion);
         if value == OUT_OF_RANGE {
-            self.warn_out_of_range(self.field_settings.conversion.convert_value(number), line, report);
+            self.warn_out_of_range(conversion.convert_value(number), line, &mut rows.report);
         }
-        Ok(value)
+        value
     }
 
     #[cold]
@@ -97,64 +102,126 @@ impl<'a> CellDecoder<'a> {
         });
     }
 
+    /// Returns the number or marker in `cell`, and the conversion from its unit.
     #[cold]
-    fn decode_text(&self, cell: &str, line: u64, report: &mut ImportReport) -> Result<f64, ImportError> {
-        let FieldSettings { markers, unit, .. } = self.field_settings;
+    fn decode_text(&self, cell: &str, line: u64, rows: &mut RawRows) -> (f64, Conversion) {
+        let invalid = (INVALID, self.conversion);
         if cell.is_empty() {
-            return Ok(MISSING);
+            return (MISSING, self.conversion);
         }
-        if markers.iter().any(|marker| marker.matches_text(cell)) {
-            return Ok(INVALID);
+        let is_marker = self.tag.markers.iter().any(|marker| marker.matches_text(cell));
+        if is_marker || !self.label.check_encoding(cell, line, &mut rows.report) {
+            return invalid;
         }
         if let Some(value) = parse_boolean(cell) {
-            return Ok(value);
+            return (value, self.conversion);
         }
-        if let Some(readings) = Readings::parse_cell(cell) {
-            self.check_unit(readings.suffix, line)?;
-            if readings.suffix.is_empty() || is_expected_unit(readings.suffix, unit.as_deref()) {
-                let value = readings.select_value(cell, self.decimal_mark);
-                return value.map_err(|cause| self.create_error(line, &format!("{} {cause}", quote_cell(cell))));
-            }
-        }
-        report.add_warning(WarningKind::StatusText, Some(&self.field.name), || {
-            format!("{}: {} is {}, not a number", self.label.describe_line(line), self.field.name, quote_cell(cell))
-        });
-        Ok(INVALID)
-    }
-
-    /// Refuses a header, unit row or cell suffix that names another unit than the settings expect.
-    pub fn check_unit(&self, text: &str, line: u64) -> Result<(), ImportError> {
-        let symbol = split_unit(text).map_or(text, |(_, symbol)| symbol);
-        match &self.field_settings.unit {
-            Some(expected) if is_other_unit(symbol, expected) => {
-                let remedy = format!("set format.columns.{}.unit", self.field.name);
-                Err(self.create_error(line, &format!("is in {symbol}, but {expected} is expected; {remedy}")))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Text in brackets that is no known unit may be a remark, so it is only a warning.
-    pub fn check_header_unit(&self, header: &str, line: u64, report: &mut ImportReport) -> Result<(), ImportError> {
-        let Some((_, symbol)) = split_unit(header) else { return Ok(()) };
-        self.check_unit(header, line)?;
-        if let Some(expected) = &self.field_settings.unit
-            && !symbol.eq_ignore_ascii_case(expected)
-            && !is_expected_unit(symbol, Some(expected))
-        {
-            let (name, location) = (&self.field.name, self.label.describe_line(line));
-            report.add_warning(WarningKind::UnknownUnit, Some(name), || {
-                format!(
-                    "{location}: the column {} is read as {expected}; if it has another unit, set \
-                     format.columns.{name}.scale",
-                    quote_cell(header)
-                )
+        let is_unit = |symbol: &str| is_known_unit(symbol) || self.field.unit.as_deref() == Some(symbol);
+        let Some(readings) =
+            Readings::parse_cell(cell).filter(|number| number.suffix.is_empty() || is_unit(number.suffix))
+        else {
+            rows.report.add_warning(WarningKind::StatusText, Some(&self.field.name), || {
+                format!("{}: {} is {}, not a number", self.label.describe_line(line), self.field.name, quote_cell(cell))
             });
+            return invalid;
+        };
+        match readings.select_value(cell, self.dialect.decimal_mark, self.dialect.is_point_ambiguous()) {
+            Ok(number) => (number, self.resolve_unit(StatedUnit::from_cell(readings.suffix), line, rows)),
+            Err(cause) => {
+                self.add_error(ImportErrorKind::InvalidValue, line, &format!("{} {cause}", quote_cell(cell)), rows);
+                invalid
+            }
         }
-        Ok(())
     }
 
-    fn create_error(&self, line: u64, cause: &str) -> ImportError {
-        self.label.create_error(line, format!("{} {cause}", self.field.name)).with_task_column(&self.field.name)
+    /// Returns the conversion for a column's `name` and for its `cell` in a row or column of units.
+    pub fn resolve_header_unit(&self, name: &str, cell: &str, line: u64, rows: &mut RawRows) -> Conversion {
+        if !(self.label.check_encoding(name, line, &mut rows.report)
+            && self.label.check_encoding(cell, line, &mut rows.report))
+        {
+            return self.conversion;
+        }
+        let name_unit = StatedUnit::from_name(name, self.field.unit.as_deref()).filter(|_| name != self.field.name);
+        let cell_unit = StatedUnit::from_cell(cell);
+        if let (Some(first), Some(second)) = (name_unit, cell_unit)
+            && first.is_certain
+            && is_known_unit(first.symbol)
+            && !is_same_unit(first.symbol, second.symbol)
+        {
+            let cause =
+                format!("is in {} by its name, but in {} by its row of units", first.symbol, quote_cell(second.symbol));
+            self.add_error(ImportErrorKind::UnexpectedUnit, line, &cause, rows);
+        }
+        self.resolve_unit(cell_unit.or(name_unit), line, rows)
+    }
+
+    fn resolve_unit(&self, unit: Option<StatedUnit>, line: u64, rows: &mut RawRows) -> Conversion {
+        let Some(unit) = unit else { return self.conversion };
+        self.convert_unit(unit, line, rows).unwrap_or_else(|cause| {
+            self.add_error(ImportErrorKind::UnexpectedUnit, line, &cause, rows);
+            // The likely conversion keeps this error from causing out-of-range values too.
+            self.field
+                .unit
+                .as_ref()
+                .and_then(|task_unit| find_conversion(unit.symbol, task_unit).ok())
+                .unwrap_or(self.conversion)
+        })
+    }
+
+    /// The site must declare a unit that differs from the task's, because its limits and its live values carry none.
+    /// Once it has, each file may state another.
+    fn convert_unit(&self, unit: StatedUnit, line: u64, rows: &mut RawRows) -> Result<Conversion, String> {
+        let (StatedUnit { symbol, is_certain }, tag, name) = (unit, self.tag, &self.field.name);
+        let Some(task_unit) = self.field.unit.as_ref().filter(|_| !tag.is_scaled) else {
+            if !is_certain {
+                return Ok(tag.conversion);
+            }
+            let first_symbol = rows.stated_units[self.tag_index].get_or_insert_with(|| symbol.into());
+            if !is_same_unit(first_symbol, symbol) {
+                return Err(format!(
+                    "is in {} here, but in {} earlier in the log; to convert between them, the task needs a unit for \
+                     it, and format.columns.{name} a unit instead of scale and offset",
+                    quote_cell(symbol),
+                    quote_cell(first_symbol)
+                ));
+            }
+            if !tag.is_scaled && is_known_unit(symbol) {
+                rows.report.add_warning(WarningKind::UnknownUnit, Some(name), || {
+                    let location = self.label.describe_line(line);
+                    format!(
+                        "{location}: {name} is in {symbol}, and is not converted, because the task gives it no unit"
+                    )
+                });
+            }
+            return Ok(tag.conversion);
+        };
+        let Ok(conversion) = find_conversion(symbol, task_unit) else {
+            if !is_certain || tag.unit.is_some() && tag.tag.contains(symbol) {
+                return Ok(tag.conversion);
+            }
+            return Err(format!(
+                "is in {}, which cannot be converted to {task_unit}; set format.columns.{name}.scale to the factor, \
+                 or to 1 if that text is not a unit",
+                quote_cell(symbol)
+            ));
+        };
+        let conversion = Conversion { scale: conversion.scale.copysign(tag.conversion.scale), ..conversion };
+        match &tag.unit {
+            _ if conversion == tag.conversion => Ok(conversion),
+            None => Err(format!("is in {symbol}, but {task_unit} is expected; set format.columns.{name}.unit")),
+            Some(_) if !is_certain => Ok(tag.conversion),
+            Some(declared_unit) => {
+                rows.report.add_warning(WarningKind::ConvertedUnit, Some(name), || {
+                    let location = self.label.describe_line(line);
+                    format!("{location}: {name} is converted from {symbol} as stated there, not from {declared_unit}")
+                });
+                Ok(conversion)
+            }
+        }
+    }
+
+    fn add_error(&self, kind: ImportErrorKind, line: u64, cause: &str, rows: &mut RawRows) {
+        let name = &self.field.name;
+        rows.report.add_error(kind, Some(name), || format!("{}: {name} {cause}", self.label.describe_line(line)));
     }
 }

@@ -1,202 +1,243 @@
-//! Delimited text. The header is the first line that names the task's columns, and it decides the delimiter.
+//! Delimited text. A header is a line that names the task's columns. It decides the delimiter, and it applies until
+//! the next header.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::io::{BufReader, Cursor, Read};
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::layout::{Layout, LayoutError};
-use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, Source, explain_layout_error, trim_cell};
+use super::number::is_number;
+use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_cell};
+use super::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
+use super::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
-use crate::{ImportError, ImportErrorKind};
+use crate::units::is_unit_cell;
+use crate::{ImportError, LogFormat, RECORDED_LOG_PREAMBLE};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-const MAX_HEADER_LINE: u64 = 100;
-/// Bounds the memory that a file without line ends, or with an unclosed quote, can take.
-pub(crate) const MAX_RECORD_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_HEADER_LINE: u64 = 100;
 
-pub(crate) struct CsvSource {
-    reader: csv::Reader<std::io::Take<Box<dyn Read>>>,
-    label: FileLabel,
-    header_line: u64,
-    column_count: usize,
-    used_columns: Vec<usize>,
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum TextKind {
+    File,
+    /// Rows omit their trailing empty cells.
+    Sheet,
+    /// Each line is a batch, and none is read ahead.
+    Stream,
 }
 
-impl CsvSource {
-    pub fn open_file(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
-        let label = FileLabel { name: path.display().to_string(), position_noun: "line" };
-        let mut text = open_text(file, settings);
-        let (layout, delimiter, header_line) = find_header(&mut text, &label, settings)?;
-        let text: Box<dyn Read> = Box::new(text);
-        let batches = Box::new(Self {
-            reader: create_parser(delimiter).from_reader(text.take(0)),
-            label: label.clone(),
-            header_line,
-            column_count: layout.names.len(),
-            used_columns: layout.list_used_columns(),
-        });
-        Ok(Source { label, layout, header_line, batches })
+pub(crate) struct CsvSource<'a> {
+    lines: LineReader<'a>,
+    record: Record,
+    kind: TextKind,
+    label: FileLabel,
+    settings: &'a Settings,
+    format: &'a LogFormat,
+    pub layout: Arc<Layout>,
+    /// The line of a later header that lacks the task's columns. The rows under it cannot be assigned to them.
+    unusable_header_line: Option<u64>,
+    has_rows: bool,
+    has_ended: bool,
+}
+
+impl<'a> CsvSource<'a> {
+    pub fn open_file(
+        mut input: impl Read + 'a,
+        name: &str,
+        kind: TextKind,
+        settings: &'a Settings,
+    ) -> Result<Source<'a>, ImportError> {
+        let label =
+            FileLabel { name: name.into(), position_noun: if kind == TextKind::Sheet { "row" } else { "line" } };
+        let mut start = Vec::new();
+        (&mut input).take(64).read_to_end(&mut start).map_err(|cause| label.create_read_error(cause))?;
+        let is_recorded = start.starts_with(RECORDED_LOG_PREAMBLE.as_bytes());
+        let (format, encoding) = if is_recorded {
+            (&settings.recorded_format, TextEncoding::UTF_8)
+        } else {
+            (&settings.format, settings.encoding)
+        };
+        let input = BufReader::new(Cursor::new(start).chain(input));
+        let lines = LineReader::new(input, encoding).map_err(|cause| label.create_read_error(cause))?;
+        let source = Self::read_header(lines, kind, &label, settings, format)?;
+        Ok(Source { label, is_recorded, delimiter: source.get_delimiter(), batches: Box::new(source) })
     }
 
-    fn read_batch(&mut self) -> Result<Option<Batch>, ImportError> {
-        let create_builder = || StringBuilder::with_capacity(BATCH_ROW_COUNT, 16 * BATCH_ROW_COUNT);
-        let mut builders: Vec<_> = self.used_columns.iter().map(|_| create_builder()).collect();
-        let (mut batch, mut record) = (Batch::default(), csv::StringRecord::new());
-        while batch.lines.len() + batch.truncated_lines.len() < BATCH_ROW_COUNT {
-            let Some(line) = self.read_record(&mut record)? else { break };
-            let is_empty = |cell: &str| trim_cell(cell).is_empty();
-            if record.iter().all(is_empty) {
+    pub fn read_header(
+        mut lines: LineReader<'a>,
+        kind: TextKind,
+        label: &FileLabel,
+        settings: &'a Settings,
+        format: &'a LogFormat,
+    ) -> Result<Self, ImportError> {
+        let (mut best_error, mut byte_count, mut previous_text) = (None::<LayoutError>, 0, String::new());
+        while lines.read_line().map_err(|cause| label.create_read_error(cause))? {
+            byte_count += lines.text.len();
+            if lines.line > MAX_HEADER_LINE || byte_count > MAX_LINE_BYTES {
+                let cause = format!("none of the first {MAX_HEADER_LINE} lines and 1 MiB is a header");
+                return Err(match best_error {
+                    Some(error) if error.match_count > 0 => error.explain_error(label),
+                    Some(error) => error.explain_error(label).append_message(&format!("; {cause}")),
+                    None => label.create_read_error(cause),
+                });
+            }
+            let mut result = parse_header(&lines, settings, format);
+            // A spreadsheet's header cell may have its unit on a second line.
+            if lines.text.matches('"').count() % 2 == 1 && result.is_err() && kind == TextKind::File {
+                for delimiter in DELIMITERS {
+                    let mut record = Record::new(delimiter);
+                    if !record.split_text(&lines.text) && lines.join_quoted_lines(&mut record, 2).unwrap_or(false) {
+                        result = parse_header(&lines, settings, format);
+                    }
+                }
+            }
+            match result {
+                Ok((layout, record)) => {
+                    let mut source = Self {
+                        lines,
+                        record,
+                        kind,
+                        label: label.clone(),
+                        settings,
+                        format,
+                        layout: Arc::new(layout),
+                        unusable_header_line: None,
+                        has_rows: false,
+                        has_ended: false,
+                    };
+                    source.record.split_text(&previous_text);
+                    if kind == TextKind::Sheet || source.record.count_cells() == source.layout.names.len() {
+                        source.read_unit_row();
+                    }
+                    return Ok(source);
+                }
+                Err(_) if lines.text.trim().is_empty() => {}
+                Err(error) => best_error = Some(error.select_closer(best_error)),
+            }
+            previous_text.clone_from(&lines.text);
+        }
+        Err(best_error.map_or_else(|| label.create_read_error("it is empty"), |error| error.explain_error(label)))
+    }
+
+    pub fn get_delimiter(&self) -> u8 {
+        self.record.delimiter
+    }
+
+    /// Returns true if the record is a row of units, which then apply to the rows after it.
+    fn read_unit_row(&mut self) -> bool {
+        let cells =
+            || self.layout.list_value_columns().into_iter().map(|column| trim_cell(self.record.get_cell(column)));
+        if !cells().any(is_unit_cell) || cells().any(|cell| is_number(cell) && cell != "1") {
+            return false;
+        }
+        let units = self.record.list_cells().map(String::from).collect();
+        self.layout = Arc::new(Layout { units, line: self.lines.line, ..Layout::clone(&self.layout) });
+        true
+    }
+
+    /// Returns true if the current line is a header or a row of units.
+    fn read_layout_change(&mut self) -> bool {
+        let cell = trim_cell(self.record.get_cell(self.layout.groups[0].timestamp));
+        if resembles_timestamp(cell) || cell.is_empty() && self.record.list_cells().any(has_clock_time) {
+            return false;
+        }
+        match parse_header(&self.lines, self.settings, self.format) {
+            Ok((mut layout, record)) => {
+                // A header that is repeated on each page need not repeat the units.
+                if layout.names == self.layout.names {
+                    layout.units.clone_from(&self.layout.units);
+                }
+                (self.layout, self.record) = (Arc::new(layout), record);
+                (self.unusable_header_line, self.has_rows) = (None, false);
+                true
+            }
+            Err(_) if self.read_unit_row() => true,
+            Err(error) if self.has_rows && error.match_count > 0 && !self.record.list_cells().any(is_number) => {
+                self.unusable_header_line = Some(self.lines.line);
+                true
+            }
+            Err(_) => false,
+        }
+    }
+
+    fn check_record(&self, last_used_column: usize) -> Result<(), SkipCause> {
+        let (cell_count, column_count) = (self.record.count_cells(), self.layout.names.len());
+        if let Some(line) = self.unusable_header_line {
+            let cause = format!("the header on line {line} lacks the timestamp or all other columns");
+            Err(SkipCause::Damaged(format!("{cause}; list each column's former and current tag in format.columns")))
+        } else if cell_count > column_count && !self.record.list_cells().skip(column_count).all(str::is_empty) {
+            Err(SkipCause::Damaged(format!("it has {cell_count} fields, but the header has {column_count}")))
+        } else if last_used_column >= cell_count && self.kind != TextKind::Sheet && self.layout.groups.len() == 1 {
+            Err(SkipCause::Truncated)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn read_batch(&mut self) -> std::io::Result<Batch> {
+        let max_row_count = if self.kind == TextKind::Stream { 1 } else { BATCH_ROW_COUNT };
+        let (mut batch, used_columns) = (Batch::new(self.layout.clone()), self.layout.list_used_columns());
+        let create_builder = |_| StringBuilder::with_capacity(max_row_count, 16 * max_row_count);
+        let mut builders: Vec<_> = used_columns.iter().map(create_builder).collect();
+        let mut byte_count = 0;
+        while batch.count_rows() < max_row_count && byte_count < 16 * MAX_LINE_BYTES {
+            if !self.lines.read_line()? {
+                self.has_ended = true;
+                break;
+            }
+            let line = self.lines.line;
+            if self.lines.text.len() > MAX_LINE_BYTES {
+                batch.skipped_rows.push((line, SkipCause::Damaged("it is longer than 1 MiB".into())));
                 continue;
             }
-            if record.len() > self.column_count && !record.iter().skip(self.column_count).all(is_empty) {
-                let counts = format!("the row has {} fields, but the header has {}", record.len(), self.column_count);
-                return Err(self
-                    .label
-                    .create_error(line, format!("{counts}; quote values that contain the delimiter")));
-            }
-            if self.used_columns.last().is_some_and(|&column| column >= record.len()) {
-                batch.truncated_lines.push(line);
+            let is_closed = self.record.split_text(&self.lines.text)
+                || self.kind == TextKind::File
+                    && self.lines.join_quoted_lines(&mut self.record, self.layout.names.len())?;
+            if !is_closed {
+                batch.skipped_rows.push((line, SkipCause::Damaged("a quote is not closed".into())));
+            } else if self.record.list_cells().all(str::is_empty) {
                 continue;
+            } else if self.read_layout_change() {
+                batch.skipped_rows.push((line, SkipCause::Header));
+                break;
+            } else if let Err(cause) = self.check_record(used_columns[used_columns.len() - 1]) {
+                batch.skipped_rows.push((line, cause));
+            } else {
+                for (builder, &column) in builders.iter_mut().zip(&used_columns) {
+                    builder.append_value(self.record.get_cell(column));
+                }
+                batch.lines.push(line);
+                byte_count += self.lines.text.len();
+                self.has_rows = true;
             }
-            for (builder, &column) in builders.iter_mut().zip(&self.used_columns) {
-                builder.append_value(&record[column]);
-            }
-            batch.lines.push(line);
         }
         let columns = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
-        batch.columns = self.used_columns.iter().copied().zip(columns).collect();
-        Ok((!batch.lines.is_empty() || !batch.truncated_lines.is_empty()).then_some(batch))
-    }
-
-    /// Returns the line on which the record starts.
-    fn read_record(&mut self, record: &mut csv::StringRecord) -> Result<Option<u64>, ImportError> {
-        let start_line = self.reader.position().line();
-        self.reader.get_mut().set_limit(MAX_RECORD_BYTES);
-        let result = self.reader.read_record(record);
-        let create_error = |cause: &str| self.label.create_error(self.header_line + start_line, cause);
-        if self.reader.get_ref().limit() == 0 {
-            return Err(create_error("the row is longer than 1 MiB; check for an unclosed quote"));
-        }
-        if !result.map_err(|cause| create_error(&cause.to_string()))? {
-            return Ok(None);
-        }
-        let end_line = self.reader.position().line() - 1;
-        if end_line == start_line {
-            return Ok(Some(self.header_line + end_line));
-        }
-        // A stray quote swallows the following rows into one field. A multi-line comment has no such rows in it.
-        let is_row = |text: &str| {
-            DELIMITERS.iter().any(|&delimiter| text.matches(char::from(delimiter)).count() + 1 >= self.column_count)
-        };
-        if record.iter().any(|cell| cell.ends_with('\n') && record.len() < self.column_count)
-            || record.iter().flat_map(|cell| cell.lines().skip(1)).any(is_row)
-        {
-            return Err(create_error("a quote is not closed"));
-        }
-        Ok(Some(self.header_line + end_line - record.as_slice().matches('\n').count() as u64))
+        batch.columns = used_columns.into_iter().zip(columns).collect();
+        Ok(batch)
     }
 }
 
-impl Iterator for CsvSource {
+impl Iterator for CsvSource<'_> {
     type Item = Result<Batch, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.read_batch().transpose()
+        let result = (!self.has_ended).then(|| self.read_batch())?;
+        self.has_ended |= result.is_err();
+        Some(result.map_err(|cause| self.label.create_read_error(cause)))
     }
 }
 
-/// Returns `input` as UTF-8 in which every line ends in LF, the last one included.
-pub(crate) fn open_text<R: Read>(input: R, settings: &Settings) -> impl BufRead + use<R> {
-    let decoder = DecodeReaderBytesBuilder::new().encoding(Some(settings.encoding)).bom_override(true).build(input);
-    BufReader::new(LineEndNormalizer { input: decoder, follows_return: false }.chain(&b"\n"[..]))
-}
-
-/// Returns `None` for an empty line.
-pub(crate) fn split_line(line: &[u8], delimiter: u8) -> Option<csv::StringRecord> {
-    create_parser(delimiter).from_reader(line).records().next()?.ok()
-}
-
-fn create_parser(delimiter: u8) -> csv::ReaderBuilder {
-    let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true);
-    builder
-}
-
-/// Returns the layout, the delimiter and the header's line.
-pub(crate) fn find_header(
-    text: &mut impl BufRead,
-    label: &FileLabel,
-    settings: &Settings,
-) -> Result<(Layout, u8, u64), ImportError> {
-    let create_error = |cause: &dyn std::fmt::Display| {
-        ImportError::new(ImportErrorKind::UnreadableFile, format!("cannot read {}: {cause}", label.name))
-    };
-    let (mut best_candidate, mut has_ended) = (None, false);
-    let mut text = text.take(MAX_RECORD_BYTES);
-    for line in 1..=MAX_HEADER_LINE {
-        let mut bytes = Vec::new();
-        has_ended = text.read_until(b'\n', &mut bytes).map_err(|cause| create_error(&cause))? == 0;
-        if text.limit() == 0 {
-            best_candidate.get_or_insert(((0, 0), create_error(&"its first line is longer than 1 MiB")));
-            break;
-        }
-        for delimiter in DELIMITERS {
-            let Some(record) = split_line(&bytes, delimiter) else { continue };
-            let names: Vec<_> = record.iter().map(|name| trim_cell(name.trim_start_matches('#')).to_string()).collect();
-            let error = match Layout::from_header(&names, settings) {
-                Ok(layout) => return Ok((layout, delimiter, line)),
-                Err(error) => error,
-            };
-            let rank = match error {
-                LayoutError::NotHeader { match_count, .. } => (match_count, names.len()),
-                LayoutError::Ambiguous(_) => (usize::MAX, 0),
-            };
-            if best_candidate.as_ref().is_none_or(|(best_rank, _)| rank > *best_rank) {
-                best_candidate = Some((rank, explain_layout_error(error, &label.describe_line(line), &names)));
-            }
+/// Tries the current line as a header with each delimiter.
+fn parse_header(lines: &LineReader, settings: &Settings, format: &LogFormat) -> Result<(Layout, Record), LayoutError> {
+    let mut best_error = None;
+    let is_candidate = |&delimiter: &u8| delimiter == b',' || lines.text.contains(char::from(delimiter));
+    for mut record in DELIMITERS.into_iter().filter(is_candidate).map(Record::new) {
+        let names = if record.split_text(&lines.text) { record.list_names() } else { Vec::new() };
+        match Layout::from_header(names, lines.line, settings, format) {
+            Ok(layout) => return Ok((layout, record)),
+            Err(error) => best_error = Some(error.select_closer(best_error)),
         }
     }
-    let has_reached_line_limit = !has_ended && text.limit() > 0;
-    Err(match best_candidate {
-        Some(((0, _), error)) if has_reached_line_limit => {
-            ImportError::new(error.kind, format!("{error}. None of the first {MAX_HEADER_LINE} lines is a header"))
-        }
-        Some((_, error)) => error,
-        None if has_reached_line_limit => {
-            create_error(&format!("none of the first {MAX_HEADER_LINE} lines is a header"))
-        }
-        None => create_error(&"it is empty"),
-    })
-}
-
-/// Turns CRLF and CR into LF, because the CSV parser counts only LF as a line.
-struct LineEndNormalizer<R> {
-    input: R,
-    follows_return: bool,
-}
-
-impl<R: Read> Read for LineEndNormalizer<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        loop {
-            let read_count = self.input.read(buffer)?;
-            if !self.follows_return && !buffer[..read_count].contains(&b'\r') {
-                return Ok(read_count);
-            }
-            let mut kept_count = 0;
-            for index in 0..read_count {
-                let byte = buffer[index];
-                buffer[kept_count] = if byte == b'\r' { b'\n' } else { byte };
-                kept_count += usize::from(!(self.follows_return && byte == b'\n'));
-                self.follows_return = byte == b'\r';
-            }
-            if kept_count > 0 || read_count == 0 {
-                return Ok(kept_count);
-            }
-        }
-    }
+    Err(best_error.expect("the comma is always tried"))
 }

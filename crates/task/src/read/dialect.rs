@@ -1,17 +1,20 @@
 //! Decides what single cells leave open, by reading ahead until the file settles it.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Float64Type;
 use arrow_schema::DataType;
 
+use super::container::visit_documents;
 use super::number::Readings;
+use super::numeric_time::{detect_unit, parse_numeric_timestamp};
 use super::source::{Batch, Source, get_cell};
-use super::timestamp::{SLASHED_DATE, detect_unit, find_date_order, parse_numeric_timestamp};
-use crate::ImportError;
+use super::timestamp::{SLASHED_DATE, find_date_order};
 use crate::format::{DateOrder, DecimalMark, TimestampUnit};
 use crate::settings::Settings;
+use crate::{ImportError, LogFormat};
 
 /// What a file leaves undecided stays `None`, and a cell that depends on it is refused as ambiguous.
 #[derive(Clone, Copy)]
@@ -19,47 +22,79 @@ pub(crate) struct Dialect {
     pub decimal_mark: Option<DecimalMark>,
     pub date_order: Option<DateOrder>,
     pub timestamp_unit: Option<TimestampUnit>,
+    delimiter: u8,
+}
+
+/// Returns the value on which all of `values` agree.
+fn find_unanimous_value<T: PartialEq>(mut values: impl Iterator<Item = T>) -> Option<T> {
+    values.next().filter(|first| values.all(|value| value == *first))
 }
 
 impl Dialect {
-    pub fn from_settings(settings: &Settings) -> Self {
-        let format = &settings.format;
-        Self { decimal_mark: format.decimal_mark, date_order: format.date_order, timestamp_unit: format.timestamp_unit }
+    pub fn new(format: &LogFormat, delimiter: u8) -> Self {
+        let LogFormat { decimal_mark, date_order, timestamp_unit, .. } = *format;
+        Self { decimal_mark, date_order, timestamp_unit, delimiter }
     }
 
-    /// Returns one dialect for each path.
-    pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> Result<Vec<Self>, ImportError> {
-        let detect_dialect = |path: &PathBuf| Self::from_source(Source::open_file(path, settings)?, settings);
-        let mut dialects = paths.iter().map(detect_dialect).collect::<Result<Vec<_>, _>>()?;
-        // One day's export can be ambiguous by itself, so it follows the other files if they agree.
-        let mut orders: Vec<_> = dialects.iter().filter_map(|dialect| dialect.date_order).collect();
-        orders.dedup();
-        if let [order] = orders[..] {
-            dialects.iter_mut().for_each(|dialect| dialect.date_order = Some(order));
+    /// Returns true if `1.234` could be either number. Locales with decimal commas do not delimit by commas.
+    pub fn is_point_ambiguous(&self) -> bool {
+        self.decimal_mark.is_none() && self.delimiter != b','
+    }
+
+    /// Returns the dialect of each readable document, by its path.
+    pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> HashMap<String, Self> {
+        let mut dialects = HashMap::new();
+        for path in paths {
+            visit_documents(path, &mut |name, content| {
+                // Reading the document reports its errors.
+                let source = Source::open_document(name, content, settings);
+                if let Ok(dialect) = source.and_then(|source| Self::from_source(source, settings)) {
+                    dialects.insert(name.path.clone(), dialect);
+                }
+            });
         }
-        Ok(dialects)
+        // One day's export can be ambiguous by itself, so it follows the other files if they agree.
+        let date_order = find_unanimous_value(dialects.values().filter_map(|dialect| dialect.date_order));
+        for delimiter in super::text::DELIMITERS {
+            let mut group: Vec<_> = dialects.values_mut().filter(|dialect| dialect.delimiter == delimiter).collect();
+            let decimal_mark = find_unanimous_value(group.iter().filter_map(|dialect| dialect.decimal_mark));
+            for dialect in &mut group {
+                dialect.date_order = dialect.date_order.or(date_order);
+                dialect.decimal_mark = dialect.decimal_mark.or(decimal_mark);
+            }
+        }
+        dialects
+    }
+
+    pub fn detect_decimal_mark(&mut self, batch: &Batch) {
+        self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(batch, &batch.layout.list_value_columns()));
     }
 
     fn from_source(source: Source, settings: &Settings) -> Result<Self, ImportError> {
-        let Source { layout, label, batches, .. } = source;
-        let mut dialect = Self::from_settings(settings);
-        let value_columns = layout.list_value_columns();
-        for (batch_index, batch) in batches.enumerate() {
+        let mut dialect = Self::new(source.get_format(settings), source.delimiter);
+        for batch in source.batches {
             let batch = batch?;
-            let dates: Vec<_> = list_text_cells(&batch, layout.date.unwrap_or(layout.timestamp)).collect();
-            if batch_index == 0 && dialect.timestamp_unit.is_none() {
-                let sample = if batch.columns[&layout.timestamp].data_type().is_numeric() {
-                    let numbers = batch.cast_column(layout.timestamp, &DataType::Float64, &label)?;
+            if batch.lines.is_empty() {
+                continue;
+            }
+            let date_columns = batch.layout.groups.iter().map(|group| group.date.unwrap_or(group.timestamp));
+            let dates: Vec<_> = date_columns.flat_map(|column| list_text_cells(&batch, column)).collect();
+            if dialect.timestamp_unit.is_none() {
+                let column = batch.layout.groups[0].timestamp;
+                let sample = if batch.columns[&column].data_type().is_numeric() {
+                    let numbers = batch.cast_column(column, &DataType::Float64, &source.label)?;
                     numbers.as_primitive::<Float64Type>().iter().flatten().collect()
                 } else {
                     dates.iter().filter_map(|cell| parse_numeric_timestamp(cell)).collect()
                 };
-                dialect.timestamp_unit = detect_unit(sample, settings);
+                let tolerance_seconds = settings.tolerance_microseconds as f64 / 1e6;
+                dialect.timestamp_unit = detect_unit(sample, settings.task.step_seconds, tolerance_seconds);
             }
             dialect.date_order = dialect.date_order.or_else(|| dates.iter().find_map(|cell| find_date_order(cell)));
-            dialect.decimal_mark = dialect.decimal_mark.or_else(|| find_decimal_mark(&batch, &value_columns));
+            dialect.detect_decimal_mark(&batch);
 
-            let has_text_values = value_columns.iter().any(|&column| batch.find_text(column).is_some());
+            let has_text_values =
+                batch.layout.list_value_columns().iter().any(|&column| batch.find_text(column).is_some());
             let needs_order = dialect.date_order.is_none() && dates.iter().any(|cell| SLASHED_DATE.is_match(cell));
             if !(needs_order || has_text_values && dialect.decimal_mark.is_none()) {
                 break;

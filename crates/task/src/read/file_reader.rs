@@ -1,22 +1,24 @@
 //! Appends the batches of one file to the table.
 
 use std::collections::HashMap;
-
-use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type};
-use arrow_schema::{DataType, TimeUnit};
+use std::sync::Arc;
 
 use super::cells::{CellDecoder, Cells};
 use super::daylight_saving::{RepeatedRow, resolve_repeated_rows};
 use super::dialect::Dialect;
-use super::layout::{Layout, ValueColumns, normalize_name};
-use super::source::{Batch, FileLabel, get_cell};
+use super::layout::{ColumnGroup, ColumnName, Layout, ValueColumn, describe_names, normalize_name};
+use super::source::{Batch, FileLabel, SkipCause, get_cell};
+use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
 use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
 use crate::schema::INVALID;
 use crate::settings::Settings;
-use crate::{ImportError, ImportReport, WarningKind};
+use crate::units::{Conversion, StatedUnit};
+use crate::{ImportError, ImportErrorKind, LogFormat, WarningKind};
+
+/// An index into [`Settings::tags`], and the conversion from the unit that this file states for the tag.
+type FileTag = (usize, Conversion);
 
 /// A batch row that holds data.
 struct Record {
@@ -24,82 +26,134 @@ struct Record {
     line: u64,
     series_index: u32,
     instant: Instant,
-    /// In a long layout, the field that the row's tag names.
-    field_index: Option<usize>,
+    /// In a long layout, the row's tag.
+    tag: Option<FileTag>,
     has_good_quality: bool,
 }
 
 pub(crate) struct FileReader<'a> {
     settings: &'a Settings,
-    dialect: Dialect,
+    format: &'a LogFormat,
+    pub dialect: Dialect,
     label: FileLabel,
-    pub layout: Layout,
+    layout: Option<Arc<Layout>>,
+    /// For each of [`Settings::tags`], its conversion under the current header.
+    conversions: Vec<Conversion>,
+    /// For each field, whether the current header or the rows under it name the field.
+    is_present: Vec<bool>,
+    has_rows: bool,
     default_series: String,
-    timestamp_parser: TimestampParser<'a>,
-    start_row: usize,
+    timestamp_parser: TimestampParser,
     pub repeated_rows: Vec<RepeatedRow>,
-    /// In a long layout, the field of each tag seen so far, and the table row of each series and timestamp.
-    fields_by_tag: HashMap<String, Option<usize>>,
-    rows_by_time: HashMap<(u32, i64), usize>,
+    /// In a long layout, each tag seen so far.
+    file_tags: HashMap<String, Option<FileTag>>,
+    /// The table row of each series and timestamp, where a line holds only some of a row's values.
+    pub rows_by_time: HashMap<(u32, i64), usize>,
 }
 
 impl<'a> FileReader<'a> {
     pub fn new(
         settings: &'a Settings,
+        format: &'a LogFormat,
         dialect: Dialect,
         label: FileLabel,
-        layout: Layout,
         default_series: &str,
-        rows: &mut RawRows,
     ) -> Self {
-        rows.origins.labels.push(label.clone());
-        if let ValueColumns::Wide(columns) = &layout.values {
-            columns.iter().for_each(|&(field_index, _)| rows.is_present[field_index] = true);
-        }
-        if let (Some(tag), None, "") = (&settings.series_tag, layout.series, default_series) {
-            rows.report.add_warning(WarningKind::AbsentColumn, settings.task.columns.series.as_deref(), || {
-                format!("{}: the column {tag:?} is missing, so all rows form one series", label.name)
-            });
-        }
+        let time_zone = settings.format.time_zone.as_ref().map(|_| settings.time_zone.clone());
+        let mut timestamp_parser = TimestampParser::new(time_zone, settings.task.step_seconds);
+        timestamp_parser.custom_format.clone_from(&format.timestamp_format);
+        (timestamp_parser.date_order, timestamp_parser.unit) = (dialect.date_order, dialect.timestamp_unit);
         Self {
             settings,
+            format,
             dialect,
             label,
-            layout,
+            layout: None,
+            conversions: settings.tags.iter().map(|tag| tag.conversion).collect(),
+            is_present: vec![false; settings.fields.len()],
+            has_rows: false,
             default_series: default_series.into(),
-            timestamp_parser: TimestampParser::new(settings, dialect.date_order, dialect.timestamp_unit),
-            start_row: rows.table.count_rows(),
+            timestamp_parser,
             repeated_rows: Vec::new(),
-            fields_by_tag: HashMap::new(),
+            file_tags: HashMap::new(),
             rows_by_time: HashMap::new(),
         }
     }
 
-    pub fn check_header_units(&self, header_line: u64, report: &mut ImportReport) -> Result<(), ImportError> {
-        let ValueColumns::Wide(columns) = &self.layout.values else { return Ok(()) };
-        columns.iter().try_for_each(|&(field_index, column)| {
-            self.create_decoder(field_index).check_header_unit(&self.layout.names[column], header_line, report)
-        })
+    pub fn set_layout(&mut self, layout: &Arc<Layout>, rows: &mut RawRows) {
+        if self.layout.as_ref().is_some_and(|current| Arc::ptr_eq(current, layout)) {
+            return;
+        }
+        if self.layout.as_ref().is_some_and(|current| current.names != layout.names) {
+            self.note_lacking_columns(rows);
+        }
+        self.layout = Some(layout.clone());
+        for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
+            if let Some(tag_index) = tag_index {
+                let unit = layout.units.get(column).map_or("", String::as_str);
+                self.conversions[tag_index] =
+                    self.register_tag(tag_index, &layout.names[column], unit, layout.line, rows);
+            }
+        }
+        // A tag that is not ASCII cannot match a name that was decoded wrongly.
+        if let Some(name) = layout.names.iter().find(|name| has_invalid_bytes(name))
+            && (self.settings.tags.iter().any(|tag| !tag.tag.is_ascii() && !self.is_present[tag.field_index])
+                || layout.series.is_none() && self.settings.series_tags.iter().any(|tag| !tag.is_ascii()))
+        {
+            self.label.check_encoding(name, layout.line, &mut rows.report);
+        }
+        if let (Some(tag), None, "") = (self.settings.series_tags.last(), layout.series, &*self.default_series) {
+            rows.report.add_warning(WarningKind::AbsentColumn, self.settings.task.columns.series.as_deref(), || {
+                format!("{}: the column {tag:?} is missing, so all rows form one series", self.label.name)
+            });
+        }
+    }
+
+    /// Notes that the file has a tag under `name`, and returns its conversion. `unit` is its cell in a row of units.
+    fn register_tag(&mut self, tag_index: usize, name: &str, unit: &str, line: u64, rows: &mut RawRows) -> Conversion {
+        let tag = &self.settings.tags[tag_index];
+        (self.is_present[tag.field_index], rows.is_present[tag.field_index]) = (true, true);
+        self.create_decoder((tag_index, tag.conversion)).resolve_header_unit(name, unit, line, rows)
+    }
+
+    /// Notes the fields that the rows under the current header lack, and forgets that header's tags.
+    pub fn note_lacking_columns(&mut self, rows: &mut RawRows) {
+        let location = self.label.describe_line(self.layout.as_ref().map_or(0, |layout| layout.line));
+        for (index, _) in self.settings.schema.get_logged_fields() {
+            if !std::mem::take(&mut self.is_present[index]) && self.has_rows {
+                rows.lacking_locations[index].push(location.clone());
+            }
+        }
+        self.has_rows = false;
+        self.file_tags.retain(|_, tag| tag.is_none());
     }
 
     pub fn read_batch(&mut self, batch: &Batch, rows: &mut RawRows) -> Result<(), ImportError> {
-        rows.report.row_count += batch.lines.len() + batch.truncated_lines.len();
-        self.label.check_row_count(rows.report.row_count as u64)?;
-        rows.table.reserve_rows(batch.lines.len()).map_err(|_| {
+        self.set_layout(&batch.layout, rows);
+        self.has_rows |= !batch.lines.is_empty();
+        rows.report.row_count += batch.count_rows();
+        let max_new_row_count = batch.lines.len() * batch.layout.groups.len();
+        self.label.check_row_count((rows.table.count_rows() + max_new_row_count) as u64)?;
+        rows.table.reserve_rows(max_new_row_count).map_err(|_| {
             self.label.create_size_error(format!("the memory is full after {} rows", rows.table.count_rows()))
         })?;
-        for &line in &batch.truncated_lines {
-            self.skip_row(line, "it has fewer fields than the header", rows);
+        batch.skipped_rows.iter().for_each(|(line, cause)| rows.skip_row(&self.label, *line, cause));
+        for group in &batch.layout.groups {
+            let records = self.list_records(batch, group, rows)?;
+            self.append_records(batch, group, &records, rows)?;
         }
-        let records = self.list_records(batch, rows)?;
-        match self.layout.values.clone() {
-            ValueColumns::Wide(columns) => self.append_wide_records(batch, &records, &columns, rows),
-            ValueColumns::Long { value, .. } => self.append_long_records(batch, &records, value, rows),
+        if self.timestamp_parser.has_seen_offset {
+            rows.file_with_offsets.get_or_insert_with(|| self.label.name.clone());
         }
+        if self.timestamp_parser.has_seen_local_time {
+            rows.file_without_offsets.get_or_insert_with(|| self.label.name.clone());
+        }
+        Ok(())
     }
 
-    pub fn resolve_daylight_saving(self, rows: &mut RawRows) {
-        for (row, timestamp) in resolve_repeated_rows(&self.repeated_rows, &rows.table.timestamps[self.start_row..]) {
+    /// `start_row` is the table's first row from this file.
+    pub fn resolve_daylight_saving(&self, start_row: usize, rows: &mut RawRows) {
+        for (row, timestamp) in resolve_repeated_rows(&self.repeated_rows, &rows.table.timestamps[start_row..]) {
             match timestamp {
                 Some(timestamp) => rows.table.timestamps[row.row] = timestamp,
                 None => {
@@ -110,144 +164,128 @@ impl<'a> FileReader<'a> {
         }
     }
 
-    pub fn list_other_tags(&self) -> Vec<String> {
-        let other_tags = self.fields_by_tag.iter().filter(|(_, field_index)| field_index.is_none());
-        let mut tags: Vec<_> = other_tags.map(|(tag, _)| tag.clone()).collect();
+    pub fn describe_columns(&self) -> String {
+        let Some(layout) = &self.layout else { return String::new() };
+        if layout.groups[0].tag.is_none() {
+            return format!("The columns are {}", describe_names(&layout.names));
+        }
+        let other_tags = self.file_tags.iter().filter(|(_, tag)| tag.is_none());
+        let mut tags: Vec<_> = other_tags.map(|(name, _)| name.clone()).collect();
         tags.sort();
-        tags
+        format!("Unused tags are {}", describe_names(&tags))
     }
 
-    fn create_decoder(&self, field_index: usize) -> CellDecoder<'_> {
-        CellDecoder::new(self.settings, field_index, self.dialect.decimal_mark, &self.label)
+    fn create_decoder(&self, (tag_index, conversion): FileTag) -> CellDecoder<'_> {
+        CellDecoder::new(self.settings, tag_index, conversion, self.dialect, &self.label)
     }
 
-    fn list_records(&mut self, batch: &Batch, rows: &mut RawRows) -> Result<Vec<Record>, ImportError> {
-        let tag_column = if let ValueColumns::Long { tag, .. } = self.layout.values { Some(tag) } else { None };
+    fn list_records(
+        &mut self,
+        batch: &Batch,
+        group: &ColumnGroup,
+        rows: &mut RawRows,
+    ) -> Result<Vec<Record>, ImportError> {
         let cast_column =
             |column: Option<usize>| column.map(|column| batch.cast_to_text(column, &self.label)).transpose();
         let (tags, series, qualities) =
-            (cast_column(tag_column)?, cast_column(self.layout.series)?, cast_column(self.layout.quality)?);
+            (cast_column(group.tag)?, cast_column(batch.layout.series)?, cast_column(group.quality)?);
         let (mut records, mut previous_series) = (Vec::with_capacity(batch.lines.len()), None);
-        for (index, instant) in self.parse_timestamps(batch)?.into_iter().enumerate() {
+        for (index, instant) in self.timestamp_parser.parse_column(batch, group, &self.label)?.into_iter().enumerate() {
             let line = batch.lines[index];
-            let field_index = tags.as_ref().and_then(|tags| self.find_tag_field(get_cell(tags, index)));
-            if tags.is_some() && field_index.is_none() {
+            let tag = tags.as_ref().and_then(|tags| self.find_file_tag(get_cell(tags, index), line, rows));
+            if tags.is_some() && tag.is_none() {
                 rows.report.skipped_rows.other_tag += 1;
                 continue;
             }
             match instant {
                 Ok(Instant::Nonexistent) => self.skip_local_time(line, "does not exist in format.time_zone", rows),
-                Err(error) => self.handle_timestamp_error(batch, index, error, rows)?,
+                // Tags with their own time columns may have different numbers of rows.
+                Err(TimestampError::Empty) if batch.layout.groups.len() > 1 => {}
+                Err(error) => self.handle_timestamp_error(batch, group, index, error, rows)?,
                 // It could belong to any series, and chaining it to the wrong one would invent a transition.
                 Ok(_) if series.as_ref().is_some_and(|names| get_cell(names, index).is_empty()) => {
-                    self.skip_row(line, "its series is empty", rows);
+                    rows.skip_row(&self.label, line, &SkipCause::NotData("its series is empty".into()));
                 }
                 Ok(instant) => {
                     let name = series.as_ref().map_or(self.default_series.as_str(), |names| get_cell(names, index));
                     let series_index = match previous_series {
                         Some(previous_index) if rows.series_names[previous_index as usize] == name => previous_index,
-                        _ => *previous_series.insert(rows.intern_series(name)),
+                        _ => {
+                            self.label.check_encoding(name, line, &mut rows.report);
+                            *previous_series.insert(rows.intern_series(name))
+                        }
                     };
                     let has_good_quality = qualities.as_ref().is_none_or(|qualities| {
-                        self.settings
-                            .format
-                            .good_quality
-                            .iter()
-                            .any(|good| good.matches_text(get_cell(qualities, index)))
+                        self.format.good_quality.iter().any(|good| good.matches_text(get_cell(qualities, index)))
                     });
-                    records.push(Record { index, line, series_index, instant, field_index, has_good_quality });
+                    records.push(Record { index, line, series_index, instant, tag, has_good_quality });
                 }
             }
         }
         Ok(records)
     }
 
-    fn find_tag_field(&mut self, tag: &str) -> Option<usize> {
-        if let Some(&field_index) = self.fields_by_tag.get(tag) {
-            return field_index;
+    fn find_file_tag(&mut self, name: &str, line: u64, rows: &mut RawRows) -> Option<FileTag> {
+        if let Some(&tag) = self.file_tags.get(name) {
+            return tag;
         }
-        let tags =
-            || self.settings.schema.get_logged_fields().map(|(index, _)| (index, &self.settings.fields[index].tag));
-        let exact_match = tags().find(|(_, field_tag)| *field_tag == tag);
-        let field =
-            exact_match.or_else(|| tags().find(|(_, field_tag)| normalize_name(field_tag) == normalize_name(tag)));
-        *self.fields_by_tag.entry(tag.into()).or_insert(field.map(|(index, _)| index))
+        let (column_name, tags) = (ColumnName::new(name), &self.settings.tags);
+        let error_count = rows.report.errors.len();
+        if tags.iter().any(|tag| !tag.tag.is_ascii()) {
+            self.label.check_encoding(name, line, &mut rows.report);
+        }
+        let rank_tag =
+            |index: usize| Some((column_name.rank_match(&tags[index].tag, &normalize_name(&tags[index].tag))?, index));
+        let best_match = (0..tags.len()).filter_map(rank_tag).min();
+        let tag = best_match.map(|(_, index)| (index, self.register_tag(index, name, "", line, rows)));
+        // A stream reports each line's errors by itself, so it must find this tag's error again.
+        if rows.report.errors.len() == error_count {
+            self.file_tags.insert(name.into(), tag);
+        }
+        tag
     }
 
-    fn parse_timestamps(&mut self, batch: &Batch) -> Result<Vec<Result<Instant, TimestampError>>, ImportError> {
-        let (column, parser, label) = (self.layout.timestamp, &mut self.timestamp_parser, &self.label);
-        let indexes = 0..batch.lines.len();
-        if let Some(date_column) = self.layout.date {
-            let (dates, times) = (batch.cast_to_text(date_column, label)?, batch.cast_to_text(column, label)?);
-            let join_cells = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
-            return Ok(indexes.map(|index| parser.parse_text(join_cells(index).trim())).collect());
-        }
-        let data_type = batch.columns[&column].data_type();
-        if data_type.is_temporal() {
-            let (microsecond_type, is_local) = match data_type {
-                DataType::Duration(_) => (DataType::Duration(TimeUnit::Microsecond), false),
-                DataType::Timestamp(_, zone) => {
-                    (DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), zone.is_none())
-                }
-                _ => (DataType::Timestamp(TimeUnit::Microsecond, None), true),
-            };
-            let values = batch.cast_column(column, &microsecond_type, label)?;
-            let values = arrow_cast::cast(&values, &DataType::Int64).expect("temporal values are stored as integers");
-            let convert_value =
-                |value: Option<i64>| parser.convert_microseconds(value.ok_or(TimestampError::Empty)?, is_local);
-            return Ok(values.as_primitive::<Int64Type>().iter().map(convert_value).collect());
-        }
-        if data_type.is_numeric() && self.settings.format.timestamp_format.is_none() {
-            let values = batch.cast_column(column, &DataType::Float64, label)?;
-            let convert_value = |value: Option<f64>| parser.convert_number(value.ok_or(TimestampError::Empty)?);
-            return Ok(values.as_primitive::<Float64Type>().iter().map(convert_value).collect());
-        }
-        let cells = batch.cast_to_text(column, label)?;
-        Ok(indexes.map(|index| parser.parse_text(get_cell(&cells, index))).collect())
-    }
-
-    /// Skips a row that cannot be data, and refuses one that looks like data.
     fn handle_timestamp_error(
         &self,
         batch: &Batch,
+        group: &ColumnGroup,
         index: usize,
         error: TimestampError,
         rows: &mut RawRows,
     ) -> Result<(), ImportError> {
         let line = batch.lines[index];
         let mut parts = Vec::new();
-        for column in self.layout.date.into_iter().chain([self.layout.timestamp]) {
+        for column in group.date.into_iter().chain([group.timestamp]) {
             let cell = arrow_cast::display::array_value_to_string(&batch.columns[&column], index);
             parts.push(cell.unwrap_or_else(|_| "0 (out of range)".into()));
         }
-        let cell = parts.join(" ");
+        let cell = quote_cell(parts.join(" ").trim());
         let mut has_number = false;
-        for column in self.layout.list_value_columns() {
-            has_number |= Cells::new(batch, column, &self.label)?.is_number(index);
+        for value in &group.values {
+            has_number = has_number || Cells::new(batch, value.column, &self.label)?.is_number(index);
         }
-        if has_number && cell.contains(|character: char| character.is_numeric()) {
-            let cause = match error {
-                TimestampError::AmbiguousDateOrder => {
-                    "is ambiguous; set format.date_order to \"day_first\" or \"month_first\""
-                }
-                _ => "is not valid or in a known format; correct it, or set format.timestamp_format",
-            };
-            return Err(self.label.create_error(line, format!("the timestamp {} {cause}", quote_cell(cell.trim()))));
-        }
-        if let ValueColumns::Wide(columns) = &self.layout.values {
-            for &(field_index, column) in columns {
-                let text = batch.find_text(column).map_or("", |cells| get_cell(cells, index));
-                self.create_decoder(field_index).check_unit(text, line)?;
+        let remedy = match error {
+            TimestampError::AmbiguousDateOrder => {
+                "is ambiguous; set format.date_order to \"day_first\" or \"month_first\""
             }
-        }
-        self.skip_row(line, &format!("{} is not a timestamp", quote_cell(cell.trim())), rows);
+            TimestampError::AmbiguousZone => "has an ambiguous time zone abbreviation; set format.time_zone",
+            TimestampError::TimeWithoutDate if group.date.is_none() && !self.timestamp_parser.has_seen_date() => {
+                "has no date; give the column that holds it as format.date_column"
+            }
+            _ => {
+                let is_data = has_number && parts.concat().contains(|character: char| character.is_numeric());
+                let cause = format!("{cell} is not a timestamp");
+                rows.skip_row(
+                    &self.label,
+                    line,
+                    &if is_data { SkipCause::Damaged(cause) } else { SkipCause::NotData(cause) },
+                );
+                return Ok(());
+            }
+        };
+        let format_message = || format!("{}: the timestamp {cell} {remedy}", self.label.describe_line(line));
+        rows.report.add_error(ImportErrorKind::AmbiguousTime, None, format_message);
         Ok(())
-    }
-
-    fn skip_row(&self, line: u64, cause: &str, rows: &mut RawRows) {
-        rows.report.skipped_rows.not_data += 1;
-        let format_message = || format!("{}: the row is skipped, because {cause}", self.label.describe_line(line));
-        rows.report.add_warning(WarningKind::SkippedRow, None, format_message);
     }
 
     fn skip_local_time(&self, line: u64, cause: &str, rows: &mut RawRows) {
@@ -258,88 +296,98 @@ impl<'a> FileReader<'a> {
     }
 
     /// Makes the table row `row`, which exists but is still empty, the row of `record`.
-    fn assign_row(&mut self, row: usize, record: &Record, rows: &mut RawRows) {
-        let Record { line, series_index, field_index, .. } = *record;
+    fn assign_row(&mut self, row: usize, record: &Record, tag_index: Option<usize>, rows: &mut RawRows) {
+        let Record { line, series_index, .. } = *record;
         rows.series_indexes.push(series_index);
         rows.origins.push_row(row as u32, line);
         rows.table.timestamps[row] = match record.instant {
             Instant::Unique(timestamp) => timestamp,
             Instant::Repeated { earlier, later } => {
-                self.repeated_rows.push(RepeatedRow { row, line, key: (series_index, field_index), earlier, later });
+                self.repeated_rows.push(RepeatedRow { row, line, key: (series_index, tag_index), earlier, later });
                 earlier
             }
             Instant::Nonexistent => unreachable!("list_records skips nonexistent times"),
         };
     }
 
-    fn append_wide_records(
+    fn append_records(
         &mut self,
         batch: &Batch,
+        group: &ColumnGroup,
         records: &[Record],
-        columns: &[(usize, usize)],
         rows: &mut RawRows,
     ) -> Result<(), ImportError> {
-        let start_row = rows.table.count_rows();
-        rows.table.set_row_count(start_row + records.len());
-        for (row, record) in (start_row..).zip(records) {
-            self.assign_row(row, record, rows);
+        let (start_row, has_partial_rows) = (rows.table.count_rows(), batch.layout.has_partial_rows());
+        if !has_partial_rows {
+            rows.table.set_row_count(start_row + records.len());
+            (start_row..).zip(records).for_each(|(row, record)| self.assign_row(row, record, None, rows));
         }
-        let uses_all_cells = records.len() == batch.lines.len() && self.layout.quality.is_none();
-        for &(field_index, column) in columns {
-            let (cells, decoder) = (Cells::new(batch, column, &self.label)?, self.create_decoder(field_index));
-            if let Some(values) = decoder.find_clean_values(&cells).filter(|_| uses_all_cells) {
-                rows.table.set_values(start_row, decoder.field.slot, values);
-                continue;
-            }
-            for (row, record) in (start_row..).zip(records) {
-                let value = decode_record(&decoder, &cells, record, rows)?;
-                rows.table.set_value(row, decoder.field.slot, value);
-            }
-        }
-        Ok(())
-    }
-
-    fn append_long_records(
-        &mut self,
-        batch: &Batch,
-        records: &[Record],
-        value_column: usize,
-        rows: &mut RawRows,
-    ) -> Result<(), ImportError> {
-        let cells = Cells::new(batch, value_column, &self.label)?;
-        for record in records {
-            let field_index = record.field_index.expect("list_records skips other tags");
-            rows.is_present[field_index] = true;
-            let slot = self.settings.schema.fields[field_index].slot;
-            let value = decode_record(&self.create_decoder(field_index), &cells, record, rows)?;
-            // A duplicate, or a time that is not yet resolved, gets its own row, which `align` merges later.
-            let new_row = rows.table.count_rows();
-            let shared_row = match record.instant {
-                Instant::Unique(time) => *self.rows_by_time.entry((record.series_index, time)).or_insert(new_row),
-                _ => new_row,
-            };
-            if shared_row < new_row && rows.table.get_value(shared_row, slot).is_nan() {
-                rows.table.set_value(shared_row, slot, value);
+        let (mut decoded_values, mut previous_slot) = (Vec::with_capacity(records.len()), None);
+        for value_column in &group.values {
+            let cells = Cells::new(batch, value_column.column, &self.label)?;
+            let column_tag = value_column.tag_index.map(|index| (index, self.conversions[index]));
+            let get_tag = |record: &Record| record.tag.or(column_tag).expect("the header or the row names the tag");
+            let Some(first_record) = records.first() else { break };
+            let decoder = self.create_decoder(get_tag(first_record));
+            let slot = decoder.field.slot;
+            let is_uniform = group.tag.is_none() && group.quality.is_none() && value_column.unit.is_none();
+            let uses_all_cells = is_uniform && records.len() == batch.lines.len();
+            decoded_values.clear();
+            let values = if let Some(values) = decoder.find_clean_values(&cells).filter(|_| uses_all_cells) {
+                values
+            } else if is_uniform {
+                decoded_values
+                    .extend(records.iter().map(|record| decoder.decode_cell(&cells, record.index, record.line, rows)));
+                &decoded_values
             } else {
-                rows.table.set_row_count(new_row + 1);
-                self.assign_row(new_row, record, rows);
-                rows.table.set_value(new_row, slot, value);
+                let units = value_column.unit.map(|column| batch.cast_to_text(column, &self.label)).transpose()?;
+                let mut conversions = HashMap::new();
+                for record @ &Record { index, line, .. } in records {
+                    let mut tag = get_tag(record);
+                    if let Some(unit) = units.as_ref().map(|units| get_cell(units, index))
+                        && StatedUnit::from_cell(unit).is_some()
+                    {
+                        let resolve_unit = || self.create_decoder(tag).resolve_header_unit("", unit, line, rows);
+                        tag.1 = *conversions.entry((tag.0, unit)).or_insert_with(resolve_unit);
+                    }
+                    let decode_cell = || self.create_decoder(tag).decode_cell(&cells, index, line, rows);
+                    decoded_values.push(record.has_good_quality.then(decode_cell).unwrap_or(INVALID));
+                }
+                &decoded_values
+            };
+            if has_partial_rows {
+                records
+                    .iter()
+                    .zip(values)
+                    .for_each(|(record, &value)| self.merge_value(record, get_tag(record).0, value, rows));
+            } else if previous_slot.replace(slot) != Some(slot) {
+                rows.table.set_values(start_row, slot, values);
+            } else {
+                // The file has a former and a current tag of one field. The current one wins where it has a reading.
+                for (row, &value) in (start_row..).zip(values) {
+                    if value.is_finite() || rows.table.get_value(row, slot).is_nan() {
+                        rows.table.set_value(row, slot, value);
+                    }
+                }
             }
         }
         Ok(())
     }
-}
 
-#[inline(always)]
-fn decode_record(
-    decoder: &CellDecoder,
-    cells: &Cells,
-    record: &Record,
-    rows: &mut RawRows,
-) -> Result<f64, ImportError> {
-    if record.has_good_quality {
-        decoder.decode_cell(cells, record.index, record.line, &mut rows.report)
-    } else {
-        Ok(INVALID)
+    /// Adds `value` to the table row of its series and time. A duplicate, or a time that is not yet resolved, gets its
+    /// own row, which `align` merges later.
+    fn merge_value(&mut self, record: &Record, tag_index: usize, value: f64, rows: &mut RawRows) {
+        let slot = self.settings.schema.fields[self.settings.tags[tag_index].field_index].slot;
+        let new_row = rows.table.count_rows();
+        let mut row = match record.instant {
+            Instant::Unique(time) => *self.rows_by_time.entry((record.series_index, time)).or_insert(new_row),
+            _ => new_row,
+        };
+        if row == new_row || !rows.table.get_value(row, slot).is_nan() {
+            row = new_row;
+            rows.table.set_row_count(row + 1);
+            self.assign_row(row, record, Some(tag_index), rows);
+        }
+        rows.table.set_value(row, slot, value);
     }
 }

@@ -2,99 +2,174 @@
 
 use unicode_normalization::UnicodeNormalization;
 
+use super::source::FileLabel;
+use super::text::has_invalid_bytes;
 use crate::error::quote_cell;
+use crate::schema::Slot;
 use crate::settings::Settings;
+use crate::units::strip_unit;
+use crate::{ImportError, ImportErrorKind, LogFormat};
+
+/// Normalized names of a column that holds each row's unit.
+pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
+    ["unit", "units", "uom", "engunits", "engineeringunits", "unitsabbreviation", "einheit", "enhed"];
+/// A trend export names a tag's two columns by the tag and one of each of these.
+pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
+pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
 
 /// Indexes of a file's columns.
 #[derive(Clone)]
 pub(crate) struct Layout {
     pub names: Vec<String>,
+    /// For each column, its cell in the row of units. Empty without such a row.
+    pub units: Vec<String>,
+    /// The line of the header or of the row of units, or 0 if the file has no lines.
+    pub line: u64,
+    pub series: Option<usize>,
+    /// One group, unless the tags have their own time or quality columns.
+    pub groups: Vec<ColumnGroup>,
+}
+
+/// Value columns with the columns that give their time and quality.
+#[derive(Clone)]
+pub(crate) struct ColumnGroup {
     pub timestamp: usize,
     pub date: Option<usize>,
-    pub series: Option<usize>,
     pub quality: Option<usize>,
-    pub values: ValueColumns,
+    /// In a long layout, the column that names each row's tag.
+    pub tag: Option<usize>,
+    pub values: Vec<ValueColumn>,
 }
 
-#[derive(Clone)]
-pub(crate) enum ValueColumns {
-    /// Pairs of a field index and its column.
-    Wide(Vec<(usize, usize)>),
-    Long {
-        tag: usize,
-        value: usize,
-    },
+#[derive(Clone, Copy)]
+pub(crate) struct ValueColumn {
+    pub column: usize,
+    /// An index into [`Settings::tags`]. `None` in a long layout.
+    pub tag_index: Option<usize>,
+    /// The column that holds each row's unit.
+    pub unit: Option<usize>,
 }
 
-pub(crate) enum LayoutError {
-    /// The names are not a header for this task. `match_count` ranks candidate header lines for the error message.
-    NotHeader {
-        match_count: usize,
-        missing_tag: String,
-        /// The key under `[format]` that names the missing column.
-        setting: String,
-    },
-    Ambiguous(String),
+/// Why a line is not a header for this task.
+pub(crate) struct LayoutError {
+    /// How many of the task's columns the line names.
+    pub match_count: usize,
+    /// Whether it names a value column, so that the file is certainly part of the log.
+    has_values: bool,
+    cause: String,
+    names: Vec<String>,
+    line: u64,
+}
+
+impl LayoutError {
+    /// Returns the error of the line that is more likely the header. `earlier` wins a tie.
+    pub fn select_closer(self, earlier: Option<Self>) -> Self {
+        let get_rank = |error: &Self| (error.match_count, error.names.len());
+        earlier.filter(|earlier| get_rank(earlier) >= get_rank(&self)).unwrap_or(self)
+    }
+
+    pub fn explain_error(self, label: &FileLabel) -> ImportError {
+        let (location, names) = (label.describe_line(self.line), describe_names(&self.names));
+        let message = format!("{location}: {}. The columns are {names}", self.cause);
+        ImportError { is_skippable: !self.has_values, ..ImportError::new(ImportErrorKind::MissingColumn, message) }
+    }
+}
+
+pub(crate) fn describe_missing_column(tag: &str, setting: &str) -> String {
+    format!("the column {tag:?} is missing; if it has another name, give that as format.{setting}")
 }
 
 impl Layout {
     /// Needs the timestamp and at least one value, since another file may hold the other columns.
-    pub fn from_header(names: &[String], settings: &Settings) -> Result<Self, LayoutError> {
-        let format = &settings.format;
-        let tags: Vec<_> = settings.fields.iter().map(|field| field.tag.as_str()).collect();
-        let columns: Vec<_> = names.iter().map(|name| ColumnName::new(name)).collect();
-        let find_tag = |tag: &str| find_column(&columns, tag, &tags).map_err(LayoutError::Ambiguous);
-        let mut wide_columns = Vec::new();
-        for (index, _) in settings.schema.get_logged_fields() {
-            wide_columns.extend(find_tag(tags[index])?.map(|column| (index, column)));
+    pub fn from_header(
+        names: Vec<String>,
+        line: u64,
+        settings: &Settings,
+        format: &LogFormat,
+    ) -> Result<Self, LayoutError> {
+        let mut header = Header::new(&names, settings);
+        let mut values = Vec::new();
+        for (tag_index, tag) in settings.tags.iter().enumerate() {
+            let unit = header.find_suffixed_column(&tag.tag, &UNIT_COLUMN_NAMES);
+            let column = header.find_unique_column(&tag.tag).or_else(|| {
+                header.find_suffixed_column(&tag.tag, &TREND_TIME_SUFFIXES)?;
+                header.find_suffixed_column(&tag.tag, &TREND_VALUE_SUFFIXES)
+            });
+            values.extend(column.map(|column| ValueColumn { column, tag_index: Some(tag_index), unit }));
         }
-        let match_count = wide_columns.len() + usize::from(find_tag(&settings.timestamp_tag)?.is_some());
-        let create_error = |tag: &str, setting: &str| LayoutError::NotHeader {
-            match_count,
-            missing_tag: tag.into(),
-            setting: setting.into(),
-        };
-        let require_tag = |tag: &str, setting: &str| find_tag(tag)?.ok_or_else(|| create_error(tag, setting));
-
-        let timestamp = require_tag(&settings.timestamp_tag, &format!("columns.{}", settings.task.columns.timestamp))?;
         let [tag_name, value_name] = [(&format.tag_column, "tag"), (&format.value_column, "value")]
             .map(|(name, default_name)| name.as_deref().unwrap_or(default_name));
-        let values = match (find_tag(tag_name)?, find_tag(value_name)?) {
-            _ if !wide_columns.is_empty() => ValueColumns::Wide(wide_columns),
-            (Some(tag), Some(value)) => ValueColumns::Long { tag, value },
-            (Some(_), None) => return Err(create_error(value_name, "value_column")),
-            (None, value) if value.is_some() || format.tag_column.is_some() => {
-                return Err(create_error(tag_name, "tag_column"));
+        let mut tag_column = None;
+        if values.is_empty() {
+            match (header.find_unique_column(tag_name), header.find_unique_column(value_name)) {
+                (Some(tag), Some(column)) => {
+                    tag_column = Some(tag);
+                    let unit = header.find_suffixed_column("", &UNIT_COLUMN_NAMES);
+                    values.push(ValueColumn { column, tag_index: None, unit });
+                }
+                (Some(_), None) => header.add_missing_column(value_name, "value_column"),
+                (None, value) if value.is_some() || format.tag_column.is_some() => {
+                    header.add_missing_column(tag_name, "tag_column");
+                }
+                _ => {}
             }
-            _ => {
-                let first_field = settings.schema.get_logged_fields().next();
-                let (tag, name) = first_field.map_or(("", ""), |(index, field)| (tags[index], &field.name));
-                return Err(create_error(tag, &format!("columns.{name}")));
+        }
+        let is_wide = tag_column.is_none() && header.problems.is_empty();
+
+        let timestamps = settings.timestamp_tags.iter().rev().map(|tag| header.find_columns(tag));
+        let timestamps = timestamps.into_iter().find(|columns| !columns.is_empty()).unwrap_or_default();
+        let dates = header.require_columns(format.date_column.as_deref(), "date_column");
+        let qualities = header.require_columns(format.quality_column.as_deref(), "quality_column");
+        let series = settings.series_tags.iter().rev().find_map(|tag| header.find_unique_column(tag));
+        let mut groups = Vec::<ColumnGroup>::new();
+        let mut lacks_timestamp = values.is_empty() && timestamps.is_empty();
+        for value in &values {
+            let tag = value.tag_index.map(|index| &settings.tags[index].tag);
+            let own_timestamp = || header.find_suffixed_column(tag?, &TREND_TIME_SUFFIXES);
+            let Some(timestamp) = header.select_neighbor(&timestamps, value.column).or_else(own_timestamp) else {
+                lacks_timestamp = true;
+                continue;
+            };
+            let [date, quality] = [&dates, &qualities].map(|columns| header.select_neighbor(columns, value.column));
+            let value = ValueColumn { unit: value.unit.filter(|&unit| Some(unit) != series), ..*value };
+            match groups.iter_mut().find(|group| (group.timestamp, group.quality) == (timestamp, quality)) {
+                Some(group) => group.values.push(value),
+                None => groups.push(ColumnGroup { timestamp, date, quality, tag: tag_column, values: vec![value] }),
             }
-        };
-        Ok(Self {
-            names: names.to_vec(),
-            timestamp,
-            date: format.date_column.as_deref().map(|tag| require_tag(tag, "date_column")).transpose()?,
-            series: settings.series_tag.as_deref().map(find_tag).transpose()?.flatten(),
-            quality: format.quality_column.as_deref().map(|tag| require_tag(tag, "quality_column")).transpose()?,
-            values,
-        })
+        }
+        if lacks_timestamp {
+            let setting = format!("columns.{}", settings.task.columns.timestamp);
+            header.problems.insert(0, describe_missing_column(settings.get_timestamp_tag(), &setting));
+        }
+        if header.problems.is_empty() && !groups.is_empty() {
+            return Ok(Self { names, units: Vec::new(), line, series, groups });
+        }
+        let found_fields: Vec<_> =
+            values.iter().filter_map(|value| Some(settings.tags[value.tag_index?].field_index)).collect();
+        for (index, field) in settings.schema.get_logged_fields() {
+            if is_wide && !found_fields.contains(&index) && !field.is_optional && field.slot != Slot::Terminal {
+                header.add_missing_column(&settings.fields[index].tag, &format!("columns.{}", field.name));
+            }
+        }
+        let (cause, match_count) = (header.problems.join(".\n  "), values.len() + timestamps.len().min(1));
+        Err(LayoutError { match_count, has_values: !values.is_empty() && names.len() > 1, cause, names, line })
+    }
+
+    /// Returns true if a line may hold only some of a step's values.
+    pub fn has_partial_rows(&self) -> bool {
+        self.groups.len() > 1 || self.groups[0].tag.is_some()
     }
 
     pub fn list_value_columns(&self) -> Vec<usize> {
-        match &self.values {
-            ValueColumns::Wide(columns) => columns.iter().map(|&(_, column)| column).collect(),
-            ValueColumns::Long { value, .. } => vec![*value],
-        }
+        self.groups.iter().flat_map(|group| &group.values).map(|value| value.column).collect()
     }
 
     /// Returns every column that import reads, in ascending order.
     pub fn list_used_columns(&self) -> Vec<usize> {
         let mut columns = self.list_value_columns();
-        columns.extend([Some(self.timestamp), self.date, self.series, self.quality].into_iter().flatten());
-        if let ValueColumns::Long { tag, .. } = self.values {
-            columns.push(tag);
+        for group in &self.groups {
+            columns.extend([Some(group.timestamp), group.date, group.quality, group.tag, self.series].iter().flatten());
+            columns.extend(group.values.iter().filter_map(|value| value.unit));
         }
         columns.sort_unstable();
         columns.dedup();
@@ -102,40 +177,92 @@ impl Layout {
     }
 }
 
-/// A column's name in the forms that a tag can match.
-struct ColumnName<'a> {
+/// A column's name, or a tag in a long layout, in the forms that a configured tag can match.
+pub(crate) struct ColumnName<'a> {
     exact: &'a str,
     normalized: String,
     normalized_without_unit: Option<String>,
 }
 
 impl<'a> ColumnName<'a> {
-    fn new(exact: &'a str) -> Self {
-        let normalized_without_unit = split_unit(exact).map(|(base, _)| normalize_name(base));
-        Self { exact, normalized: normalize_name(exact), normalized_without_unit }
+    pub fn new(exact: &'a str) -> Self {
+        Self {
+            exact,
+            normalized: normalize_name(exact),
+            normalized_without_unit: strip_unit(exact).map(normalize_name),
+        }
+    }
+
+    /// Returns 0 for an exact match, 1 if letter case or word separators differ, and 2 if the name adds a unit.
+    pub fn rank_match(&self, tag: &str, normalized_tag: &str) -> Option<usize> {
+        let without_unit = self.normalized_without_unit.as_deref();
+        [self.exact == tag, self.normalized == normalized_tag, without_unit == Some(normalized_tag)]
+            .into_iter()
+            .position(|is_match| is_match)
     }
 }
 
-/// Prefers an exact match. A looser match ignores letter case, word separators and then a unit in brackets, and never
-/// takes a column whose name is exactly another of `all_tags`.
-fn find_column(names: &[ColumnName], tag: &str, all_tags: &[&str]) -> Result<Option<usize>, String> {
-    let normalized_tag = normalize_name(tag);
-    let is_free = |name: &ColumnName| !all_tags.contains(&name.exact);
-    let rules: [&dyn Fn(&ColumnName) -> bool; 3] =
-        [&|name| name.exact == tag, &|name| name.normalized == normalized_tag && is_free(name), &|name| {
-            name.normalized_without_unit.as_ref() == Some(&normalized_tag) && is_free(name)
-        }];
-    for is_match in rules {
-        let mut columns = (0..names.len()).filter(|&column| is_match(&names[column]));
-        match (columns.next(), columns.next()) {
-            (Some(first), Some(second)) => {
-                return Err(format!("columns {} and {} both match {tag:?}; rename one of them", first + 1, second + 1));
-            }
-            (Some(column), None) => return Ok(Some(column)),
-            _ => {}
-        }
+struct Header<'a> {
+    names: Vec<ColumnName<'a>>,
+    settings: &'a Settings,
+    problems: Vec<String>,
+}
+
+impl<'a> Header<'a> {
+    fn new(names: &'a [String], settings: &'a Settings) -> Self {
+        Self { names: names.iter().map(|name| ColumnName::new(name)).collect(), settings, problems: Vec::new() }
     }
-    Ok(None)
+
+    /// Returns the best matches. A loose match never takes a column whose name is exactly another tag.
+    fn find_columns(&self, tag: &str) -> Vec<usize> {
+        let normalized_tag = normalize_name(tag);
+        let rank_name = |name: &ColumnName| {
+            let is_free = || self.settings.tags.iter().all(|other| other.tag != name.exact);
+            name.rank_match(tag, &normalized_tag).filter(|&rank| rank == 0 || is_free())
+        };
+        let Some(best_rank) = self.names.iter().filter_map(rank_name).min() else { return Vec::new() };
+        (0..self.names.len()).filter(|&column| rank_name(&self.names[column]) == Some(best_rank)).collect()
+    }
+
+    fn find_unique_column(&mut self, tag: &str) -> Option<usize> {
+        let columns = self.find_columns(tag);
+        if let [first, second, ..] = columns[..] {
+            self.problems.push(format!(
+                "columns {} and {} both match {tag:?}; rename one of them",
+                first + 1,
+                second + 1
+            ));
+        }
+        columns.first().copied()
+    }
+
+    fn find_suffixed_column(&self, tag: &str, suffixes: &[&str]) -> Option<usize> {
+        let tag = normalize_name(tag);
+        let is_match = |name: &String| name.strip_prefix(&tag).is_some_and(|suffix| suffixes.contains(&suffix));
+        self.names.iter().position(|name| name.normalized_without_unit.iter().chain([&name.normalized]).any(is_match))
+    }
+
+    fn require_columns(&mut self, tag: Option<&str>, setting: &str) -> Vec<usize> {
+        let Some(tag) = tag else { return Vec::new() };
+        let columns = self.find_columns(tag);
+        if columns.is_empty() {
+            self.add_missing_column(tag, setting);
+        }
+        columns
+    }
+
+    fn add_missing_column(&mut self, tag: &str, setting: &str) {
+        self.problems.push(describe_missing_column(tag, setting));
+    }
+
+    /// Returns the one of `columns`, which have one name, that belongs to `value_column`. They follow their values if
+    /// more columns precede the first of them than follow the last.
+    fn select_neighbor(&self, columns: &[usize], value_column: usize) -> Option<usize> {
+        let last_column = self.names.iter().rposition(|name| !name.exact.is_empty())?;
+        let follows_value = *columns.first()? > last_column.saturating_sub(*columns.last()?);
+        let index = columns.partition_point(|&column| column < value_column);
+        Some(columns[if follows_value { index.min(columns.len() - 1) } else { index.saturating_sub(1) }])
+    }
 }
 
 pub(crate) fn normalize_name(name: &str) -> String {
@@ -143,17 +270,12 @@ pub(crate) fn normalize_name(name: &str) -> String {
     name.nfkc().filter(|&character| !is_separator(character)).flat_map(char::to_lowercase).collect()
 }
 
-/// Splits `name [unit]` or `name (unit)`.
-pub(crate) fn split_unit(name: &str) -> Option<(&str, &str)> {
-    name.strip_suffix([']', ')'])?.rsplit_once(['[', '(']).map(|(base, unit)| (base, unit.trim()))
-}
-
 /// Lists a file's column names for an error message.
 pub(crate) fn describe_names(names: &[String]) -> String {
     const MAX_NAME_COUNT: usize = 40;
     let quoted: Vec<_> = names.iter().take(MAX_NAME_COUNT).map(|name| quote_cell(name)).collect();
     let ellipsis = if names.len() > MAX_NAME_COUNT { ", ..." } else { "" };
-    let is_mangled = names.iter().any(|name| name.contains(['\u{fffd}', '\0']));
-    let hint = if is_mangled { "; the text is not UTF-8, so set format.encoding" } else { "" };
+    let is_mangled = names.iter().any(|name| has_invalid_bytes(name) || name.contains('\0'));
+    let hint = if is_mangled { "; the text has another encoding, so set format.encoding" } else { "" };
     format!("{}{ellipsis}{hint}", quoted.join(", "))
 }

@@ -1,20 +1,21 @@
-//! Reads a live stream of CSV or JSON Lines one row at a time, with the same decoding as a file.
+//! Reads a live stream of CSV or JSON Lines one line at a time, with the same decoding as a file.
 
-use std::io::{BufRead, Read};
+use std::io::BufRead;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float64Array, StringArray};
 use serde_json::Value;
 
-use super::csv::{MAX_RECORD_BYTES, find_header, open_text, split_line};
+use super::RawRows;
+use super::csv::{CsvSource, TextKind};
 use super::dialect::Dialect;
 use super::file_reader::FileReader;
-use super::layout::{Layout, ValueColumns, describe_names};
-use super::source::{Batch, FileLabel, explain_layout_error, trim_cell};
-use super::{RawRows, check_columns};
+use super::layout::{ColumnName, Layout, normalize_name};
+use super::source::{Batch, FileLabel};
+use super::text::LineReader;
 use crate::settings::Settings;
 use crate::table::Table;
-use crate::{ImportError, ImportErrorKind};
+use crate::{ImportError, ImportErrorKind, ImportReport};
 
 pub(crate) struct LiveRow {
     /// Holds exactly one row.
@@ -22,121 +23,147 @@ pub(crate) struct LiveRow {
     pub series: String,
     /// The second occurrence, if the row's local time occurs twice.
     pub later_timestamp: Option<i64>,
+    /// Whether other lines may hold more values of the same step.
+    pub is_partial: bool,
 }
 
-enum Syntax {
-    Csv { layout: Layout, delimiter: u8 },
-    JsonLines,
-}
-
-/// Each line is parsed by itself, so that a malformed one cannot affect or delay the next.
 pub(crate) struct LiveReader<'a> {
-    settings: &'a Settings,
-    text: Box<dyn BufRead + 'a>,
-    label: FileLabel,
-    syntax: Syntax,
-    line: u64,
+    batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
+    reader: FileReader<'a>,
+    rows: RawRows,
+    /// The current header, and why the rows under it cannot be read.
+    header: Option<(Arc<Layout>, Vec<ImportError>)>,
 }
 
 impl<'a> LiveReader<'a> {
     pub fn open_stream(
-        input: impl Read + 'a,
+        input: impl BufRead + 'a,
         settings: &'a Settings,
         is_required: &[bool],
     ) -> Result<Self, ImportError> {
-        let label = FileLabel { name: "standard input".into(), position_noun: "line" };
-        let mut text = Box::new(open_text(input, settings));
-        if text.fill_buf().is_ok_and(|bytes| bytes.trim_ascii_start().starts_with(b"{")) {
-            return Ok(Self { settings, text, label, syntax: Syntax::JsonLines, line: 0 });
+        let (label, format) = (FileLabel { name: "standard input".into(), position_noun: "line" }, &settings.format);
+        let mut lines = LineReader::new(input, settings.encoding).map_err(|cause| label.create_read_error(cause))?;
+        while lines.read_line().map_err(|cause| label.create_read_error(cause))? && lines.text.trim().is_empty() {}
+        let is_json = lines.text.trim_start().starts_with('{');
+        lines.unread_line();
+        let mut rows = RawRows::new(settings);
+        rows.origins.push_file(label.clone(), false);
+        let create_reader =
+            |delimiter| FileReader::new(settings, format, Dialect::new(format, delimiter), label.clone(), "");
+        if is_json {
+            let batches = Box::new(JsonLines { lines: Some(lines), label: label.clone(), settings, layout: None });
+            return Ok(Self { batches, reader: create_reader(b','), rows, header: None });
         }
-        let (layout, delimiter, line) = find_header(&mut text, &label, settings)?;
-        let reader = Self { settings, text, label, syntax: Syntax::Csv { layout: layout.clone(), delimiter }, line };
-        let hint = format!("The columns are {}", describe_names(&layout.names));
-        let (_, mut rows) = reader.create_file_reader(layout)?;
-        check_columns(&mut rows, settings, is_required, &hint)?;
-        Ok(reader)
+        let source = CsvSource::read_header(lines, TextKind::Stream, &label, settings, format)?;
+        let mut reader = create_reader(source.get_delimiter());
+        reader.set_layout(&source.layout, &mut rows);
+        if source.layout.groups[0].tag.is_none() {
+            rows.check_columns(settings, is_required, &reader.describe_columns());
+        }
+        if !rows.report.errors.is_empty() {
+            return Err(ImportError::combine_errors(rows.report.errors));
+        }
+        Ok(Self { batches: Box::new(source), reader, rows, header: None })
     }
 
-    fn create_file_reader(&self, layout: Layout) -> Result<(FileReader<'a>, RawRows), ImportError> {
-        if let ValueColumns::Long { .. } = layout.values {
-            let message = "live advice needs one row per timestamp, not the long layout of one row per tag";
-            return Err(ImportError::new(ImportErrorKind::MissingColumn, message));
+    fn decode_batch(&mut self, batch: &Batch) -> Result<Vec<LiveRow>, ImportError> {
+        let Self { reader, rows, header, .. } = self;
+        rows.truncate_rows(0);
+        rows.report = ImportReport::default();
+        reader.repeated_rows.clear();
+        reader.rows_by_time.clear();
+        if header.as_ref().is_none_or(|(layout, _)| !Arc::ptr_eq(layout, &batch.layout)) {
+            reader.set_layout(&batch.layout, rows);
+            rows.lacking_locations.iter_mut().for_each(Vec::clear);
+            *header = Some((batch.layout.clone(), std::mem::take(&mut rows.report).errors));
         }
-        let (mut rows, dialect) = (RawRows::new(self.settings), Dialect::from_settings(self.settings));
-        let reader = FileReader::new(self.settings, dialect, self.label.clone(), layout, "", &mut rows);
-        reader.check_header_units(self.line, &mut rows.report)?;
-        Ok((reader, rows))
+        reader.dialect.detect_decimal_mark(batch);
+        reader.read_batch(batch, rows)?;
+        let ImportReport { mut errors, mut damaged_rows, mut warnings, .. } = std::mem::take(&mut rows.report);
+        errors.extend(header.iter().flat_map(|(_, errors)| errors).filter(|_| !batch.lines.is_empty()).cloned());
+        if rows.table.count_rows() == 0 {
+            let cause = damaged_rows.pop().or(warnings.pop().map(|warning| warning.message));
+            errors.extend(cause.map(|cause| ImportError::new(ImportErrorKind::InvalidValue, cause)));
+        }
+        if !errors.is_empty() {
+            return Err(ImportError::combine_errors(errors));
+        }
+        let copy_row = |row: usize| LiveRow {
+            table: rows.table.extract_row(row),
+            series: rows.series_names[rows.series_indexes[row] as usize].clone(),
+            later_timestamp: reader.repeated_rows.iter().find(|repeated| repeated.row == row).map(|row| row.later),
+            is_partial: batch.layout.has_partial_rows(),
+        };
+        let mut live_rows: Vec<_> = (0..rows.table.count_rows()).map(copy_row).collect();
+        live_rows.sort_by_key(|row| row.table.timestamps[0]);
+        Ok(live_rows)
     }
+}
 
-    fn split_cells(&self, bytes: &[u8]) -> Result<(Layout, Vec<ArrayRef>), ImportError> {
+impl Iterator for LiveReader<'_> {
+    /// The rows of one line, or why it could not be read. A header or an unused tag has none.
+    type Item = Result<Vec<LiveRow>, String>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.batches.next()?.and_then(|batch| self.decode_batch(&batch)).map_err(|error| error.to_string()))
+    }
+}
+
+struct JsonLines<'a> {
+    /// `None` after a read error.
+    lines: Option<LineReader<'a>>,
+    label: FileLabel,
+    settings: &'a Settings,
+    /// The layout of the previous line.
+    layout: Option<Arc<Layout>>,
+}
+
+impl JsonLines<'_> {
+    fn parse_line(&mut self, text: &str, line: u64) -> Result<Batch, ImportError> {
+        let mut object: serde_json::Map<_, _> = serde_json::from_str(text).map_err(|cause| {
+            let message = format!("{}: it is not a JSON object ({cause})", self.label.describe_line(line));
+            ImportError::new(ImportErrorKind::InvalidValue, message)
+        })?;
+        let has_tag = |tag: &String| {
+            object.contains_key(tag)
+                || object.keys().any(|key| ColumnName::new(key).rank_match(tag, &normalize_name(tag)).is_some())
+        };
+        if !self.settings.timestamp_tags.iter().any(has_tag) {
+            object.insert(self.settings.get_timestamp_tag().into(), jiff::Timestamp::now().to_string().into());
+        }
+        let layout = match self.layout.take().filter(|layout| layout.names.iter().eq(object.keys())) {
+            Some(layout) => layout,
+            None => Layout::from_header(object.keys().cloned().collect(), line, self.settings, &self.settings.format)
+                .map_err(|error| error.explain_error(&self.label))?
+                .into(),
+        };
         let create_text = |text: &str| Arc::new(StringArray::from(vec![text])) as ArrayRef;
-        if let Syntax::Csv { layout, delimiter } = &self.syntax {
-            let record = split_line(bytes, *delimiter).unwrap_or_default();
-            let is_too_short = layout.list_used_columns().last().is_some_and(|&column| column >= record.len());
-            if is_too_short || record.iter().skip(layout.names.len()).any(|cell| !trim_cell(cell).is_empty()) {
-                let cause = format!("the row has {} fields, but the header has {}", record.len(), layout.names.len());
-                return Err(self.label.create_error(self.line, cause));
-            }
-            return Ok((layout.clone(), record.iter().map(create_text).collect()));
-        }
-        let mut object: serde_json::Map<_, _> = serde_json::from_slice(bytes)
-            .map_err(|cause| self.label.create_error(self.line, format!("it is not a JSON object ({cause})")))?;
-        let timestamp_tag = &self.settings.timestamp_tag;
-        if !object.keys().any(|key| key.eq_ignore_ascii_case(timestamp_tag)) {
-            object.insert(timestamp_tag.clone(), jiff::Timestamp::now().to_string().into());
-        }
-        let names: Vec<_> = object.keys().cloned().collect();
-        let layout = Layout::from_header(&names, self.settings)
-            .map_err(|error| explain_layout_error(error, &self.label.describe_line(self.line), &names))?;
         let cells = object.values().map(|value| match value {
             Value::Null => create_text(""),
             Value::String(text) => create_text(text),
             Value::Number(number) if number.is_f64() => Arc::new(Float64Array::from(vec![number.as_f64()])),
             other => create_text(&other.to_string()),
         });
-        Ok((layout, cells.collect()))
-    }
-
-    fn decode_line(&self, bytes: &[u8]) -> Result<LiveRow, ImportError> {
-        let (layout, cells) = self.split_cells(bytes)?;
-        let (mut reader, mut rows) = self.create_file_reader(layout)?;
-        let batch =
-            Batch { columns: cells.into_iter().enumerate().collect(), lines: vec![self.line], ..Batch::default() };
-        reader.read_batch(&batch, &mut rows)?;
-        match rows.series_names.pop() {
-            Some(series) => Ok(LiveRow {
-                table: rows.table,
-                series,
-                later_timestamp: reader.repeated_rows.pop().map(|row| row.later),
-            }),
-            None => {
-                let warning = rows.report.warnings.pop().expect("a skipped row has a warning");
-                Err(ImportError::new(ImportErrorKind::InvalidValue, warning.message))
-            }
-        }
+        let layout = self.layout.insert(layout).clone();
+        Ok(Batch { columns: cells.enumerate().collect(), lines: vec![line], ..Batch::new(layout) })
     }
 }
 
-impl Iterator for LiveReader<'_> {
-    /// The error says why the line could not be read.
-    type Item = Result<LiveRow, String>;
+impl Iterator for JsonLines<'_> {
+    type Item = Result<Batch, ImportError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut bytes = Vec::new();
-        while bytes.trim_ascii().is_empty() {
-            bytes.clear();
-            self.line += 1;
-            match (&mut self.text).take(MAX_RECORD_BYTES).read_until(b'\n', &mut bytes) {
-                Ok(0) => return None,
-                Ok(_) if bytes.ends_with(b"\n") => {}
-                // The rest of the stream cannot be split into rows reliably.
-                result => {
-                    self.text = Box::new(std::io::empty());
-                    let cause = result.map_or_else(|cause| cause.to_string(), |_| "it is longer than 1 MiB".into());
-                    return Some(Err(self.label.create_error(self.line, cause).to_string()));
-                }
+        let mut lines = self.lines.take()?;
+        loop {
+            match lines.read_line() {
+                Ok(true) if lines.text.trim().is_empty() => {}
+                Ok(true) => break,
+                Ok(false) => return None,
+                Err(cause) => return Some(Err(self.label.create_read_error(cause))),
             }
         }
-        Some(self.decode_line(&bytes).map_err(|error| error.to_string()))
+        let batch = self.parse_line(&lines.text, lines.line);
+        self.lines = Some(lines);
+        Some(batch)
     }
 }

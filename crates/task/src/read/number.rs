@@ -58,18 +58,27 @@ impl<'a> Readings<'a> {
         }
     }
 
-    /// Without a known `mark`, a point is decimal, and a comma is refused if it could separate thousands.
-    pub fn select_value(&self, cell: &str, mark: Option<DecimalMark>) -> Result<f64, &'static str> {
+    /// Without a known `mark`, a cell with two readings is refused, unless it has a point that is known to be decimal.
+    pub fn select_value(
+        &self,
+        cell: &str,
+        mark: Option<DecimalMark>,
+        is_point_ambiguous: bool,
+    ) -> Result<f64, &'static str> {
         match (mark, self.with_point, self.with_comma) {
             (Some(DecimalMark::Point), value, _) | (Some(DecimalMark::Comma), _, value) => {
                 value.ok_or("has another decimal mark than the rest of the file; correct it or set format.decimal_mark")
             }
-            (None, Some(_), Some(_)) if cell.contains(',') => {
-                Err("is ambiguous, as its comma may be decimal or separate thousands; set format.decimal_mark")
+            (None, Some(first), Some(second)) if first != second && (is_point_ambiguous || cell.contains(',')) => {
+                Err("is ambiguous, as its mark may be decimal or separate thousands; set format.decimal_mark")
             }
             (None, with_point, with_comma) => Ok(with_point.or(with_comma).expect("parse found a reading")),
         }
     }
+}
+
+pub(crate) fn is_number(cell: &str) -> bool {
+    cell.parse().is_ok_and(f64::is_finite) || Readings::parse_cell(cell).is_some_and(|number| number.suffix.is_empty())
 }
 
 /// The fast path: digits with at most a sign, a decimal mark and an exponent.

@@ -2,73 +2,94 @@
 
 use std::error::Error;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use arrow_array::ArrayRef;
 use arrow_schema::{ArrowError, DataType, TimeUnit};
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::Type;
 
 use super::layout::Layout;
-use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, Source, explain_layout_error};
+use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, Source};
 use crate::ImportError;
 use crate::settings::Settings;
 
-pub(crate) struct ParquetSource {
-    path: PathBuf,
-    reader: ParquetRecordBatchReader,
-    used_columns: Vec<usize>,
-    next_row_number: u64,
-    is_from_spark: bool,
+pub(crate) struct ParquetFile {
+    name: String,
+    builder: ParquetRecordBatchReaderBuilder<File>,
 }
 
-impl ParquetSource {
-    pub fn open_file(file: File, path: &Path, settings: &Settings) -> Result<Source, ImportError> {
-        let builder = call_decoder(path, || ParquetRecordBatchReaderBuilder::try_new(file))?;
-        let label = FileLabel { name: path.display().to_string(), position_noun: "row" };
-        label.check_row_count(builder.metadata().file_metadata().num_rows().unsigned_abs())?;
-        let names: Vec<_> = builder.schema().fields().iter().map(|field| field.name().trim().to_string()).collect();
-        let layout =
-            Layout::from_header(&names, settings).map_err(|error| explain_layout_error(error, &label.name, &names))?;
-        let is_from_spark = builder.schema().metadata().keys().any(|key| key.starts_with("org.apache.spark."));
-        let used_columns = layout.list_used_columns();
-        let projection = ProjectionMask::roots(builder.parquet_schema(), used_columns.clone());
-        let reader =
-            call_decoder(path, || builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT).build())?;
-        let batches = Box::new(Self { path: path.into(), reader, used_columns, next_row_number: 1, is_from_spark });
-        Ok(Source { label, layout, header_line: 0, batches })
+impl ParquetFile {
+    pub fn open_file(file: File, name: &str) -> Result<Self, ImportError> {
+        Ok(Self { name: name.into(), builder: call_decoder(name, || ParquetRecordBatchReaderBuilder::try_new(file))? })
     }
-}
 
-impl Iterator for ParquetSource {
-    type Item = Result<Batch, ImportError>;
+    pub fn list_names(&self) -> Vec<String> {
+        self.builder.schema().fields().iter().map(|field| field.name().trim().to_string()).collect()
+    }
 
-    fn next(&mut self) -> Option<Self::Item> {
-        let read_batch = || {
-            let Some(batch) = self.reader.next().transpose()? else { return Ok(None) };
-            let first_row_number = self.next_row_number;
-            self.next_row_number += batch.num_rows() as u64;
-            let columns = batch.columns().iter().map(|column| simplify_column(column, self.is_from_spark));
-            let columns = columns.collect::<Result<Vec<_>, _>>()?;
-            Ok::<_, ArrowError>(Some(Batch {
-                columns: self.used_columns.iter().copied().zip(columns).collect(),
-                lines: (first_row_number..self.next_row_number).collect(),
-                truncated_lines: Vec::new(),
-            }))
+    /// Returns each column's unit from its Arrow metadata, or an empty string.
+    pub fn list_units(&self) -> Vec<String> {
+        let metadata = self.builder.schema().fields().iter().map(|field| field.metadata());
+        metadata.map(|keys| keys.get("unit").or(keys.get("units")).cloned().unwrap_or_default()).collect()
+    }
+
+    pub(super) fn select_columns(self, settings: &Settings) -> Result<Source<'static>, ImportError> {
+        let label = FileLabel { name: self.name.clone(), position_noun: "row" };
+        label.check_row_count(self.builder.metadata().file_metadata().num_rows().unsigned_abs())?;
+        let layout = Layout::from_header(self.list_names(), 0, settings, &settings.format);
+        let layout =
+            Arc::new(Layout { units: self.list_units(), ..layout.map_err(|error| error.explain_error(&label))? });
+        let (used_columns, mut row_count) = (layout.list_used_columns(), 0);
+        let batches = self.read_columns(used_columns.clone())?.map(move |columns| {
+            let columns = columns?;
+            let first_line = row_count + 1;
+            row_count += columns[0].len() as u64;
+            let columns = used_columns.iter().copied().zip(columns).collect();
+            Ok(Batch { columns, lines: (first_line..row_count + 1).collect(), ..Batch::new(layout.clone()) })
+        });
+        Ok(Source { label, is_recorded: false, delimiter: b',', batches: Box::new(batches) })
+    }
+
+    /// Returns batches of `columns`, which must be in ascending order.
+    pub fn read_columns(
+        self,
+        columns: Vec<usize>,
+    ) -> Result<impl Iterator<Item = Result<Vec<ArrayRef>, ImportError>>, ImportError> {
+        let has_utc_int96 = self.has_utc_int96();
+        let Self { name, builder } = self;
+        let projection = ProjectionMask::roots(builder.parquet_schema(), columns);
+        let mut reader =
+            call_decoder(&name, || builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT).build())?;
+        let mut read_batch = move || {
+            let Some(batch) = reader.next().transpose()? else { return Ok(None) };
+            let columns = batch.columns().iter().map(|column| simplify_column(column, has_utc_int96));
+            columns.collect::<Result<_, _>>().map(Some)
         };
-        call_decoder(&self.path, read_batch).transpose()
+        Ok(std::iter::from_fn(move || call_decoder(&name, &mut read_batch).transpose()))
+    }
+
+    /// INT96 timestamps have no zone. Spark and Hive, which write through parquet-mr, store UTC in them, whereas
+    /// Impala and pyarrow store the local time.
+    fn has_utc_int96(&self) -> bool {
+        let writer = self.builder.metadata().file_metadata().created_by().unwrap_or_default();
+        let has_int96 =
+            self.builder.parquet_schema().columns().iter().any(|column| column.physical_type() == Type::INT96);
+        let is_from_spark = self.builder.schema().metadata().keys().any(|key| key.starts_with("org.apache.spark."));
+        is_from_spark || has_int96 && writer.starts_with("parquet-mr")
     }
 }
 
 /// Expands dictionaries and gives all text, and all timestamps that are instants, one representation.
-fn simplify_column(column: &ArrayRef, is_from_spark: bool) -> Result<ArrayRef, ArrowError> {
+fn simplify_column(column: &ArrayRef, has_utc_int96: bool) -> Result<ArrayRef, ArrowError> {
     // Instants are stored in UTC whatever their zone, and Arrow cannot format a named zone without `chrono-tz`.
     let cast_to_utc = |unit: &TimeUnit| arrow_cast::cast(column, &DataType::Timestamp(*unit, Some("+00:00".into())));
     match column.data_type() {
-        DataType::Dictionary(_, value_type) => simplify_column(&arrow_cast::cast(column, value_type)?, is_from_spark),
+        DataType::Dictionary(_, value_type) => simplify_column(&arrow_cast::cast(column, value_type)?, has_utc_int96),
         DataType::Timestamp(unit, Some(_)) => cast_to_utc(unit),
-        // Spark writes instants as INT96, which has no zone and which Arrow reads as nanoseconds.
-        DataType::Timestamp(unit @ TimeUnit::Nanosecond, None) if is_from_spark => cast_to_utc(unit),
+        // Arrow reads INT96 as nanoseconds.
+        DataType::Timestamp(unit @ TimeUnit::Nanosecond, None) if has_utc_int96 => cast_to_utc(unit),
         DataType::LargeUtf8 | DataType::Utf8View | DataType::Binary | DataType::LargeBinary | DataType::BinaryView => {
             arrow_cast::cast(column, &DataType::Utf8)
         }
@@ -77,9 +98,9 @@ fn simplify_column(column: &ArrayRef, is_from_spark: bool) -> Result<ArrayRef, A
 }
 
 /// The parquet crate panics on some corrupt files, which must not stop a site's agent.
-fn call_decoder<T, E: Error>(path: &Path, decode: impl FnOnce() -> Result<T, E>) -> Result<T, ImportError> {
+fn call_decoder<T, E: Error>(name: &str, decode: impl FnOnce() -> Result<T, E>) -> Result<T, ImportError> {
     let create_error = |cause: &dyn std::fmt::Display| {
-        ImportError::from_unreadable_file(path, format!("the Parquet file is truncated or corrupt ({cause})"))
+        ImportError::from_unreadable_file(name, format!("the Parquet file is truncated or corrupt ({cause})"))
     };
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(decode));
     result.map_err(|_| create_error(&"the decoder failed"))?.map_err(|cause| create_error(&cause))

@@ -1,19 +1,20 @@
 //! A file as batches of Arrow columns, whatever its format.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{Read, Seek};
-use std::path::Path;
+use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, StringArray};
 use arrow_schema::DataType;
 
-use super::csv::CsvSource;
-use super::layout::{Layout, LayoutError, describe_names};
-use super::parquet::ParquetSource;
+use super::container::{Content, DocumentName};
+use super::csv::{CsvSource, TextKind};
+use super::layout::Layout;
+use super::parquet::ParquetFile;
+use super::text::has_invalid_bytes;
+use crate::error::quote_cell;
 use crate::settings::Settings;
-use crate::{ImportError, ImportErrorKind};
+use crate::{ImportError, ImportErrorKind, ImportReport, LogFormat};
 
 /// A batch of 20 columns then fits in a core's L2 cache together with the table rows that it fills.
 pub(crate) const BATCH_ROW_COUNT: usize = 2048;
@@ -30,8 +31,9 @@ pub(crate) struct FileLabel {
 }
 
 impl FileLabel {
+    /// Line 0 stands for the whole file.
     pub fn describe_line(&self, line: u64) -> String {
-        format!("{}, {} {line}", self.name, self.position_noun)
+        if line == 0 { self.name.clone() } else { format!("{}, {} {line}", self.name, self.position_noun) }
     }
 
     pub fn check_row_count(&self, row_count: u64) -> Result<(), ImportError> {
@@ -45,22 +47,57 @@ impl FileLabel {
         ImportError::new(ImportErrorKind::TooLarge, format!("{}: {cause}; export a shorter period", self.name))
     }
 
-    pub fn create_error(&self, line: u64, cause: impl std::fmt::Display) -> ImportError {
-        ImportError::new(ImportErrorKind::InvalidValue, format!("{}: {cause}", self.describe_line(line)))
+    pub fn create_read_error(&self, cause: impl std::fmt::Display) -> ImportError {
+        ImportError::from_unreadable_file(&self.name, cause)
+    }
+
+    /// Returns false if `text` was not valid in the file's encoding. That is an error, unless control characters show
+    /// that it is binary damage and not text.
+    pub fn check_encoding(&self, text: &str, line: u64, report: &mut ImportReport) -> bool {
+        let is_valid = !has_invalid_bytes(text);
+        if !is_valid && !text.contains(|character: char| character.is_control() && !character.is_whitespace()) {
+            report.add_error(ImportErrorKind::InvalidEncoding, None, || {
+                format!(
+                    "{}: {} has bytes that are not valid in the file's encoding; set format.encoding, for example to \
+                     \"windows-1252\"",
+                    self.describe_line(line),
+                    quote_cell(text)
+                )
+            });
+        }
+        is_valid
     }
 }
 
-#[derive(Default)]
+pub(crate) enum SkipCause {
+    /// A header or a row of units, which has been applied to the rows after it.
+    Header,
+    NotData(String),
+    Truncated,
+    Damaged(String),
+}
+
+/// Consecutive rows under one header.
 pub(crate) struct Batch {
+    pub layout: Arc<Layout>,
     /// The columns that the layout uses, by their index in the file.
     pub columns: BTreeMap<usize, ArrayRef>,
     /// For each row, its line in a text file or its row number in a Parquet file, from 1.
     pub lines: Vec<u64>,
-    /// Lines that were left out because they lack fields.
-    pub truncated_lines: Vec<u64>,
+    /// The lines that were left out.
+    pub skipped_rows: Vec<(u64, SkipCause)>,
 }
 
 impl Batch {
+    pub fn new(layout: Arc<Layout>) -> Self {
+        Self { layout, columns: BTreeMap::new(), lines: Vec::new(), skipped_rows: Vec::new() }
+    }
+
+    /// Includes the rows that were left out.
+    pub fn count_rows(&self) -> usize {
+        self.lines.len() + self.skipped_rows.len()
+    }
+
     /// Returns a column as text, if it is stored as text.
     pub fn find_text(&self, column: usize) -> Option<&StringArray> {
         self.columns[&column].as_string_opt()
@@ -95,45 +132,29 @@ pub(crate) fn trim_cell(cell: &str) -> &str {
     cell.strip_prefix('"').and_then(|cell| cell.strip_suffix('"')).map_or(cell, str::trim)
 }
 
-pub(crate) struct Source {
+pub(crate) struct Source<'a> {
     pub label: FileLabel,
-    pub layout: Layout,
-    /// The line of the header.
-    pub header_line: u64,
-    pub batches: Box<dyn Iterator<Item = Result<Batch, ImportError>>>,
+    /// Whether it starts with [`crate::RECORDED_LOG_PREAMBLE`].
+    pub is_recorded: bool,
+    /// A comma for formats that have no delimiter.
+    pub delimiter: u8,
+    pub batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
 }
 
-impl Source {
-    /// Tells the format by the file's content, since historians give text exports any extension.
-    pub fn open_file(path: &Path, settings: &Settings) -> Result<Self, ImportError> {
-        let create_error = |cause: &dyn std::fmt::Display| ImportError::from_unreadable_file(path, cause);
-        let mut file = File::open(path).map_err(|cause| create_error(&cause))?;
-        let mut magic = Vec::new();
-        (&file).take(4).read_to_end(&mut magic).and_then(|_| file.rewind()).map_err(|cause| create_error(&cause))?;
-        match magic[..] {
-            [] => Err(create_error(&"the file is empty")),
-            [b'P', b'A', b'R', b'1'] => ParquetSource::open_file(file, path, settings),
-            [b'P', b'K', 3, 4] | [0xd0, 0xcf, 0x11, 0xe0] | [0x1f, 0x8b, ..] => {
-                Err(create_error(&"it is a spreadsheet or an archive; save it as CSV or Parquet"))
-            }
-            _ => CsvSource::open_file(file, path, settings),
+impl<'a> Source<'a> {
+    pub fn open_document<'b: 'a>(
+        name: &DocumentName,
+        content: std::io::Result<Content<'b>>,
+        settings: &'a Settings,
+    ) -> Result<Self, ImportError> {
+        match content.map_err(|cause| ImportError::from_unreadable_file(&name.path, cause))? {
+            Content::Text(input) => CsvSource::open_file(input, &name.path, TextKind::File, settings),
+            Content::Sheet(input) => CsvSource::open_file(input, &name.path, TextKind::Sheet, settings),
+            Content::Parquet(file) => ParquetFile::open_file(file, &name.path)?.select_columns(settings),
         }
     }
-}
 
-/// Explains why `names`, found at `location`, are not the header that the task needs.
-pub(crate) fn explain_layout_error(error: LayoutError, location: &str, names: &[String]) -> ImportError {
-    match error {
-        LayoutError::Ambiguous(cause) => {
-            ImportError::new(ImportErrorKind::InvalidValue, format!("{location}: {cause}"))
-        }
-        LayoutError::NotHeader { missing_tag, setting, .. } => ImportError::new(
-            ImportErrorKind::MissingColumn,
-            format!(
-                "{location}: the column {missing_tag:?} is missing; if it has another name, give that as \
-                 format.{setting}. The columns are {}",
-                describe_names(names)
-            ),
-        ),
+    pub fn get_format<'b>(&self, settings: &'b Settings) -> &'b LogFormat {
+        if self.is_recorded { &settings.recorded_format } else { &settings.format }
     }
 }

@@ -1,22 +1,31 @@
 //! Timestamps as text, as numbers and as Arrow types.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float64Type, Int64Type};
+use arrow_schema::{DataType, TimeUnit};
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::{Pieces, PiecesOffset};
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
 use regex::Regex;
 
+use super::layout::ColumnGroup;
+use super::numeric_time::{convert_number, infer_unit_from_magnitude, parse_numeric_timestamp};
+use super::source::{Batch, FileLabel, get_cell};
+use super::time_spelling::{
+    AMBIGUOUS_ZONES, Spelling, find_fixed_width_pattern, list_date_patterns, list_time_patterns, parse_zone,
+};
+use crate::ImportError;
 use crate::format::{DateOrder, TimestampUnit};
-use crate::settings::Settings;
 
-const DAY_MICROSECONDS: f64 = 86_400e6;
-/// The spreadsheet day number of 1970-01-01.
-const SPREADSHEET_EPOCH_DAYS: f64 = 25_569.0;
 /// The years -4000 to 8000, which leaves room for arithmetic with steps and offsets.
 const MAX_MICROSECONDS: f64 = 1.9e17;
+/// After this many searches in a row found no pattern, only cells of another length are searched for.
+const MAX_FAILED_SEARCH_COUNT: usize = 1000;
 
 /// A timestamp in Unix microseconds, as far as one cell determines it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,105 +45,246 @@ pub(crate) enum TimestampError {
     Empty,
     Unrecognized,
     AmbiguousDateOrder,
+    AmbiguousZone,
+    TimeWithoutDate,
 }
 
-pub(crate) struct TimestampParser<'a> {
-    settings: &'a Settings,
-    date_order: Option<DateOrder>,
-    unit: Option<TimestampUnit>,
-    /// Candidate strptime formats, the last successful one first.
-    formats: Vec<String>,
+type ParseResult = Result<Instant, TimestampError>;
+
+#[derive(Default)]
+pub(crate) struct TimestampParser {
+    /// The zone of local times. Without one, they are read as UTC.
+    time_zone: Option<TimeZone>,
+    /// The offset that the column's name states, as in "Time (UTC)". It overrides `time_zone`.
+    header_offset: Option<Offset>,
+    step_seconds: f64,
+    pub custom_format: Option<String>,
+    pub date_order: Option<DateOrder>,
+    pub unit: Option<TimestampUnit>,
+    /// The strptime pattern that read the previous cell, and whether it did so without [`Spelling`].
+    pattern: String,
+    is_pattern_exact: bool,
+    /// By the length of the cell.
+    failed_search_counts: HashMap<usize, usize>,
+    pub has_seen_offset: bool,
+    pub has_seen_local_time: bool,
 }
 
-impl<'a> TimestampParser<'a> {
-    pub fn new(settings: &'a Settings, date_order: Option<DateOrder>, unit: Option<TimestampUnit>) -> Self {
-        let formats =
-            settings.format.timestamp_format.clone().map_or_else(|| list_formats(date_order), |text| vec![text]);
-        Self { settings, date_order, unit, formats }
+impl TimestampParser {
+    pub fn new(time_zone: Option<TimeZone>, step_seconds: f64) -> Self {
+        Self { time_zone, step_seconds, ..Self::default() }
     }
 
-    pub fn parse_text(&mut self, cell: &str) -> Result<Instant, TimestampError> {
+    pub fn has_seen_date(&self) -> bool {
+        self.has_seen_offset || self.has_seen_local_time
+    }
+
+    pub fn set_column_name(&mut self, name: &str) {
+        let name = name.to_lowercase();
+        // "CET" in a header usually means the local time in summer too, so only UTC and its offsets count.
+        let zone = name.find("utc").or(name.find("gmt")).map(|start| name[start..].trim_end_matches([')', ']']));
+        self.header_offset = zone.and_then(parse_zone);
+    }
+
+    pub(super) fn parse_column(
+        &mut self,
+        batch: &Batch,
+        group: &ColumnGroup,
+        label: &FileLabel,
+    ) -> Result<Vec<ParseResult>, ImportError> {
+        let (column, indexes) = (group.timestamp, 0..batch.lines.len());
+        self.set_column_name(&batch.layout.names[column]);
+        if let Some(date_column) = group.date {
+            let (dates, times) = (batch.cast_to_text(date_column, label)?, batch.cast_to_text(column, label)?);
+            let join_cells = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
+            return Ok(indexes.map(|index| self.parse_text(join_cells(index).trim())).collect());
+        }
+        let data_type = batch.columns[&column].data_type();
+        if data_type.is_temporal() {
+            let (microsecond_type, is_local) = match data_type {
+                DataType::Duration(_) => (DataType::Duration(TimeUnit::Microsecond), false),
+                DataType::Timestamp(_, zone) => {
+                    (DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), zone.is_none())
+                }
+                _ => (DataType::Timestamp(TimeUnit::Microsecond, None), true),
+            };
+            let values = batch.cast_column(column, &microsecond_type, label)?;
+            let values = arrow_cast::cast(&values, &DataType::Int64).expect("temporal values are stored as integers");
+            let convert_value =
+                |value: Option<i64>| self.convert_microseconds(value.ok_or(TimestampError::Empty)?, is_local);
+            return Ok(values.as_primitive::<Int64Type>().iter().map(convert_value).collect());
+        }
+        if data_type.is_numeric() && self.custom_format.is_none() {
+            let values = batch.cast_column(column, &DataType::Float64, label)?;
+            let convert_value = |value: Option<f64>| self.convert_number(value.ok_or(TimestampError::Empty)?);
+            return Ok(values.as_primitive::<Float64Type>().iter().map(convert_value).collect());
+        }
+        let cells = batch.cast_to_text(column, label)?;
+        Ok(indexes.map(|index| self.parse_text(get_cell(&cells, index))).collect())
+    }
+
+    pub fn parse_text(&mut self, cell: &str) -> ParseResult {
         if cell.is_empty() {
             return Err(TimestampError::Empty);
         }
-        if self.settings.format.timestamp_format.is_none() {
-            if let Some(number) = parse_numeric_timestamp(cell) {
-                return self.convert_number(number);
-            }
-            if let Some(instant) = self.parse_iso_8601(cell) {
-                return instant;
-            }
-            if self.date_order.is_none() && SLASHED_DATE.is_match(cell) {
-                let order = find_date_order(cell).ok_or(TimestampError::AmbiguousDateOrder)?;
-                *self = Self::new(self.settings, Some(order), self.unit);
-            }
+        if let Some(format) = &self.custom_format {
+            let literal_offset = (format.ends_with('Z') || format.ends_with("UTC")).then_some(Offset::UTC);
+            return match parse_pattern(format, cell) {
+                Some((date_time, offset)) => self.convert_date_time(date_time, offset.or(literal_offset)),
+                // A workbook's date cells arrive as ISO 8601 whatever their display format.
+                None if cell.contains('-') => self.parse_iso_8601(cell).unwrap_or(Err(TimestampError::Unrecognized)),
+                None => Err(TimestampError::Unrecognized),
+            };
         }
-        let parse_with_format = |format: &String| {
-            // %Y also accepts a two-digit year, as a year of the first century.
-            let parts = BrokenDownTime::parse(format, cell).ok().filter(|parts| parts.year() >= Some(1000))?;
-            let offset = parts.offset().or(format.ends_with(['Z', 'C']).then_some(Offset::UTC));
-            Some((parts.to_datetime().ok()?, offset))
-        };
-        let found =
-            self.formats.iter().enumerate().find_map(|(index, format)| Some((index, parse_with_format(format)?)));
-        let (index, (date_time, offset)) = found.ok_or(TimestampError::Unrecognized)?;
-        self.formats[..=index].rotate_right(1);
-        self.convert_date_time(date_time, offset)
+        if let Some((date_time, _)) = self.is_pattern_exact.then(|| parse_pattern(&self.pattern, cell)).flatten() {
+            return self.convert_date_time(date_time, None);
+        }
+        if let Some(number) = parse_numeric_timestamp(cell) {
+            return self.convert_number(number);
+        }
+        self.parse_iso_8601(cell).unwrap_or_else(|| self.parse_spelling(cell))
     }
 
-    fn parse_iso_8601(&self, cell: &str) -> Option<Result<Instant, TimestampError>> {
+    fn parse_iso_8601(&mut self, cell: &str) -> Option<ParseResult> {
         // Building jiff's error costs more than a parse, so text that starts otherwise is not offered to it.
         cell.as_bytes().get(..4).filter(|year| year.iter().all(u8::is_ascii_digit))?;
         let pieces = Pieces::parse(cell).ok()?;
         let date_time = pieces.date().to_datetime(pieces.time().unwrap_or(Time::midnight()));
-        Some(self.convert_date_time(date_time, pieces.offset().as_ref().map(PiecesOffset::to_numeric_offset)))
+        let offset = pieces.offset().as_ref().map(PiecesOffset::to_numeric_offset);
+        if offset.is_none() && pieces.time_zone_annotation().is_some() {
+            let zone = pieces.to_time_zone_with(&TimeZoneDatabase::bundled()).ok()??;
+            return Some(self.convert_zoned_time(date_time, &zone));
+        }
+        Some(self.convert_date_time(date_time, offset))
     }
 
-    fn convert_date_time(&self, date_time: DateTime, offset: Option<Offset>) -> Result<Instant, TimestampError> {
+    fn parse_spelling(&mut self, cell: &str) -> ParseResult {
+        let Spelling { text, zone, is_end_of_day } = Spelling::from_cell(cell);
+        let mut date_time = match parse_pattern(&self.pattern, &text) {
+            Some((date_time, _)) => date_time,
+            None => self.search_patterns(&text, cell)?,
+        };
+        if is_end_of_day {
+            date_time = date_time.tomorrow().map_err(|_| TimestampError::Unrecognized)?;
+        }
+        let Some(zone) = zone else { return self.convert_date_time(date_time, None) };
+        if let Some(offset) = self.find_site_offset(date_time, &zone).or(parse_zone(&zone)) {
+            return self.convert_date_time(date_time, Some(offset));
+        }
+        match TimeZoneDatabase::bundled().get(&zone) {
+            Ok(zone) => self.convert_zoned_time(date_time, &zone),
+            Err(_) if AMBIGUOUS_ZONES.contains(&zone.as_str()) => Err(TimestampError::AmbiguousZone),
+            Err(_) => Err(TimestampError::Unrecognized),
+        }
+    }
+
+    /// Finds and remembers the pattern for `text`, the simplified spelling of `cell`.
+    fn search_patterns(&mut self, text: &str, cell: &str) -> Result<DateTime, TimestampError> {
+        if self.date_order.is_none() && SLASHED_DATE.is_match(text) {
+            self.date_order = Some(find_date_order(text).ok_or(TimestampError::AmbiguousDateOrder)?);
+        }
+        let (first_word, last_word) = (text.split(' ').next().unwrap_or(""), text.rsplit(' ').next().unwrap_or(""));
+        if first_word.find(':').is_some_and(|index| index <= 2) {
+            return Err(TimestampError::TimeWithoutDate);
+        }
+        let failed_count = self.failed_search_counts.entry(text.len().min(64)).or_default();
+        *failed_count += 1;
+        if *failed_count > MAX_FAILED_SEARCH_COUNT {
+            return Err(TimestampError::Unrecognized);
+        }
+        let mut dates = list_date_patterns(self.date_order);
+        dates.extend(find_fixed_width_pattern(first_word));
+        // Java and C put the year last.
+        let mut patterns = vec!["%b %d %H:%M:%S %Y".to_string()];
+        for date in dates.into_iter().filter(|date| BrokenDownTime::parse_prefix(date, text).is_ok()) {
+            patterns.push(date.into());
+            patterns.extend(list_time_patterns(last_word).iter().map(|time| format!("{date} {time}")));
+            patterns.extend(
+                ["-%H.%M.%S%.f", "-%H:%M:%S%.f", "_%H:%M:%S%.f", "_%H-%M-%S"].map(|time| format!("{date}{time}")),
+            );
+        }
+        let found = patterns.into_iter().find_map(|pattern| Some((parse_pattern(&pattern, text)?.0, pattern)));
+        let (date_time, pattern) = found.ok_or(TimestampError::Unrecognized)?;
+        *failed_count = 0;
+        self.is_pattern_exact = parse_pattern(&pattern, cell).is_some();
+        self.pattern = pattern;
+        Ok(date_time)
+    }
+
+    /// Returns the offset for which the site's zone uses `abbreviation` at `date_time`.
+    fn find_site_offset(&self, date_time: DateTime, abbreviation: &str) -> Option<Offset> {
+        let zone = self.time_zone.as_ref()?;
+        let candidates = zone.to_ambiguous_timestamp(date_time);
+        [candidates.earlier().ok()?, candidates.later().ok()?].into_iter().find_map(|timestamp| {
+            let info = zone.to_offset_info(timestamp);
+            info.abbreviation().eq_ignore_ascii_case(abbreviation).then(|| info.offset())
+        })
+    }
+
+    fn convert_date_time(&mut self, date_time: DateTime, offset: Option<Offset>) -> ParseResult {
         let timestamp =
             offset.unwrap_or(Offset::UTC).to_timestamp(date_time).map_err(|_| TimestampError::Unrecognized)?;
         self.convert_microseconds(timestamp.as_microsecond(), offset.is_none())
     }
 
-    pub fn convert_number(&self, number: f64) -> Result<Instant, TimestampError> {
+    fn convert_zoned_time(&mut self, date_time: DateTime, zone: &TimeZone) -> ParseResult {
+        match self.convert_date_time(date_time, Some(Offset::UTC))? {
+            Instant::Unique(microseconds) => Ok(convert_local_time(microseconds, zone)),
+            instant => Ok(instant),
+        }
+    }
+
+    fn convert_number(&mut self, number: f64) -> ParseResult {
         if number.is_nan() {
             return Err(TimestampError::Empty);
         }
-        let unit = self.unit.unwrap_or_else(|| guess_unit_from_magnitude(number));
-        let is_local = unit == TimestampUnit::SpreadsheetDays;
-        let microseconds = if is_local {
-            // Spreadsheets keep times to the millisecond, and the rest is rounding.
-            ((number - SPREADSHEET_EPOCH_DAYS) * DAY_MICROSECONDS / 1e3).round() * 1e3
-        } else {
-            (number * get_unit_microseconds(unit, self.settings)).round()
-        };
-        self.convert_microseconds(microseconds as i64, is_local)
+        let unit = self.unit.unwrap_or_else(|| infer_unit_from_magnitude(number));
+        let (microseconds, is_local) =
+            convert_number(number, unit, self.step_seconds).ok_or(TimestampError::Unrecognized)?;
+        self.convert_microseconds(microseconds, is_local)
     }
 
     /// With `is_local`, `microseconds` counts from 1970-01-01 on the site's clock.
     #[inline]
-    pub fn convert_microseconds(&self, microseconds: i64, is_local: bool) -> Result<Instant, TimestampError> {
+    fn convert_microseconds(&mut self, microseconds: i64, is_local: bool) -> ParseResult {
         if (microseconds as f64).abs() > MAX_MICROSECONDS {
             return Err(TimestampError::Unrecognized);
         }
-        if !is_local || self.settings.format.time_zone.is_none() {
-            return Ok(Instant::Unique(microseconds));
+        if let Some(offset) = if is_local { self.header_offset } else { Some(Offset::UTC) } {
+            self.has_seen_offset = true;
+            return Ok(Instant::Unique(subtract_offset(microseconds, offset)));
         }
-        let date_time = TimeZone::UTC.to_datetime(Timestamp::UNIX_EPOCH + SignedDuration::from_micros(microseconds));
-        let apply_offset = |offset: Offset| microseconds - i64::from(offset.seconds()) * 1_000_000;
-        Ok(match self.settings.time_zone.to_ambiguous_timestamp(date_time).offset() {
-            AmbiguousOffset::Unambiguous { offset } => Instant::Unique(apply_offset(offset)),
-            AmbiguousOffset::Fold { before, after } => {
-                Instant::Repeated { earlier: apply_offset(before), later: apply_offset(after) }
-            }
-            AmbiguousOffset::Gap { .. } => Instant::Nonexistent,
-        })
+        self.has_seen_local_time = true;
+        Ok(self.time_zone.as_ref().map_or(Instant::Unique(microseconds), |zone| convert_local_time(microseconds, zone)))
     }
 }
 
-/// A date whose first two numbers could each be the day. Dates with points are always day-first.
-pub(crate) static SLASHED_DATE: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"^([0-9]{1,2})[/-]([0-9]{1,2})[/-][0-9]{2}").expect("the pattern is valid"));
+fn subtract_offset(microseconds: i64, offset: Offset) -> i64 {
+    microseconds - i64::from(offset.seconds()) * 1_000_000
+}
+
+fn convert_local_time(microseconds: i64, zone: &TimeZone) -> Instant {
+    let date_time = TimeZone::UTC.to_datetime(Timestamp::UNIX_EPOCH + SignedDuration::from_micros(microseconds));
+    let apply_offset = |offset| subtract_offset(microseconds, offset);
+    match zone.to_ambiguous_timestamp(date_time).offset() {
+        AmbiguousOffset::Unambiguous { offset } => Instant::Unique(apply_offset(offset)),
+        AmbiguousOffset::Fold { before, after } => {
+            Instant::Repeated { earlier: apply_offset(before), later: apply_offset(after) }
+        }
+        AmbiguousOffset::Gap { .. } => Instant::Nonexistent,
+    }
+}
+
+fn parse_pattern(pattern: &str, text: &str) -> Option<(DateTime, Option<Offset>)> {
+    let parts = BrokenDownTime::parse(pattern, text).ok()?;
+    // %Y also accepts a two-digit year, as a year of the first century.
+    Some((parts.to_datetime().ok().filter(|date_time| date_time.year() >= 1000)?, parts.offset()))
+}
+
+/// A date whose first two numbers could each be the day, after an optional weekday.
+pub(crate) static SLASHED_DATE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:[A-Za-z]+,? )?([0-9]{1,2})[/-]([0-9]{1,2})[/-][0-9]{2}").expect("the pattern is valid")
+});
 
 /// Returns the order of a slashed date, if one of its numbers cannot be a month.
 pub(crate) fn find_date_order(cell: &str) -> Option<DateOrder> {
@@ -146,67 +296,16 @@ pub(crate) fn find_date_order(cell: &str) -> Option<DateOrder> {
     }
 }
 
-fn list_formats(date_order: Option<DateOrder>) -> Vec<String> {
-    let mut dates = vec!["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y", "%d.%m.%y"];
-    dates.extend(["%d %b %Y", "%d %B %Y", "%d-%b-%Y", "%d-%b-%y", "%b %d, %Y", "%B %d, %Y"]);
-    dates.extend(match date_order {
-        Some(DateOrder::DayFirst) => &["%d/%m/%Y", "%d/%m/%y", "%d-%m-%Y"][..],
-        Some(DateOrder::MonthFirst) => &["%m/%d/%Y", "%m/%d/%y", "%m-%d-%Y"],
-        None => &[],
-    });
-    let times = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S%.f %p", "%I:%M %p", "%H.%M.%S", "%H.%M"];
-    let mut formats: Vec<_> = dates.iter().map(|date| date.to_string()).collect();
-    for zone in ["", " %:z", " %z", " Z", " UTC"] {
-        for separator in [" ", ", ", "T"] {
-            formats.extend(dates.iter().flat_map(|date| times.map(|time| format!("{date}{separator}{time}{zone}"))));
-        }
-    }
-    formats
+/// Returns true if `cell` contains something like "9:05".
+pub(crate) fn has_clock_time(cell: &str) -> bool {
+    cell.as_bytes().windows(4).any(|bytes| matches!(bytes, [b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9']))
 }
 
-pub(crate) fn parse_numeric_timestamp(cell: &str) -> Option<f64> {
-    if !cell.bytes().all(|byte| byte.is_ascii_digit() || b"+-.,eE".contains(&byte)) {
-        return None;
-    }
-    cell.parse().or_else(|_| cell.replace(',', ".").parse()).ok()
-}
-
-fn get_unit_microseconds(unit: TimestampUnit, settings: &Settings) -> f64 {
-    match unit {
-        TimestampUnit::Seconds => 1e6,
-        TimestampUnit::Milliseconds => 1e3,
-        TimestampUnit::Microseconds => 1.0,
-        TimestampUnit::Nanoseconds => 1e-3,
-        TimestampUnit::SpreadsheetDays => DAY_MICROSECONDS,
-        TimestampUnit::Steps => settings.task.step_seconds * 1e6,
-    }
-}
-
-/// Unix times between 1973 and 5138 have a different magnitude in each unit.
-fn guess_unit_from_magnitude(number: f64) -> TimestampUnit {
-    match number.abs() {
-        1e17.. => TimestampUnit::Nanoseconds,
-        1e14.. => TimestampUnit::Microseconds,
-        1e11.. => TimestampUnit::Milliseconds,
-        _ => TimestampUnit::Seconds,
-    }
-}
-
-/// Returns the unit of numeric timestamps, given a sample of them.
-///
-/// A unit in which most of the sample is one step apart wins, which covers times that count from an episode's start.
-pub(crate) fn detect_unit(mut sample: Vec<f64>, settings: &Settings) -> Option<TimestampUnit> {
-    use TimestampUnit::{Microseconds, Milliseconds, Nanoseconds, Seconds, SpreadsheetDays};
-    sample.retain(|number| number.is_finite());
-    sample.sort_by(f64::total_cmp);
-    sample.dedup();
-    let is_step_apart = |&unit: &TimestampUnit| {
-        let scale = get_unit_microseconds(unit, settings);
-        let step_error = |pair: &[f64]| ((pair[1] - pair[0]) * scale - settings.step_microseconds as f64).abs();
-        let step_count = sample.windows(2).filter(|pair| step_error(pair) <= settings.tolerance_microseconds as f64);
-        2 * step_count.count() >= sample.len()
-    };
-    let median = *sample.get(sample.len() / 2)?;
-    let units = [Seconds, Milliseconds, Microseconds, Nanoseconds, SpreadsheetDays];
-    Some(units.into_iter().find(is_step_apart).unwrap_or(guess_unit_from_magnitude(median)))
+/// A quick test that tells most timestamps from column names.
+#[inline]
+pub(crate) fn resembles_timestamp(cell: &str) -> bool {
+    let starts_with_date = || cell.as_bytes().get(..8).is_some_and(|start| !start.iter().any(u8::is_ascii_alphabetic));
+    let is_numeric =
+        || cell.contains(|character: char| character.is_ascii_digit()) && !cell.contains(char::is_alphabetic);
+    starts_with_date() || has_clock_time(cell) || is_numeric()
 }

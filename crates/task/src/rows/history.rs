@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::frozen::{Frozen, FrozenDetector};
 use crate::align::{HeldValues, find_nearest_index};
 use crate::derive::derive_fields;
 use crate::read::LiveRow;
@@ -13,6 +14,7 @@ struct SeriesHistory {
     /// Rows as they were read, in time order.
     table: Table,
     held_values: HeldValues,
+    frozen_detector: FrozenDetector,
 }
 
 pub(super) struct History {
@@ -46,16 +48,26 @@ impl History {
         }
     }
 
+    /// Adds the values of `line` to the newest row of its series.
+    pub fn add_late_values(&mut self, line: &LiveRow, settings: &Settings) {
+        if let Some(SeriesHistory { table, .. }) = self.series.get_mut(&line.series) {
+            table.overwrite_values(table.count_rows() - 1, &line.table, &settings.schema);
+        }
+    }
+
     /// Stores `row`, and returns it after its predecessors, with all expressions evaluated.
-    pub fn derive_chain(&mut self, row: &LiveRow, settings: &Settings) -> Table {
-        let LiveRow { table: row, series, later_timestamp } = row;
+    pub fn derive_chain(&mut self, row: &LiveRow, settings: &Settings) -> (Table, Option<Frozen>) {
+        let LiveRow { table: row, series, later_timestamp, is_partial } = row;
         for (index, field) in settings.schema.get_logged_fields() {
             if !row.get_value(0, field.slot).is_nan() && !std::mem::replace(&mut self.has_reported[index], true) {
                 self.is_absent = settings.schema.mark_absent_fields(|index| !self.has_reported[index]);
             }
         }
-        let create_history =
-            || SeriesHistory { table: Table::new(&settings.schema), held_values: HeldValues::new(settings) };
+        let create_history = || SeriesHistory {
+            table: Table::new(&settings.schema),
+            held_values: HeldValues::new(settings),
+            frozen_detector: FrozenDetector::new(settings),
+        };
         let history = self.series.entry(series.clone()).or_insert_with(create_history);
         let is_past = |timestamp: i64| history.table.timestamps.last().is_some_and(|&last| timestamp < last);
         let timestamp = later_timestamp.filter(|_| is_past(row.timestamps[0])).unwrap_or(row.timestamps[0]);
@@ -63,13 +75,15 @@ impl History {
         if is_past(timestamp) {
             *history = create_history();
         }
-        let SeriesHistory { table, held_values } = history;
+        let SeriesHistory { table, held_values, frozen_detector } = history;
         let newest_row = table.append_row(row, 0);
         table.timestamps[newest_row] = timestamp;
-        if settings.holds_values() {
+        // A row that was assembled from several lines has its held values already.
+        if settings.holds_values() && !is_partial {
             held_values.record_row(table, newest_row, settings);
             held_values.fill_row(table, newest_row, settings);
         }
+        let frozen = frozen_detector.push_row(table, newest_row, settings);
 
         let find_predecessor = |&row: &usize| {
             let target = table.timestamps[row] - settings.step_microseconds;
@@ -87,6 +101,6 @@ impl History {
         let max_step_microseconds = settings.step_microseconds + settings.tolerance_microseconds;
         let expiry = timestamp.saturating_sub(max_step_microseconds.saturating_mul(self.step_count as i64));
         table.remove_first_rows(table.timestamps.partition_point(|&timestamp| timestamp < expiry));
-        chain
+        (chain, frozen)
     }
 }

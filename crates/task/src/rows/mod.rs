@@ -1,16 +1,21 @@
 //! A plant's rows with their expressions evaluated, from files, a stream or pushed values. Unlike import, this drops
 //! no row: it says what is wrong with each.
 
+mod assembler;
+mod frozen;
 mod history;
 
 use std::io::BufRead;
 use std::path::Path;
 
+use assembler::{Assembled, Assembler};
+use frozen::{Frozen, FrozenDetector};
 use history::History;
 use jiff::Timestamp;
 
-use crate::align::AlignedRows;
-use crate::import::{derive_rows, list_log_files};
+use crate::align::{AlignedRows, align_rows};
+use crate::derive::derive_rows;
+use crate::files::LogFiles;
 use crate::read::{LiveReader, LiveRow, read_files};
 use crate::report::convert_timestamp;
 use crate::schema::{INVALID, Slot};
@@ -62,7 +67,7 @@ pub struct Tag {
 
 /// Returns the same text for names that can match the same column.
 pub fn normalize_column_name(name: &str) -> String {
-    crate::read::normalize_name(crate::read::split_unit(name).map_or(name, |(base, _)| base))
+    crate::read::layout::normalize_name(crate::units::strip_unit(name).unwrap_or(name))
 }
 
 pub struct RowReader {
@@ -78,6 +83,7 @@ pub struct RowReader {
 pub struct RowTable<'a> {
     reader: &'a RowReader,
     rows: AlignedRows,
+    frozen_states: Vec<Option<Frozen>>,
     pub report: ImportReport,
 }
 
@@ -89,7 +95,8 @@ impl RowTable<'_> {
     pub fn get_row(&self, index: usize) -> Row {
         let AlignedRows { table, series_names, is_absent, .. } = &self.rows;
         let chain = self.rows.find_chain(index);
-        self.reader.build_row(table, index, chain.rows.start, &series_names[chain.series_index], is_absent)
+        let row = self.reader.build_row(table, index, chain.rows.start, &series_names[chain.series_index], is_absent);
+        self.reader.add_frozen_problem(row, self.frozen_states[index])
     }
 }
 
@@ -117,11 +124,11 @@ impl RowReader {
     }
 
     pub fn get_timestamp_tag(&self) -> &str {
-        &self.settings.timestamp_tag
+        self.settings.get_timestamp_tag()
     }
 
     pub fn get_series_tag(&self) -> Option<&str> {
-        self.settings.series_tag.as_deref()
+        self.settings.series_tags.last().map(String::as_str)
     }
 
     pub fn get_time_zone(&self) -> &jiff::tz::TimeZone {
@@ -150,27 +157,54 @@ impl RowReader {
 
     /// Reads log files or directories. They may lack the columns that only training needs, but must have a row.
     pub fn read_files(&self, paths: &[impl AsRef<Path>]) -> Result<RowTable<'_>, ImportError> {
-        let rows = read_files(&list_log_files(paths)?, &self.settings, &self.is_needed)?;
-        let mut rows = derive_rows(rows, &self.settings)?;
+        let settings = &self.settings;
+        let mut rows = align_rows(read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed)?, settings);
+        let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
+        let new_detector = FrozenDetector::new(settings);
+        for chains in rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
+            let mut detector = new_detector.clone();
+            let series_rows = chains.iter().flat_map(|chain| chain.rows.clone());
+            frozen_states.extend(series_rows.map(|row| detector.push_row(&rows.table, row, settings)));
+        }
+        derive_rows(&mut rows, settings);
+        let report = std::mem::take(&mut rows.report).check_errors()?;
         if rows.table.count_rows() == 0 {
-            let cause = rows.report.warnings.first().map_or("it is empty", |warning| &warning.message);
-            let message = format!("the log has no usable row among {}: {cause}", rows.report.row_count);
+            let cause = report.warnings.first().map_or("it is empty", |warning| &warning.message);
+            let message = format!("{} has no usable row among {}: {cause}", rows.log_name, report.row_count);
             return Err(ImportError::new(crate::ImportErrorKind::NoTransitions, message));
         }
-        Ok(RowTable { reader: self, report: std::mem::take(&mut rows.report), rows })
+        Ok(RowTable { reader: self, rows, frozen_states, report })
     }
 
-    /// Returns each row of CSV or JSON Lines, or why a line is unreadable, without reading ahead.
+    /// Returns each row of CSV or JSON Lines as soon as it is complete, or why a line is unreadable.
     pub fn follow_stream<'a>(
         &'a self,
         input: impl BufRead + 'a,
     ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
-        let mut history = History::new(&self.settings);
-        Ok(LiveReader::open_stream(input, &self.settings, &self.is_needed)?.map(move |row| {
-            let row = row?;
-            let chain = history.derive_chain(&row, &self.settings);
-            Ok(self.build_row(&chain, chain.count_rows() - 1, 0, &row.series, &history.is_absent))
+        let (settings, mut history) = (&self.settings, History::new(&self.settings));
+        let mut assembler = Assembler::new(settings, &self.is_needed);
+        let lines = LiveReader::open_stream(input, settings, &self.is_needed)?;
+        let assembled = lines.map(Some).chain([None]).flat_map(move |line| match line {
+            Some(Ok(rows)) => rows.into_iter().flat_map(|row| assembler.push_line(row)).map(Ok).collect(),
+            Some(Err(cause)) => vec![Err(cause)],
+            None => assembler.finish_rows().into_iter().map(Ok).collect(),
+        });
+        Ok(assembled.filter_map(move |assembled| match assembled {
+            Ok(Assembled::Row(row)) => {
+                let (chain, frozen) = history.derive_chain(&row, settings);
+                let row = self.build_row(&chain, chain.count_rows() - 1, 0, &row.series, &history.is_absent);
+                Some(Ok(self.add_frozen_problem(row, frozen)))
+            }
+            Ok(Assembled::LateValues(line)) => {
+                history.add_late_values(&line, settings);
+                None
+            }
+            Err(cause) => Some(Err(cause)),
         }))
+    }
+
+    fn add_frozen_problem(&self, row: Row, frozen: Option<Frozen>) -> Row {
+        Row { problem: row.problem.or_else(|| Some(frozen?.describe_problem(&self.settings))), ..row }
     }
 
     /// Returns the row of one sample. `values` are by tag and in the plant's units, and NaN is a bad reading. Tags
@@ -186,10 +220,11 @@ impl RowReader {
                 table.set_value(0, field.slot, value);
             }
         }
-        let row = LiveRow { table, series: series.into(), later_timestamp: None };
+        let row = LiveRow { table, series: series.into(), later_timestamp: None, is_partial: false };
         self.pushed_rows.complete_previous_row(&row, &self.settings);
-        let chain = self.pushed_rows.derive_chain(&row, &self.settings);
-        self.build_row(&chain, chain.count_rows() - 1, 0, series, &self.pushed_rows.is_absent)
+        let (chain, frozen) = self.pushed_rows.derive_chain(&row, &self.settings);
+        let row = self.build_row(&chain, chain.count_rows() - 1, 0, series, &self.pushed_rows.is_absent);
+        self.add_frozen_problem(row, frozen)
     }
 
     /// The rows of `table` from `chain_start` to `row` are one step apart.

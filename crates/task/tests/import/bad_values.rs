@@ -61,7 +61,7 @@ fn a_log_without_transitions_names_the_column() {
 #[test]
 fn safe_summaries_quote_nothing_from_the_log() {
     let cases = [
-        CLEAN_CSV.replace("2024-03-14T10:05:00Z", "canary 4711"),
+        CLEAN_CSV.replace("2024-03-14T", "canary 4711"),
         CLEAN_CSV.replace("load", "canary4711"),
         transform_lines(|lines| lines.push(lines[0].replace("1200.5", "4711"))),
         CLEAN_CSV.replace("1300.25", "canary4711").replace("900", "canary4711"),
@@ -89,10 +89,21 @@ fn healthy_signals_get_no_warning() {
     // A load that falls to zero smoothly and rests there, and one that is switched.
     assert_eq!(import_signals(|_, load, setpoint| ((load - 1100.0).max(0.0), setpoint)).warnings, []);
     assert_eq!(import_signals(|step, _, setpoint| ((step / 100 % 3) as f32, setpoint)).warnings, []);
+    // A load that saturates twice for 100 steps, and a readback of the setpoint while that rests.
+    assert_eq!(
+        import_signals(|step, load, setpoint| (if step % 300 < 100 { 1400.0 } else { load }, setpoint)).warnings,
+        []
+    );
+    assert_eq!(import_signals(|step, load, _| [if step < 100 { 80.0 } else { load / 12.0 }; 2].into()).warnings, []);
+    // A load that the setpoint switches off.
+    assert_eq!(
+        import_signals(|step, load, _| if step % 200 / 5 == 9 { (0.0, 50.0) } else { (load, 80.0) }).warnings,
+        []
+    );
 }
 
 #[test]
-fn suspect_signals_get_a_warning() {
+fn suspect_signals_are_dropped_and_reported() {
     let frozen =
         import_signals(|step, load, setpoint| (if (100..250).contains(&step) { 777.0 } else { load }, setpoint));
     let message = find_warning(&frozen, WarningKind::FrozenSensor).unwrap();
@@ -101,25 +112,74 @@ fn suspect_signals_get_a_warning() {
     assert!(find_warning(&dead, WarningKind::FrozenSensor).unwrap().starts_with("load never changes"));
 
     let outages = import_signals(|step, load, setpoint| (if step % 200 / 5 == 9 { 0.0 } else { load }, setpoint));
-    assert!(find_warning(&outages, WarningKind::OutageZeros).unwrap().contains("3 such jumps"));
+    assert!(
+        find_warning(&outages, WarningKind::OutageZeros).unwrap().contains("15 values in 3 such periods are dropped")
+    );
 
     let scripted = import_signals(|_, load, _| (load, 95.0));
     assert!(find_warning(&scripted, WarningKind::ConstantSetpoint).unwrap().contains("setpoint never varies"));
+    let transition_counts = [&frozen, &dead, &outages, &scripted].map(|report| report.transition_count);
+    assert_eq!(transition_counts, [599 - 151, 599, 599 - 3 * 6, 599]);
     assert!([frozen, dead, outages, scripted].iter().all(|report| report.warnings.len() == 1));
 }
 
 #[test]
-fn a_meter_reset_in_the_reward_gets_a_warning() {
+fn equipment_that_is_often_off_keeps_its_zeros() {
+    let report = import_signals(|step, load, setpoint| (if step % 100 < 40 { 0.0 } else { load }, setpoint));
+    assert_eq!(report.transition_count, 599);
+    assert!(find_warning(&report, WarningKind::OutageZeros).unwrap().contains("are kept"));
+}
+
+#[test]
+fn outage_zeros_are_found_in_both_units_and_can_be_kept() {
+    for (unit, usual, outage) in [("K", 300.0, "273.15"), ("degF", 80.0, "0")] {
+        let format_cell =
+            |step| if step / 4 == 8 { outage.into() } else { (usual + 0.1 * f64::from(step % 5)).to_string() };
+        let lines: String = (0..60).map(|step| format!("{},{},1,80,-1\n", 300 * step, format_cell(step))).collect();
+        let (text, format) = (format!("{HEADER}\n{lines}"), format!("columns.outdoor_temperature.unit = '{unit}'"));
+        let (_, report) = import_file(&text, &format).unwrap();
+        assert_eq!((report.transition_count, report.columns[0].suspect_count), (54, 4));
+        assert!(find_warning(&report, WarningKind::OutageZeros).unwrap().contains(&format!("[{outage}]")));
+        let (_, report) = import_file(&text, &format!("keep_suspect_values = true\n{format}")).unwrap();
+        assert_eq!(report.transition_count, 59);
+    }
+}
+
+/// Returns the rewards that are trained on, for 2,000 steps of a load and a reward column.
+fn list_rewards(task: &str, get_values: impl Fn(usize) -> (f64, f64)) -> Vec<f32> {
+    let lines = (0..2000).map(|step| format!("{},1,{},80,{}\n", 300 * step, get_values(step).0, get_values(step).1));
+    let (log, _) = import_files(task, &[format!("{HEADER}\n{}", lines.collect::<String>())], "").unwrap();
+    log.segments.iter().flat_map(|segment| segment.get_transition_rows()).map(|row| log.rewards[row]).collect()
+}
+
+#[test]
+fn meter_faults_are_dropped() {
     let task = format!("{TASK}reward.expression = 'load - next(load)'");
-    let import_meter = |reset_step: usize| {
-        let lines = (0..2000).map(|step| {
-            let reading = if step < reset_step { 4000.0 } else { 0.0 } + 0.1 * step as f64 + 0.01 * (step % 2) as f64;
-            format!("{},1,{reading},80,0\n", 300 * step)
-        });
-        import_files(&task, &[format!("{HEADER}\n{}", lines.collect::<String>())], "").unwrap().1
+    let read_meter = |step: usize| 10.0 + step as f64;
+    let faults: [(&dyn Fn(usize) -> f64, usize); 5] = [
+        (&read_meter, 0),
+        (&|step| read_meter(step % 1000), 2),
+        (&|step| read_meter(step) + if step < 1000 { 0.0 } else { 2000.0 }, 2),
+        (&|step| if (5..8).contains(&step) { 0.0 } else { read_meter(step) }, 4),
+        (&|step| read_meter(if (500..550).contains(&step) { 500 } else { step }), 51),
+    ];
+    for (read_faulty_meter, dropped_count) in faults {
+        assert_eq!(list_rewards(&task, |step| (read_faulty_meter(step), 0.0)), vec![-1.0; 1999 - dropped_count]);
+    }
+    // A boiler that rests, and a peak boiler that starts.
+    let read_real_meter = |step: usize| 0.01 * step.max(300) as f64 + 4.0 * step.saturating_sub(1900) as f64;
+    assert_eq!(list_rewards(&task, |step| (read_real_meter(step), 0.0)).len(), 1999);
+}
+
+#[test]
+fn reward_spikes_are_dropped_and_lasting_costs_are_kept() {
+    let find_lowest_reward = |steps: std::ops::Range<usize>, reward: f64| {
+        let rewards =
+            list_rewards(TASK, |step| (1.0, if steps.contains(&step) { reward } else { (step as f64).sin() - 2.0 }));
+        (rewards.len(), rewards.into_iter().fold(0.0, f32::min).round())
     };
-    assert_eq!(find_warning(&import_meter(2000), WarningKind::RewardSpike), None);
-    let report = import_meter(1000);
-    let message = find_warning(&report, WarningKind::RewardSpike).unwrap();
-    assert!(message.starts_with("reward jumps by 4000") && message.contains("1970-01-04T11:"), "{message}");
+    assert_eq!(find_lowest_reward(700..701, -3.4e38), (1998, -3.0));
+    assert_eq!(find_lowest_reward(700..702, -5000.0), (1997, -3.0));
+    assert_eq!(find_lowest_reward(700..706, -5000.0), (1999, -5000.0));
+    assert_eq!(find_lowest_reward(700..701, -40.0), (1999, -40.0));
 }

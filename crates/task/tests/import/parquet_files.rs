@@ -8,7 +8,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
-use pessimist_task::{LogBuilder, LogFormat, import_log, write_csv, write_parquet};
+use pessimist_task::{LogBuilder, PlantConfig, import_log, write_csv, write_parquet};
 
 use crate::support::*;
 
@@ -62,7 +62,7 @@ fn written_files_import_unchanged() {
     write_parquet(&task, &log, &parquet_path).unwrap();
     write_csv(&task, &log, &csv_path).unwrap();
     for path in [parquet_path, csv_path] {
-        let (imported, report) = import_log(&task, &[path], &LogFormat::default()).unwrap();
+        let (imported, report) = import_log(&task, &[path], &PlantConfig::default()).unwrap();
         assert!(imported == log);
         assert_eq!((report.transition_count, report.terminal_count, report.dropped_transitions.gap), (5040, 6, 1));
     }
@@ -145,9 +145,13 @@ fn interleaved_series_and_terminals_are_read_in_every_type() {
 }
 
 #[test]
-fn errors_name_the_row() {
+fn warnings_name_the_row() {
     let timestamps = StringArray::from(vec!["2024-03-14 10:00", "2024-03-14 10:05", "2024-13-14 10:10", ""]);
-    assert_refused(encode_column("timestamp", Arc::new(timestamps)), "", &["log0.csv, row 3", "2024-13-14"]);
+    assert_damaged(
+        encode_column("timestamp", Arc::new(timestamps)),
+        &[1200.5, 1300.25],
+        &["log0.csv, row 3", "2024-13-14"],
+    );
 }
 
 #[test]

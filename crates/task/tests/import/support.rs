@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, LogFormat, Task, WarningKind, import_log};
+use pessimist_task::{ImportError, ImportReport, Log, LogBuilder, PlantConfig, Task, WarningKind, import_log};
 use tempfile::TempDir;
 
 pub const TASK: &str = r#"
@@ -47,9 +47,9 @@ pub fn import_files(
     contents: &[impl AsRef<[u8]>],
     format: &str,
 ) -> Result<(Log, ImportReport), ImportError> {
-    let format: LogFormat = toml::from_str(format).unwrap();
+    let plant = PlantConfig { format: toml::from_str(format).unwrap(), ..PlantConfig::default() };
     let (directory, _) = write_files(contents);
-    import_log(&Task::parse_toml(task).unwrap(), &[directory.path()], &format)
+    import_log(&Task::parse_toml(task).unwrap(), &[directory.path()], &plant)
 }
 
 pub fn import_file(content: impl AsRef<[u8]>, format: &str) -> Result<(Log, ImportReport), ImportError> {
@@ -70,6 +70,15 @@ pub fn assert_refused(content: impl AsRef<[u8]>, format: &str, expected_parts: &
     for part in expected_parts {
         assert!(message.contains(part), "{message:?} lacks {part:?}");
     }
+}
+
+/// Asserts that one row is skipped as damaged, and which loads are left.
+#[track_caller]
+pub fn assert_damaged(content: impl AsRef<[u8]>, expected_loads: &[f32], expected_parts: &[&str]) {
+    let (log, report) = import_file(content, "").unwrap();
+    assert_eq!((&list_loads(&log)[..], report.damaged_row_count), (expected_loads, 1));
+    let message = find_warning(&report, WarningKind::DamagedRows).unwrap();
+    assert!(expected_parts.iter().all(|part| message.contains(part)), "{message}");
 }
 
 pub const HEADER: &str = "timestamp,outdoor_temperature,load,setpoint,reward";

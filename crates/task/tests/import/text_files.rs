@@ -46,6 +46,10 @@ fn ambiguous_numbers_are_refused_or_settled_by_the_file() {
     assert_eq!(list_loads(&import_file(&ambiguous, "decimal_mark = '.'").unwrap().0), [2.0, 1200.0]);
     assert_refused(use_decimal_commas().replace("81,5", "81.5"), "", &["line 3", "setpoint", "another decimal mark"]);
 
+    let points = format!("{HEADER}\n0,1,2,80,-1\n300,1,1.200,80,-1\n");
+    assert_eq!(list_loads(&import_file(&points, "").unwrap().0), [2.0, 1.2]);
+    assert_refused(points.replace(',', ";"), "", &["line 3", "\"1.200\"", "decimal_mark"]);
+
     // Only the last row, several batches later, shows that the point separates thousands.
     let lines: String = (0..5000).map(|step| format!("{};1;1.200;80;-1\n", 300 * step)).collect();
     let text = format!("{}\n{lines}1500000;1;2,5;80;-1\n", HEADER.replace(',', ";"));
@@ -62,6 +66,23 @@ fn encodings_are_read() {
     let latin_1: Vec<_> = text.chars().map(|character| character as u8).collect();
     assert_clean(&latin_1, &format!("encoding = 'latin1'\n{columns}"));
     assert_refused(&latin_1, columns, &["Außen °C", "format.encoding"]);
+    assert_clean(&latin_1, &format!("encoding = 'latin-1'\n{columns}"));
+    assert_clean(&text, &format!("encoding = 'utf_8_sig'\n{columns}"));
+    let dos: Vec<_> =
+        text.replace('ß', "\u{e1}").replace('°', "\u{f8}").chars().map(|character| character as u8).collect();
+    assert_clean(dos, &format!("encoding = 'cp850'\n{columns}"));
+}
+
+#[test]
+fn invalid_text_in_a_used_header_or_cell_is_refused() {
+    let encode_latin_1 = |text: String| text.chars().map(|character| character as u8).collect::<Vec<_>>();
+    let add_column = |name| CLEAN_CSV.replace('\n', ",Häll\n").replacen("Häll", name, 1);
+    for text in
+        [CLEAN_CSV.replace("setpoint", "setpoint [°F]"), CLEAN_CSV.replace("1200", "1\u{a0}200"), add_column("series")]
+    {
+        assert_refused(encode_latin_1(text), "", &["log0.csv, line", "format.encoding"]);
+    }
+    assert_clean(encode_latin_1(add_column("Straße")), "");
 }
 
 #[test]
@@ -94,13 +115,31 @@ fn header_after_the_line_limit_is_refused_with_the_limit() {
 }
 
 #[test]
-fn malformed_rows_are_refused_with_their_line() {
+fn damaged_rows_are_skipped_with_their_line() {
     for line_end in ["\n", "\r\n", "\r"] {
         let text = format!("title\n\n{}", CLEAN_CSV.replace("-0.5\n", "-0.5\n\n\n").replace("0.75", "0,75"));
-        assert_refused(text.replace('\n', line_end), "", &["log0.csv, line 8", "6 fields"]);
+        assert_damaged(text.replace('\n', line_end), &[1200.5, 1300.25], &["log0.csv, line 8", "6 fields"]);
     }
-    assert_refused(CLEAN_CSV.replace("1300", "\"1300"), "", &["line 3", "quote"]);
-    assert_refused(CLEAN_CSV.replace("1300", &"9".repeat(2 << 20)), "", &["line 3", "1 MiB"]);
+    let later_loads = [900.0, 850.5];
+    assert_damaged(CLEAN_CSV.replace("1300", "\"1300"), &later_loads, &["line 3", "quote"]);
+    assert_damaged(CLEAN_CSV.replace("1300", &"\0".repeat(2 << 20)), &later_loads, &["line 3", "1 MiB"]);
+    assert_damaged(CLEAN_CSV.replace("-0.25\n", "-0.25\n4471"), &later_loads, &["line 3", "not a timestamp"]);
+    let quoted = CLEAN_CSV.replace("2024", "\"2024").replace('Z', "Z\"");
+    assert_damaged(quoted.replace("5:00Z\",-2.5,1300.25,81.5,-0.5", ""), &later_loads, &["line 3", "quote"]);
+}
+
+#[test]
+fn damage_to_most_rows_is_an_error() {
+    assert_refused(CLEAN_CSV.replace('.', ","), "", &["4 of 4 rows", "line 2", "line 5", "quote values"]);
+    assert_refused(CLEAN_CSV.replace('T', "@"), "", &["4 of 4 rows", "format.timestamp_format"]);
+}
+
+#[test]
+fn all_problems_are_reported_together() {
+    let text = CLEAN_CSV.replace(HEADER, "timestamp,outdoor_temperature [°F],heat,setpoint [K],cost");
+    let expected_parts = ["is in °F", "is in K", "\"load\" is missing", "\"reward\" is missing", "date_order"];
+    assert_refused(text.replace("2024-03-14T", "03/04/2024 "), "", &expected_parts);
+    assert_refused(CLEAN_CSV, "time_zone = 'x'\nencoding = 'y'\ncolumns.load.unit = 'z'", &["\"x\"", "\"y\"", "\"z\""]);
 }
 
 #[test]
@@ -117,23 +156,6 @@ fn tags_are_mapped_and_units_converted() {
     assert_clean(text, format);
     assert_refused(CLEAN_CSV, "columns.load.unit = 'bar'", &["format.columns.load", "cannot convert bar"]);
     assert_refused(CLEAN_CSV, "columns.laod = 'x'", &["\"laod\"", "\"load\""]);
-}
-
-#[test]
-fn undeclared_units_are_refused() {
-    let expected_parts = ["load is in MW", "format.columns.load.unit"];
-    assert_refused(CLEAN_CSV.replace("load", "load [MW]"), "", &expected_parts);
-    assert_refused(transform_lines(|lines| lines.insert(0, ",°C,MW,°C,".into())), "", &expected_parts);
-    assert_refused(CLEAN_CSV.replace(",900,", ",0.9 MW,"), "", &expected_parts);
-}
-
-#[test]
-fn an_unknown_unit_in_a_header_gets_a_warning() {
-    let report = assert_clean(CLEAN_CSV.replace("load", "load (hp)"), "");
-    let message = find_warning(&report, WarningKind::UnknownUnit).unwrap();
-    assert!(message.contains("\"load (hp)\" is read as kW") && message.ends_with("format.columns.load.scale"));
-    let report = assert_clean(CLEAN_CSV.replace("load", "load [KW]").replace("setpoint", "setpoint [°C]"), "");
-    assert_eq!(find_warning(&report, WarningKind::UnknownUnit), None);
 }
 
 #[test]
@@ -211,7 +233,7 @@ fn missing_columns_and_empty_files() {
     assert_refused("", "", &["log0.csv", "empty"]);
     assert_refused("\n\n", "", &["log0.csv", "empty"]);
     assert_refused(HEADER, "", &["log0.csv", "empty"]);
-    assert_refused(b"PK\x03\x04", "", &["save it as CSV"]);
+    assert_refused(b"\xd0\xcf\x11\xe0", "", &["save it as .xlsx or CSV"]);
 }
 
 proptest! {
@@ -232,7 +254,7 @@ proptest! {
 
 #[test]
 fn header_search_stops_after_one_mebibyte() {
-    assert_refused("a,".repeat(1 << 20), "", &["first line is longer than 1 MiB"]);
+    assert_refused("a,".repeat(1 << 20), "", &["1 MiB is a header"]);
     let title_line = "a".repeat(300 << 10) + "\n";
     assert_clean(title_line.repeat(3) + CLEAN_CSV, "");
     assert_refused(title_line.repeat(4) + CLEAN_CSV, "", &["\"timestamp\" is missing"]);

@@ -36,18 +36,63 @@ fn timestamp_spellings_are_read() {
         "%d %b %Y %R",
         "%d-%b-%y %T",
         "%B %d, %Y, %-I:%M %p",
+        "%b %-d, %Y, %-I:%M:%S\u{202f}%p",
+        "%a %b %d %T %Z %Y",
+        "%A, %d %B %Y %T",
+        "%d.%m.%Y %T,000",
+        "%d.%m.%Y %T:000",
+        "%d. Mär %Y %R Uhr",
+        "%F %T,0000000",
+        "%F %T %Z",
+        "%F-%H.%M.%S.000000",
+        "%Y%m%dT%H%M%S",
+        "%Y%m%d %H%M",
+        "%Y%m%d%H%M",
+        "%Y%m%d%H%M%S",
+        "%Y-%jT%T",
+        "%Y%jT%H%M",
+        "%G-W%V-%uT%R",
     ];
     for pattern in local_patterns {
         assert_clean(replace_timestamps(|seconds| format_time(seconds, "Europe/Berlin", pattern)), BERLIN);
     }
-    for pattern in ["%FT%T%:z", "%F %T%z", "%F %T %z", "%d.%m.%Y %R %:z", "%s", "%s000", "%s.0"] {
+    for pattern in [
+        "%FT%T%:z",
+        "%F %T%z",
+        "%F %T %z",
+        "%d.%m.%Y %R %:z",
+        "%s",
+        "%s000",
+        "%s.0",
+        "%Y%m%dT%H%M%S%z",
+        "%Y-%jT%T%:z",
+        "%d/%m/%Y %T%:z",
+        "%a, %d %b %Y %T %z",
+        "%F %T GMT%:z",
+        "%F %T %z %Z",
+        "%FT%T[%Q]",
+        "%F %T %Q",
+    ] {
         assert_clean(replace_timestamps(|seconds| format_time(seconds, "Asia/Kolkata", pattern)), BERLIN);
     }
     assert_clean(replace_timestamps(|seconds| format_time(seconds, "UTC", "%F %T UTC")), BERLIN);
     assert_clean(replace_timestamps(|seconds| ((seconds + 3600) as f64 / 86400.0 + 25569.0).to_string()), BERLIN);
+    assert_clean(
+        replace_timestamps(|seconds| format!("{:.4}", ((seconds + 3600) as f64 / 86400.0 + 25569.0) * 1e6)),
+        BERLIN,
+    );
+    assert_clean(replace_timestamps(|seconds| format!("{}0000000", seconds + 11_644_473_600)), BERLIN);
+    assert_clean(replace_timestamps(|seconds| format!("{}0000000", seconds + 3600 + 62_135_596_800)), BERLIN);
+    assert_clean(CLEAN_CSV.replace("timestamp", "Timestamp (UTC)").replace('Z', ""), BERLIN);
+    let indian = replace_timestamps(|seconds| format_time(seconds, "Asia/Kolkata", "%F %T %Z"));
+    assert_refused(&indian, "", &["IST", "format.time_zone"]);
+    assert_clean(&indian, "time_zone = 'Asia/Calcutta'");
+    let midnight = create_indexed_csv(["2024-03-14T23:55", "2024-03-14T24:00", "2024-03-15T00:05"]);
+    assert_eq!(import_file(midnight, "").unwrap().1.transition_count, 2);
     let compact = replace_timestamps(|seconds| format_time(seconds, "UTC", "%Y%m%d%H%M"));
     assert_clean(compact, "timestamp_format = '%Y%m%d%H%M'");
     let separate = CLEAN_CSV.replace("timestamp", "day,time").replace("2024-03-14T", "14/03/2024,").replace('Z', "");
+    assert_refused(&separate, "columns.timestamp = 'time'", &["line 2", "format.date_column"]);
     assert_clean(separate, "date_column = 'day'\ncolumns.timestamp = 'time'");
 }
 
@@ -138,14 +183,20 @@ fn faster_sampling_uses_the_rows_on_the_step() {
             minutes.map(|minute| format!("{},9,9,99,-1", Timestamp::from_second(START_SECONDS + 60 * minute).unwrap())),
         );
     });
-    let report = assert_clean(&text, "");
+    assert_refused(&text, "", &["60 s apart", "format.reward_aggregation"]);
+    let held = import_file(&text, "reward_aggregation = 'sum'\nhold_seconds = 600").unwrap().0;
+    assert_eq!(held.rewards[..3], [-4.25, -4.5, -5.0]);
+    let report = assert_clean(&text, "reward_aggregation = 'first'");
     assert_eq!((report.skipped_rows.between_steps, report.dropped_transitions.gap), (17, 0));
     assert!(find_warning(&report, WarningKind::Resampled).unwrap().contains("60 s"));
     assert_eq!(import_file(&text, "reward_aggregation = 'sum'").unwrap().0.rewards[..3], [-4.25, -4.5, -5.0]);
     assert_eq!(import_file(&text, "reward_aggregation = 'mean'").unwrap().0.rewards[..3], [-0.85, -0.9, -1.0]);
 
     let changing_interval = create_indexed_csv([0, 300, 400, 500, 600, 750, 900, 1200]);
-    assert_eq!(list_loads(&import_file(changing_interval, "").unwrap().0), [0.0, 1.0, 4.0, 6.0, 7.0]);
+    assert_eq!(
+        list_loads(&import_file(changing_interval, "reward_aggregation = 'first'").unwrap().0),
+        [0.0, 1.0, 4.0, 6.0, 7.0]
+    );
 }
 
 #[test]
@@ -168,6 +219,7 @@ fn slower_sampling_needs_holding() {
 fn values_stored_on_change_are_held_until_they_expire_or_fail() {
     let text = "tag,timestamp,value\nsetpoint,-50000,80\nreward,-7,-1\noutdoor_temperature,-20,1\nload,-1,10\n\
                 load,410,11\nload,590,12\nload,1000,Bad\nload,1400,13\nreward,1700,-1\nload,2400,14\n";
+    assert_refused(text, "", &["format.hold_seconds"]);
     let (log, report) = import_file(text, "hold_seconds = 2000\ncolumns.setpoint.hold_seconds = 86400").unwrap();
     assert_eq!(list_loads(&log), [10.0, 10.0, 12.0, 12.0, 13.0, 13.0]);
     assert_eq!(report.dropped_transitions.invalid_value, 2);
@@ -189,4 +241,15 @@ fn terminal_rows_have_no_successor() {
     let segments: Vec<_> = log.segments.iter().map(|segment| (segment.get_rows(), segment.is_terminal)).collect();
     assert_eq!(segments, [(0..2, true), (2..3, true), (3..5, false)]);
     assert_eq!((report.transition_count, log.rewards), (4, vec![-1.0, -2.0, -3.0, -4.0, -4.0]));
+}
+
+#[test]
+fn local_and_utc_times_need_a_zone_if_the_task_reads_the_clock() {
+    let (task, files) = (
+        crate::expressions::add_observation("hour_of_day"),
+        [CLEAN_CSV.into(), CLEAN_CSV.replace("14T", "15T").replace('Z', "")],
+    );
+    assert!(import_files(&task, &files, "").unwrap_err().to_string().contains("set format.time_zone"));
+    let (log, _) = import_files(&task, &files, BERLIN).unwrap();
+    assert_eq!([log.get_observation(0)[2], log.get_observation(4)[2]], [11.0, 10.0]);
 }

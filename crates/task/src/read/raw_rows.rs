@@ -1,0 +1,227 @@
+//! The rows that have been read so far, where each came from, and the checks that span files.
+
+use std::collections::HashMap;
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::layout::describe_missing_column;
+use super::source::{FileLabel, SkipCause};
+use crate::report::join_messages;
+use crate::schema::Slot;
+use crate::settings::Settings;
+use crate::table::Table;
+use crate::{ImportErrorKind, ImportReport, WarningKind};
+
+/// The series index of a row that sorting removes.
+pub(crate) const SKIPPED_SERIES: u32 = u32::MAX;
+const MAX_LISTED_ROW_COUNT: usize = 100;
+/// More unreadable rows than both of these come from a wrong setting, not from interrupted writes.
+const MAX_DAMAGED_ROW_COUNT: usize = 100;
+const MAX_DAMAGED_FRACTION: f64 = 0.05;
+
+/// Table rows that come from consecutive lines of one file.
+struct Origin {
+    start_row: u32,
+    file_index: u32,
+    start_line: u64,
+}
+
+/// Maps a table row, before sorting, to its file and line.
+#[derive(Default)]
+pub(crate) struct Origins {
+    /// Each file's label, and whether Pessimist recorded it.
+    files: Vec<(FileLabel, bool)>,
+    runs: Vec<Origin>,
+}
+
+impl Origins {
+    pub(super) fn push_file(&mut self, label: FileLabel, is_recorded: bool) {
+        self.files.push((label, is_recorded));
+    }
+
+    /// Records that `row`, the table's newest, comes from the newest file.
+    pub(super) fn push_row(&mut self, row: u32, line: u64) {
+        let file_index = self.files.len() as u32 - 1;
+        let continues_run =
+            |run: &Origin| run.file_index == file_index && run.start_line + u64::from(row - run.start_row) == line;
+        if !self.runs.last().is_some_and(continues_run) {
+            self.runs.push(Origin { start_row: row, file_index, start_line: line });
+        }
+    }
+
+    fn find_run(&self, row: u32) -> &Origin {
+        &self.runs[self.runs.partition_point(|run| run.start_row <= row) - 1]
+    }
+
+    pub fn describe_row(&self, row: u32) -> String {
+        let run = self.find_run(row);
+        self.files[run.file_index as usize].0.describe_line(run.start_line + u64::from(row - run.start_row))
+    }
+
+    pub fn is_recorded(&self, row: u32) -> bool {
+        self.files[self.find_run(row).file_index as usize].1
+    }
+
+    pub fn describe_files(&self) -> String {
+        match &self.files[..] {
+            [(label, _)] => label.name.clone(),
+            files => format!("the log of {} files", files.len()),
+        }
+    }
+}
+
+pub(crate) struct RawRows {
+    pub table: Table,
+    /// For each table row, an index into `series_names`, or [`SKIPPED_SERIES`].
+    pub series_indexes: Vec<u32>,
+    pub series_names: Vec<String>,
+    series_by_name: HashMap<String, u32>,
+    pub origins: Origins,
+    /// For each field, whether any file has its column or tag.
+    pub(super) is_present: Vec<bool>,
+    /// For each field, the files or headers that lack it.
+    pub lacking_locations: Vec<Vec<String>>,
+    /// For each of [`Settings::tags`], the first unit that a file stated for it.
+    pub(super) stated_units: Vec<Option<String>>,
+    /// The first file whose timestamps have a UTC offset, and the first whose timestamps have none.
+    pub(super) file_with_offsets: Option<String>,
+    pub(super) file_without_offsets: Option<String>,
+    /// Damaged rows that are not merely truncated.
+    unreadable_row_count: usize,
+    pub report: ImportReport,
+}
+
+impl RawRows {
+    pub(super) fn new(settings: &Settings) -> Self {
+        Self {
+            table: Table::new(&settings.schema),
+            series_indexes: Vec::new(),
+            series_names: Vec::new(),
+            series_by_name: HashMap::new(),
+            origins: Origins::default(),
+            is_present: vec![false; settings.fields.len()],
+            lacking_locations: vec![Vec::new(); settings.fields.len()],
+            stated_units: vec![None; settings.tags.len()],
+            file_with_offsets: None,
+            file_without_offsets: None,
+            unreadable_row_count: 0,
+            report: ImportReport::default(),
+        }
+    }
+
+    pub fn from_columns(settings: &Settings, seconds: &[i64], series: &[&str], columns: &[(&str, &[f64])]) -> Self {
+        let mut rows = Self::new(settings);
+        rows.origins.push_file(FileLabel { name: "the log".into(), position_noun: "row" }, false);
+        rows.origins.push_row(0, 1);
+        rows.report.row_count = seconds.len();
+        rows.table.set_row_count(seconds.len());
+        for (row, seconds) in seconds.iter().enumerate() {
+            rows.table.timestamps[row] = seconds * 1_000_000;
+            let series_index = rows.intern_series(if series.is_empty() { "" } else { series[row] });
+            rows.series_indexes.push(series_index);
+        }
+        for &(tag, values) in columns {
+            assert_eq!(values.len(), seconds.len(), "the column {tag:?} needs one value for each timestamp");
+            for (field, settings) in settings.find_tag_fields(tag) {
+                for (row, &value) in values.iter().enumerate() {
+                    rows.table.set_value(row, field.slot, settings.decode_number(field, value));
+                }
+            }
+        }
+        rows
+    }
+
+    /// Spellings that look the same, such as one with a no-break space, are one series.
+    pub(super) fn intern_series(&mut self, spelling: &str) -> u32 {
+        if let Some(&index) = self.series_by_name.get(spelling) {
+            return index;
+        }
+        let name: String = spelling.trim_end_matches('\0').nfkc().collect();
+        let index = *self.series_by_name.entry(name.clone()).or_insert_with(|| {
+            self.series_names.push(name);
+            self.series_names.len() as u32 - 1
+        });
+        self.series_by_name.insert(spelling.into(), index);
+        index
+    }
+
+    pub(super) fn truncate_rows(&mut self, row_count: usize) {
+        self.table.set_row_count(row_count);
+        self.series_indexes.truncate(row_count);
+        self.origins.runs.retain(|run| (run.start_row as usize) < row_count);
+    }
+
+    pub(super) fn skip_row(&mut self, label: &FileLabel, line: u64, cause: &SkipCause) {
+        let describe_row = |cause: &str| format!("{}: the row is skipped, because {cause}", label.describe_line(line));
+        self.report.skipped_rows.not_data += 1;
+        let damage = match cause {
+            SkipCause::Header => return,
+            SkipCause::NotData(cause) => {
+                return self.report.add_warning(WarningKind::SkippedRow, None, || describe_row(cause));
+            }
+            SkipCause::Truncated => "it has fewer fields than the header",
+            SkipCause::Damaged(cause) => {
+                self.unreadable_row_count += 1;
+                cause
+            }
+        };
+        self.report.damaged_row_count += 1;
+        if self.report.damaged_rows.len() < MAX_LISTED_ROW_COUNT {
+            self.report.damaged_rows.push(describe_row(damage));
+        }
+    }
+
+    pub(super) fn check_columns(&mut self, settings: &Settings, is_required: &[bool], hint: &str) {
+        let files = self.origins.describe_files();
+        let (mut causes, mut first_name) = (Vec::new(), None);
+        for (index, field) in settings.schema.get_logged_fields().filter(|&(index, _)| !self.is_present[index]) {
+            let tag = &settings.fields[index].tag;
+            self.lacking_locations[index].clear();
+            if field.slot == Slot::Terminal {
+                let format_message = || format!("{files}: the column {tag:?} is missing, so no row is terminal");
+                self.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), format_message);
+            } else if is_required[index] && !field.is_optional {
+                first_name.get_or_insert(field.name.as_str());
+                causes.push(describe_missing_column(tag, &format!("columns.{}", field.name)));
+            }
+        }
+        if first_name.is_some() {
+            let format_message = || format!("{files}: {}. {hint}", causes.join(".\n  "));
+            self.report.add_error(ImportErrorKind::MissingColumn, first_name, format_message);
+        }
+    }
+
+    pub(super) fn summarize_problems(&mut self, settings: &Settings) {
+        let report = &mut self.report;
+        if !report.skipped_files.is_empty() {
+            let message =
+                format!("files skipped ({}):\n  {}", report.skipped_files.len(), join_messages(&report.skipped_files));
+            report.add_warning(WarningKind::SkippedFile, None, || message);
+        }
+        let row_count = report.row_count - report.skipped_rows.other_tag;
+        let max_count = MAX_DAMAGED_ROW_COUNT.max((MAX_DAMAGED_FRACTION * row_count as f64) as usize);
+        let counts = format!("{} of {row_count} rows are damaged", report.damaged_row_count);
+        let rows = join_messages(&report.damaged_rows);
+        if self.unreadable_row_count > max_count.min(row_count.saturating_sub(1) / 2) {
+            report.add_error(ImportErrorKind::DamagedRows, None, || {
+                format!(
+                    "{counts}, too many to skip. Set format.timestamp_format for timestamps in an unknown format, and \
+                     quote values that contain the delimiter:\n  {rows}"
+                )
+            });
+        } else if report.damaged_row_count > 0 {
+            report.add_warning(WarningKind::DamagedRows, None, || format!("{counts}:\n  {rows}"));
+        }
+        if let (Some(with_offsets), Some(without_offsets)) = (&self.file_with_offsets, &self.file_without_offsets)
+            && settings.format.time_zone.is_none()
+            && settings.schema.uses_clock()
+        {
+            report.add_error(ImportErrorKind::AmbiguousTime, None, || {
+                format!(
+                    "{with_offsets} has timestamps with a UTC offset and {without_offsets} has local times, so their \
+                     times of day are not comparable; set format.time_zone"
+                )
+            });
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! One pass over the table that summarizes each column and finds its constant runs.
+
+use std::ops::Range;
+
+use crate::ColumnReport;
+use crate::align::AlignedRows;
+use crate::schema::{Field, INVALID, Slot};
+use crate::table::Table;
+
+/// Six hours of five-minute steps.
+pub(crate) const FROZEN_ROW_COUNT: usize = 72;
+/// All fields of this many rows stay in the cache while they are scanned one field at a time.
+const BLOCK_ROW_COUNT: usize = 1024;
+
+/// Returns true if a value changes as often as a measurement, even a coarse one. A flag or a tariff mostly rests.
+pub(crate) fn is_measurement(change_count: usize, step_count: usize) -> bool {
+    10 * change_count >= step_count.max(FROZEN_ROW_COUNT)
+}
+
+/// Returns true if `value` is 0 or close to a bound, where a process can rest. `span` is the range of its readings.
+pub(crate) fn can_rest(field: &Field, value: f64, span: f64) -> bool {
+    value == 0.0 || (value - field.min).min(field.max - value) <= 0.01 * span
+}
+
+pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bool {
+    [0.0, setpoint.min].contains(&table.get_value(row, setpoint.slot))
+}
+
+/// Consecutive rows of a chain with one value.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Run {
+    pub start_row: usize,
+    pub row_count: usize,
+    pub value: f64,
+    /// The distance from the value before it, or 0 if that is unknown.
+    pub jump: f64,
+}
+
+impl Run {
+    pub fn get_rows(&self) -> Range<usize> {
+        self.start_row..self.start_row + self.row_count
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Statistics {
+    counts: ColumnReport,
+    usable_count: usize,
+    sum: f64,
+    pub min: f64,
+    pub max: f64,
+    /// Steps between two usable values.
+    pub step_count: usize,
+    pub change_count: usize,
+    /// Changes between values other than zero, and the sum of their sizes.
+    smooth_change_count: usize,
+    smooth_change_sum: f64,
+    /// What a reading of 0 in the plant's unit is in the task's.
+    plant_zero: f64,
+    current_run: Run,
+    /// The runs of at least [`FROZEN_ROW_COUNT`] rows.
+    pub long_runs: Vec<Run>,
+    /// The runs at 0 in the task's or the plant's unit.
+    pub zero_runs: Vec<Run>,
+}
+
+/// Returns the statistics of each slot. Each comes with the value of a reading of 0 in the plant's unit.
+pub(super) fn compute_statistics(rows: &AlignedRows, columns: &[(Slot, f64)]) -> Vec<Statistics> {
+    let create_statistics = |&(slot, plant_zero): &(Slot, f64)| {
+        let plant_zero = if matches!(slot, Slot::Input(_)) { plant_zero } else { f64::from(plant_zero as f32) };
+        Statistics { min: f64::MAX, max: f64::MIN, plant_zero, ..Statistics::default() }
+    };
+    let mut all_statistics: Vec<_> = columns.iter().map(create_statistics).collect();
+    for chain in &rows.chains {
+        for start in chain.rows.clone().step_by(BLOCK_ROW_COUNT) {
+            for (statistics, &(slot, _)) in all_statistics.iter_mut().zip(columns) {
+                statistics.add_rows(&rows.table, start..chain.rows.end.min(start + BLOCK_ROW_COUNT), slot);
+            }
+        }
+        all_statistics.iter_mut().for_each(|statistics| statistics.start_run(Run::default()));
+    }
+    all_statistics
+}
+
+impl Statistics {
+    pub fn is_zero(&self, value: f64) -> bool {
+        value == 0.0 || value == self.plant_zero
+    }
+
+    fn add_rows(&mut self, table: &Table, rows: Range<usize>, slot: Slot) {
+        for row in rows {
+            let value = table.get_value(row, slot);
+            if !value.is_finite() {
+                *match value {
+                    _ if value.is_nan() => &mut self.counts.missing_count,
+                    INVALID => &mut self.counts.invalid_count,
+                    _ => &mut self.counts.out_of_range_count,
+                } += 1;
+                self.start_run(Run::default());
+                continue;
+            }
+            self.usable_count += 1;
+            self.sum += value;
+            self.min = if value < self.min { value } else { self.min };
+            self.max = if value > self.max { value } else { self.max };
+            let Run { row_count, value: previous, .. } = self.current_run;
+            self.step_count += usize::from(row_count > 0);
+            if row_count > 0 && value == previous {
+                self.current_run.row_count += 1;
+                continue;
+            }
+            let jump = if row_count > 0 { (value - previous).abs() } else { 0.0 };
+            self.start_run(Run { start_row: row, row_count: 1, value, jump });
+            self.change_count += usize::from(row_count > 0);
+            if row_count > 0 && !self.is_zero(value) && !self.is_zero(previous) {
+                self.smooth_change_count += 1;
+                self.smooth_change_sum += jump;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn start_run(&mut self, run: Run) {
+        let ended_run = std::mem::replace(&mut self.current_run, run);
+        if ended_run.row_count >= FROZEN_ROW_COUNT {
+            self.long_runs.push(ended_run);
+        }
+        if self.is_zero(ended_run.value) && ended_run.row_count > 0 {
+            self.zero_runs.push(ended_run);
+        }
+    }
+
+    pub fn compute_mean_change(&self) -> f64 {
+        self.smooth_change_sum / self.smooth_change_count as f64
+    }
+
+    /// Counts at most [`FROZEN_ROW_COUNT`] steps of each run, so that a sensor that froze for good is still one.
+    pub fn is_measurement(&self) -> bool {
+        let constant_step_count: usize = self.long_runs.iter().map(|run| run.row_count - FROZEN_ROW_COUNT).sum();
+        is_measurement(self.change_count, self.step_count - constant_step_count)
+    }
+
+    pub fn create_report(&self, name: &str) -> ColumnReport {
+        let if_usable = |value: f64| (self.usable_count > 0).then_some(value as f32);
+        ColumnReport {
+            name: name.into(),
+            min: if_usable(self.min),
+            mean: if_usable(self.sum / self.usable_count as f64),
+            max: if_usable(self.max),
+            ..self.counts
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Rows for advice, from files, live streams and pushed values.
+
+use std::io::{BufReader, Read};
+
+use pessimist_task::{Coverage, LogBuilder, Row, RowReader, Task};
+
+use crate::expressions::add_observation;
+use crate::headers::select_cells;
+use crate::plants::{CONSTANTS, LARGE_PLANT, PLANT_TASK, SMALL_PLANT};
+use crate::support::*;
+
+fn create_reader(task: &str, config: &str) -> RowReader {
+    RowReader::new(&Task::parse_toml(task).unwrap(), &toml::from_str(config).unwrap()).unwrap()
+}
+
+/// Also checks that the same text as a live stream gives the same states.
+#[track_caller]
+fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
+    let (_directory, paths) = write_files(&[text]);
+    let table = reader.read_files(&paths).unwrap();
+    let rows: Vec<_> = (0..table.count_rows()).map(|index| table.get_row(index)).collect();
+    let live_rows: Vec<_> = reader.follow_stream(text.as_bytes()).unwrap().map(Result::unwrap).collect();
+    assert_eq!(describe_states(&live_rows), describe_states(&rows));
+    rows
+}
+
+/// Returns what is known before each row's decision, as text so that NaN compares equal.
+fn describe_states(rows: &[Row]) -> Vec<String> {
+    rows.iter().map(|row| format!("{:?}", Row { action: Vec::new(), reward: 0.0, ..row.clone() })).collect()
+}
+
+fn list_problems(rows: &[Row]) -> Vec<&str> {
+    rows.iter().map(|row| row.problem.as_deref().unwrap_or_default()).collect()
+}
+
+fn convert_to_long_layout(text: &str) -> String {
+    let (header, body) = text.split_once('\n').unwrap();
+    let lines = body.lines().flat_map(|line| {
+        let (timestamp, values) = line.split_once(',').unwrap();
+        header.split(',').skip(1).zip(values.split(',')).map(move |(tag, value)| format!("{timestamp},{tag},{value}\n"))
+    });
+    format!("timestamp,tag,value\n{}", lines.collect::<String>())
+}
+
+#[test]
+fn rows_have_the_same_derived_observations_as_import_in_every_layout() {
+    let task = add_observation("mean(load, 5) + lag(setpoint, 3) + hour_of_day");
+    let times = (0..60).filter(|&step| step != 9).map(|step| jiff::Timestamp::from_second(1_729_983_600 + 300 * step));
+    let wide = create_indexed_csv(
+        times.map(|time| time.unwrap().in_tz("Europe/Berlin").unwrap().strftime("%F %T").to_string()),
+    );
+    let (log, _) = import_files(&task, &[&wide], "time_zone = 'Europe/Berlin'").unwrap();
+    for text in [convert_to_long_layout(&wide), wide] {
+        let rows = read_rows(&create_reader(&task, "format.time_zone = 'Europe/Berlin'"), &text);
+        let (unusable, usable): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row.problem.is_some());
+        assert_eq!(usable.into_iter().flat_map(|row| row.observation).collect::<Vec<_>>(), log.observations);
+        assert_eq!(list_problems(&unusable), ["derived needs 4 earlier steps"; 8]);
+    }
+}
+
+#[test]
+fn a_stream_may_have_time_columns_units_and_new_headers() {
+    let reader = create_reader(TASK, "format.columns.load.unit = 'kW'");
+    let expected = describe_states(&read_rows(&reader, CLEAN_CSV));
+    let megawatts =
+        "timestamp,load,outdoor_temperature,setpoint,reward\n,MW,°C,°C,\n2024-03-14T10:15Z,0.8505,3,78.5,-2";
+    for text in [select_cells(0..4, &[0, 1, 0, 2, 0, 3, 0, 4]), select_cells(0..3, &[0, 1, 2, 3, 4]) + megawatts] {
+        assert_eq!(describe_states(&read_rows(&reader, &text)), expected);
+    }
+}
+
+#[test]
+fn a_stream_may_send_values_only_when_they_change() {
+    let text = "tag,timestamp,value\nsetpoint,-30,80\noutdoor_temperature,-20,1\nload,1,10\npump,5,1\n\
+                load,410,11\nload,590,12\nload,1000,Bad\nload,1400,13\nload,1500,14\n";
+    let rows = read_rows(&create_reader(TASK, "format.hold_seconds = 2000"), text);
+    assert_eq!(
+        format!("{:?}", rows.iter().map(|row| row.observation[1]).collect::<Vec<_>>()),
+        "[10.0, 10.0, 12.0, 12.0, NaN, 14.0]"
+    );
+}
+
+#[test]
+fn pushed_setpoints_belong_to_the_previous_step() {
+    let mut reader = create_reader(&add_observation("lag(setpoint, 1)"), "");
+    let expected = describe_states(&read_rows(&reader, CLEAN_CSV));
+    let push_row = |step: usize| {
+        let ([temperature, load, ..], [.., setpoint, reward]) = (ROWS[step], ROWS[step.saturating_sub(1)]);
+        let values: Vec<_> =
+            HEADER.split(',').skip(1).zip([temperature, load, setpoint, reward].map(f64::from)).collect();
+        reader.push_values(jiff::Timestamp::from_second(START_SECONDS + 300 * step as i64).unwrap(), "", &values)
+    };
+    assert_eq!(describe_states(&[0, 1, 2, 3].map(push_row)), expected);
+}
+
+fn list_setpoints(reader: &RowReader, text: &str, action_index: usize, value: f32) -> Vec<String> {
+    let action = &reader.get_actions()[action_index];
+    let format_setpoint = |row: &Row| match action.limit_value(row, value) {
+        Ok(value) => format!("{:.1}", action.convert_to_plant_unit(row, value)),
+        Err(cause) => cause,
+    };
+    read_rows(reader, text).iter().map(format_setpoint).collect()
+}
+
+#[test]
+fn setpoints_respect_limits_ramps_and_steps_in_the_plants_units() {
+    let reader = create_reader(TASK, "limits.setpoint = { max = 82, ramp_per_hour = 12 }");
+    assert_eq!(list_setpoints(&reader, CLEAN_CSV, 0, 100.0), ["81.0", "81.0", "82.0", "80.0"]);
+    let causes = list_setpoints(&reader, &format!("{HEADER}\n0,1,900,,\n9000,1,900,110,\n"), 0, 80.0);
+    assert!(causes[0].contains("current value is unknown") && causes[1].contains("too far outside"), "{causes:?}");
+
+    let text = "timestamp,outdoor_temperature,load,setpoint\n0,1,1000,211\n300,1,600,210\n";
+    let reader = create_reader(TASK, "format.columns.setpoint.unit = 'degF'\nlimits.setpoint.ramp_per_hour = 24");
+    assert_eq!([100.0, 60.0].map(|value| list_setpoints(&reader, text, 0, value).remove(1)), ["212.0", "209.0"]);
+
+    let reader = create_reader(PLANT_TASK, &format!("{CONSTANTS}limits.supply = {{ min = 74, max = 92 }}"));
+    assert_eq!(reader.get_actions()[0].tag.as_deref(), Some("supply"));
+    assert_eq!(list_setpoints(&reader, LARGE_PLANT, 0, 3.0), ["83.0", "92.0", "74.0"]);
+    assert_eq!([0.4, 0.6].map(|value| list_setpoints(&reader, LARGE_PLANT, 1, value).remove(0)), ["0.0", "1.0"]);
+}
+
+#[test]
+fn constraints_are_checked_where_the_plant_has_their_sensors() {
+    let reader = create_reader(PLANT_TASK, CONSTANTS);
+    let list_violations =
+        |text| read_rows(&reader, text).into_iter().map(|row| row.violation.unwrap_or_default()).collect::<Vec<_>>();
+    assert_eq!(list_violations(SMALL_PLANT), [""; 3]);
+    assert_eq!(
+        list_violations(LARGE_PLANT),
+        ["", "customer_pressure is 0.25, below its minimum of 0.5", "customer_pressure is missing"]
+    );
+    let rows = read_rows(&reader, &SMALL_PLANT.replace("88,5", "88,0"));
+    assert_eq!(rows.iter().map(|row| row.is_running).collect::<Vec<_>>(), [true, false, true]);
+}
+
+#[test]
+fn unusable_states_have_a_problem() {
+    let text = "timestamp,outdoor_temperature,load\n0,10.5,900\n600,99,900\n900,1,Bad\n1200,,900\n";
+    let expected = [
+        "",
+        "outdoor_temperature is outside the task's range",
+        "load has no valid reading",
+        "outdoor_temperature is missing",
+    ];
+    assert_eq!(list_problems(&read_rows(&create_reader(TASK, ""), text)), expected);
+    let (_directory, paths) = write_files(&[format!("{HEADER},series\n0,1,1,80,0,\n")]);
+    assert!(create_reader(TASK, "").read_files(&paths).err().unwrap().to_string().contains("its series is empty"));
+}
+
+#[test]
+fn frozen_sensors_and_feeds_have_a_problem() {
+    let find_first_problem = |get_values: &dyn Fn(usize) -> [usize; 3]| {
+        let format_line =
+            |step: usize| format!("{},{},0\n", 300 * step, get_values(step).map(|value| value.to_string()).join(","));
+        let rows = read_rows(
+            &create_reader(TASK, ""),
+            &format!("{HEADER}\n{}", (0..200).map(format_line).collect::<String>()),
+        );
+        rows.into_iter().enumerate().find_map(|(step, row)| Some(format!("{step}: {}", row.problem?)))
+    };
+    assert!(
+        find_first_problem(&|step| [step % 9, 100 + step.min(100), 80]).unwrap().starts_with("171: load is frozen")
+    );
+    assert!(find_first_problem(&|_| [5, 100, 80]).unwrap().starts_with("71: the feed is frozen"));
+    assert_eq!(find_first_problem(&|step| [step % 9, 100, 80]), None);
+    assert_eq!(find_first_problem(&|step| [step % 9, 100 + step.min(100), if step < 100 { 80 } else { 50 }]), None);
+}
+
+#[test]
+fn a_stream_continues_after_an_unreadable_line() {
+    let reader = create_reader(TASK, "");
+    let csv = "timestamp,outdoor_temperature,load\n0,\"1,900\nnoon,1,900\n\n600,1.5,900";
+    let json = "{\"load\": 800\n{\"timestamp\": \"x1\", \"load\": 9}\n{\"outdoor_temperature\": 1.5, \"load\": 900}\n";
+    for text in [csv, json] {
+        let [Err(first), Err(second), Ok(row)] =
+            &reader.follow_stream(text.as_bytes()).unwrap().collect::<Vec<_>>()[..]
+        else {
+            panic!("expected two errors and a row from {text}");
+        };
+        assert!(first.starts_with("standard input, line") && second.starts_with("standard input, line"));
+        assert_eq!(row.observation, [1.5, 900.0]);
+    }
+}
+
+#[test]
+fn a_row_is_returned_before_the_next_line_arrives() {
+    struct BlockingInput;
+    impl Read for BlockingInput {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            panic!("a live stream would block here")
+        }
+    }
+    let reader = create_reader(TASK, "");
+    let texts = [
+        "timestamp,outdoor_temperature,load\r\n0,1,900\r\n",
+        "{\"outdoor_temperature\": 1, \"load\": 900}\n",
+        "timestamp,tag,value\n0,load,900\n0,outdoor_temperature,1\n",
+        "{\"timestamp\": 0, \"tag\": \"load\", \"value\": 900}\n\
+         {\"timestamp\": 0, \"tag\": \"outdoor_temperature\", \"value\": 1}\n",
+    ];
+    for text in texts {
+        let mut rows = reader.follow_stream(BufReader::new(text.as_bytes().chain(BlockingInput))).unwrap();
+        assert_eq!(rows.next().unwrap().unwrap().observation, [1.0, 900.0]);
+    }
+}
+
+#[test]
+fn coverage_ignores_spikes_and_copies_no_logged_value() {
+    let summarize_site = |offset: f32| {
+        let mut builder = LogBuilder::new(&parse_task());
+        builder.start_segment("", 0);
+        for row in 0..10_000 {
+            builder.push_row(
+                &[offset + (row % 11) as f32, if row == 77 { 4000.0 } else { 512.0 }],
+                &[80.0],
+                0.0,
+                false,
+            );
+        }
+        Coverage::from_log(&builder.build_log())
+    };
+    assert_eq!(summarize_site(0.0).to_values(), [-0.125, 511.875, 10.125, 512.125]);
+    let fleet = Coverage::compute_union(&[summarize_site(0.0), summarize_site(-8.0)]).unwrap();
+    let fleet = Coverage::from_json(&fleet.to_json(), 2).unwrap();
+    let find_index = |observation: [f32; 2]| fleet.find_unseen_value(&observation).map(|(index, ..)| index);
+    assert_eq!(
+        [[-8.0, 512.0], [10.0, 512.0], [12.0, 512.0], [0.0, 4000.0]].map(find_index),
+        [None, None, Some(0), Some(1)]
+    );
+}
