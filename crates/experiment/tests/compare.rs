@@ -4,8 +4,9 @@ use std::fs;
 
 use anyhow::Result;
 use clap::Parser;
-use pessimist_experiment::Experiment;
-use pessimist_plant::{Fleet, FleetSettings};
+use pessimist_experiment::{Experiment, evaluate_site_policies};
+use pessimist_plant::field::FieldFleet;
+use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
 use pessimist_task::write_parquet;
 use serde_json::Value;
 
@@ -130,6 +131,13 @@ fn field_night_reports_each_estimate_beside_the_truth() {
             assert_eq!(site["adopted"], get_number(site, "control_percent") > 0.0, "{site}");
         }
     }
+}
+
+#[test]
+fn plant_without_a_site_policy_has_the_cost_of_its_own_operator() {
+    let fleet = FieldFleet::new(FleetSettings { form: Form::Field, site_count: 2, ..Default::default() }).unwrap();
+    let evaluation = evaluate_site_policies(&Evaluator::from_field_fleet(&fleet), &[None, None]).unwrap();
+    assert_eq!((evaluation.score, evaluation.cost_change_percent), (evaluation.own_operators, 0.0));
 }
 
 #[test]

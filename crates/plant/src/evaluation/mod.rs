@@ -171,7 +171,7 @@ impl Evaluator {
         let compute_valid_actions = |site_index: usize, observations: &Matrix| {
             let (actions, validities) = compute_actions(site_index, observations);
             let actions = actions.as_slice().as_chunks::<ACTION_COUNT>().0;
-            actions.iter().zip(validities).map(|(&action, is_valid)| is_valid.then_some(action)).collect()
+            (0..observations.get_row_count()).map(|row| validities[row].then(|| actions[row])).collect()
         };
         let outcomes = run_sites(&*self.episodes, self.sites.len(), |_| Controller::Policy(&compute_valid_actions));
         let [policy, own, best, ceiling] = [&outcomes, &self.own_outcomes, &self.best_outcomes, &self.ceiling_outcomes]
