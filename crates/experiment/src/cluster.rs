@@ -24,7 +24,7 @@ use crate::site::{SimulatedSite, SiteOutcome, TrainingRound, train_sites};
 const NODE_ID: NodeId = 1;
 
 /// How a night is run, apart from the learner's settings.
-// The switches are controls. Each shows what one input contributes, and is off because it makes the policy worse.
+// The switches are controls. Each shows what one input contributes, and is off because a cluster has no such switch.
 // Turn one on only to measure that input again. See `journal/experiment-controls.md`.
 #[derive(clap::Args)]
 pub(crate) struct NightOptions {
@@ -120,6 +120,7 @@ impl<'a> Cluster<'a> {
         let (check, check_id) = match &score_with_noise {
             _ if options.no_check => (Check::Absent, "absent"),
             Some(score_policy) => (Check::External(score_policy), "external"),
+            None if options.check_noise != 0.0 => bail!("--check-noise needs a simulator or a command as the check"),
             None => (Check::Fleet, "fleet"),
         };
 

@@ -138,6 +138,9 @@ impl fmt::Display for Deployment {
 
 /// Runs one site policy at each of the evaluator's sites. A plant's own operator acts wherever its policy does not.
 pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePolicy>]) -> Result<Evaluation> {
+    for policy in policies.iter().flatten() {
+        evaluator.get_form().validate_shape(policy.get_observation_count(), policy.get_action_count())?;
+    }
     evaluator.evaluate_controller(|site_index, observations| match policies[site_index] {
         Some(policy) if policy.verdict.is_adopted => policy.compute_actions(observations),
         _ => (Matrix::default(), vec![false; observations.get_row_count()]),

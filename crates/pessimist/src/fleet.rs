@@ -65,7 +65,10 @@ fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Resu
         ensure!(has_policy, "{} has no sites/<site_id>/policy.onnx for a site of this fleet", policy_path.display());
         evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?
     } else {
-        let policy = read_policy(policy_path, Policy::from_onnx)?;
+        let policy = read_policy(policy_path, |bytes| {
+            ensure!(!SitePolicy::is_site_policy(bytes), "it is a site policy; give the directory that contains sites/");
+            Ok(Policy::from_onnx(bytes)?)
+        })?;
         Evaluator::load_directory(directory)?.evaluate_policy(&policy)?
     };
     output.print_result(&evaluation, || evaluation.to_string())

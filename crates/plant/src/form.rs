@@ -119,13 +119,16 @@ impl Form {
     }
 
     pub(crate) fn validate_policy(self, policy: &Policy) -> Result<()> {
-        let (actual, expected) =
-            ((policy.get_observation_count(), policy.get_action_count()), self.count_observations());
+        self.validate_shape(policy.get_observation_count(), policy.get_action_count())
+    }
+
+    /// Fails unless a policy with these input and output widths fits this form's task.
+    pub fn validate_shape(self, observation_count: usize, action_count: usize) -> Result<()> {
+        let expected = self.count_observations();
         ensure!(
-            actual == (expected, ACTION_COUNT),
-            "the policy maps {} observations to {} actions, but this task has {expected} and {ACTION_COUNT}",
-            actual.0,
-            actual.1,
+            (observation_count, action_count) == (expected, ACTION_COUNT),
+            "the policy maps {observation_count} observations to {action_count} actions, but this task has {expected} \
+             and {ACTION_COUNT}"
         );
         Ok(())
     }
