@@ -1,0 +1,87 @@
+"""Upgrades a running cluster from a released binary: python run_rolling_upgrade.py OLD_BINARY NEW_BINARY"""
+
+import json
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from create_upgrade_fixture import RELEASED_SETTINGS, add_released_sites, wait_for_release
+from deployment import SETTINGS, SITES, Deployment, wait_until
+
+
+def upgrade_replicas(fleet, new_binary):
+    """The run continues while one replica has the old build, and both builds compute the same history."""
+    run = fleet.start_run(10_000)["run"]
+    for name in "abc":
+        fleet.stop_process(name)
+        if name != "c":
+            fleet.wait_for_rounds(2)
+        fleet.start_node(name, binary=new_binary)
+        fleet.wait_for_nodes(3)
+        if name != "c":
+            fleet.wait_for_rounds(3)
+            assert fleet.run_command("audit")["warnings"] == []
+            print(f"replica {name} is upgraded, run {run} continues, and all replicas have the same chain")
+    fleet.binary = new_binary
+    wait_until(lambda: fleet.run_command("status")["state"]["active_run"] is None, "the upgrade")
+    record = fleet.run_command("runs", "show", run)["run"]
+    assert record["detail"] == "the cluster was upgraded" and record["refused_count"] <= 1
+    print(f"the cluster switched after {record['published_count']} versions of run {run}")
+
+
+def restart_agent(fleet, name):
+    fleet.stop_process(name)
+    fleet.start_agent(name)
+
+
+def upgrade_cluster(fleet, new_binary):
+    fleet.settings = RELEASED_SETTINGS
+    fleet.start_cluster()
+    add_released_sites(fleet)
+    old_version = fleet.complete_run()["released_version"]
+    start_time = time.strftime("%H:%M", time.gmtime(time.time() + 120))
+    schedule = [start_time, "--time-zone", "UTC", "--rounds", 3, "--settings", json.dumps(fleet.settings)]
+    fleet.run_command("schedule", "set", *schedule)
+    upgrade_replicas(fleet, new_binary)
+
+    *upgraded_sites, old_site = SITES
+    for name in upgraded_sites:
+        restart_agent(fleet, name)
+    fleet.settings = SETTINGS
+    first_round = fleet.complete_run()["first_round"]
+    for upload in fleet.run_command("uploads", "--site", old_site):
+        if upload["receipt"]["round"] >= first_round:
+            assert upload["status"] == "rejected"
+            print(f"the old agent's upload is {upload['reason']}: {upload['detail']}")
+    problems = {entry["site"]: entry["problem"] for entry in fleet.run_command("status")["site_problems"]}
+    assert "upgrade" in problems[old_site], problems
+    print(f"status: {old_site} {problems[old_site]}")
+
+    restart_agent(fleet, old_site)
+    assert fleet.run_command("releases", "rollback")["release"]["version"] == old_version
+    wait_for_release(fleet, old_version)
+    fleet.run_command("releases", "resume")
+    run = fleet.run_command("runs", "wait")["run"]
+    assert "scheduled" in run["trigger"]
+    wait_for_release(fleet, run["released_version"])
+    fleet.run_command("audit", "--config", "site.toml", machine=old_site)
+    print(f"the old build's schedule released version {run['released_version']} to every site")
+
+
+def main():
+    old_binary, new_binary = (Path(argument).resolve() for argument in sys.argv[1:])
+    with tempfile.TemporaryDirectory() as directory:
+        fleet = Deployment(old_binary, Path(directory))
+        try:
+            upgrade_cluster(fleet, new_binary)
+        except Exception:
+            for name in fleet.processes:
+                print(f"--- {name}", *fleet.read_output(name).splitlines()[-10:], sep="\n")
+            raise
+        finally:
+            fleet.kill_processes()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,101 @@
+"""This build continues from the directories that release 0.1.0 wrote. See create_upgrade_fixture.py."""
+
+import datetime
+import json
+import shutil
+import tarfile
+import time
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import onnxruntime
+import pytest
+from create_upgrade_fixture import RELEASED_SETTINGS, wait_for_release
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from deployment import SITES, find_free_address, wait_until
+
+ARCHIVE = Path(__file__).parent.parent / "fixtures/deployment-0.1.0.tar.xz"
+
+
+def renew_certificates(root):
+    """Changes only the validity periods, so that the archive never expires."""
+    key = serialization.load_pem_private_key((root / "cluster/authority/ca-key.pem").read_bytes(), None)
+    now = datetime.datetime.now(datetime.UTC)
+    for path in [*root.rglob("ca.pem"), *root.rglob("certificate.pem")]:
+        old = x509.load_pem_x509_certificate(path.read_bytes())
+        validity = now - datetime.timedelta(days=1), now + datetime.timedelta(days=365)
+        builder = x509.CertificateBuilder(
+            old.issuer, old.subject, old.public_key(), old.serial_number, *validity, list(old.extensions)
+        )
+        path.write_bytes(builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+
+
+def replace_addresses(root):
+    [node] = tomllib.loads((root / "a/coordinator.toml").read_text())["nodes"]
+    address = find_free_address()
+    host, port = address.split(":")
+    for path in root.rglob("*.toml"):
+        text = path.read_text().replace(node["raft_address"], f"{host}:{int(port) + 1}")
+        path.write_text(text.replace(node["api_address"], address))
+
+
+@pytest.fixture
+def released_fleet(deployment):
+    with tarfile.open(ARCHIVE) as archive:
+        archive.extractall(deployment.root, filter="data")
+    renew_certificates(deployment.root)
+    replace_addresses(deployment.root)
+    wait_until(
+        lambda: not "02:58" <= time.strftime("%H:%M", time.gmtime()) <= "03:00", "the end of the scheduled minute"
+    )
+    return deployment
+
+
+def compute_actions(path):
+    observations = np.linspace(400, 600, 9, dtype=np.float32)[:, None]
+    return onnxruntime.InferenceSession(path).run(["action"], {"observation": observations})[0]
+
+
+@pytest.mark.parametrize("source", ["data directory", "backup"])
+def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, source):
+    fleet = released_fleet
+    if source == "backup":
+        shutil.rmtree(fleet.root / "a/data")
+        fleet.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")
+    fleet.start_node("a")
+    for name in SITES:
+        fleet.start_agent(name)
+
+    def is_upgraded():
+        state = fleet.run_command("status")["state"]
+        return state["version"]["ledger"] > 1 and state["restore"] is None
+
+    wait_until(is_upgraded, "the upgrade")
+    if source == "backup":
+        assert fleet.run_command("status")["state"]["hold_reason"] == "restore"
+        fleet.run_command("releases", "resume")
+    else:
+        assert fleet.run_command("runs", "show", 4)["run"]["detail"] == "the cluster was upgraded"
+        assert [upload["reason"] for upload in fleet.run_command("uploads", "--round", 10)] == ["run_finished"]
+
+    fleet.settings = json.loads(fleet.run_command("schedule", "show")["schedule"]["spec"]["learner_settings"])
+    assert fleet.settings["policy_widths"] == [16] and fleet.settings.items() <= RELEASED_SETTINGS.items()
+    assert fleet.complete_run()["released_version"] == 12
+    wait_for_release(fleet, 12)
+    versions = fleet.run_command("versions", "list")
+    assert versions[:10] == json.loads((fleet.root / "versions.json").read_text())
+    assert [version["manifest"]["kind"] for version in versions[10:]] == 3 * ["merged"]
+    fleet.run_command("audit")
+    fleet.run_command("audit", "--config", "site.toml", machine="north")
+
+    for version in [9, 5]:
+        assert fleet.run_command("releases", "rollback")["release"]["version"] == version
+        wait_for_release(fleet, version)
+        fleet.run_command("versions", "export", version, "exported.onnx")
+        expected = compute_actions(fleet.root / f"version-{version}.onnx")
+        np.testing.assert_allclose(compute_actions(fleet.root / "exported.onnx"), expected, rtol=1e-5)
+    # Release 0.1.0 released the untrained version 1, and its manifest does not say so.
+    assert "no trained version" in fleet.run_process("releases", "rollback").stderr
+    assert "untrained" in fleet.run_process("releases", "create", 1).stderr
