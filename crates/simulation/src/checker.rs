@@ -20,6 +20,8 @@ pub enum Promise {
     Liveness,
     /// Replicas that applied the same log hold the same ledger.
     Determinism,
+    /// No release is untrained, and no run replaces a release of its policy with a worse version.
+    Release,
     /// A scheduled night starts once.
     Schedule,
     /// No assertion in the code under test fails.
@@ -47,6 +49,14 @@ pub struct Export {
     pub versions: Vec<Version>,
     pub rounds: Vec<Round>,
     pub uploads: Vec<Upload>,
+    pub releases: Vec<Release>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Release {
+    version: usize,
+    run: Option<u64>,
+    is_withdrawal: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -158,6 +168,25 @@ pub fn check_merges(history: &History, export: &Export) -> Result<(), Violation>
         let version_count = export.versions.iter().filter(|version| version.round == Some(round.round)).count();
         let expected = if round.outcome == "published" { (1, false) } else { (0, true) };
         verify!(P5, (version_count, round.reason.is_some()) == expected, "{round:?} made {version_count} versions");
+    }
+    Ok(())
+}
+
+pub fn check_releases(history: &History, export: &Export) -> Result<(), Violation> {
+    let get_origin = |release: &Release| &history.models[&export.versions[release.version].model_hash];
+    let mut previous = None;
+    for release in &export.releases {
+        verify!(Release, release.is_withdrawal || get_origin(release).is_trained, "{release:?} is untrained");
+        if let Some(previous @ &Release { version, is_withdrawal: false, .. }) = previous.replace(release)
+            && release.run.is_some()
+            && (version..release.version).all(|index| export.versions[index].round.is_some())
+        {
+            verify!(
+                Release,
+                get_origin(release).score >= get_origin(previous).score,
+                "{release:?} is worse than {previous:?}"
+            );
+        }
     }
     Ok(())
 }

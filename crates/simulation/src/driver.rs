@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pessimist_ledger::{
-    Action, Baselines, Blob, Command, Evidence, Hash, Planner, PlannerInput, Publication, Queries, Receipt,
-    RefusalReason, RejectionReason, Response, Round, RoundStatus, apply_command, check_gate,
+    Action, Baselines, Blob, Command, Evidence, Hash, Planner, PlannerInput, Queries, Receipt, RefusalReason,
+    RejectionReason, Response, RoundStatus, ScoredVersion, SealedRound, Submission, UsedUpload, Version, apply_command,
+    is_fleet_check,
 };
 
 use crate::history::ModelOrigin;
 use crate::scheduler::Task;
 use crate::world::{PlantedBug, World};
-
-const CHECK_ID: &str = "check";
 
 /// Elects a leader whenever there is none and a majority is reachable.
 ///
@@ -63,7 +62,8 @@ impl Driver {
             }
             let now_ms = world.get_wall_clock_ms(self.replica);
             let action = world.read_ledger(self.replica, |store| {
-                let input = PlannerInput { now_ms, check_id: CHECK_ID, activity: &world.cluster.borrow().activity };
+                let input =
+                    PlannerInput { now_ms, check_id: world.check_id, activity: &world.cluster.borrow().activity };
                 planner.plan_next_action(store, &input)
             });
             let command = match action {
@@ -76,11 +76,11 @@ impl Driver {
                 Action::CreateInitialVersion { run } => Some(self.create_initial_version(run, now_ms)),
                 Action::ScoreBaselines { run, previous, best } => {
                     let [previous_score, best_score] = [previous, best].map(|version| self.score_version(version));
-                    let baselines = Baselines { check_id: CHECK_ID.into(), previous_score, best_score };
+                    let baselines = Baselines { check_id: world.check_id.into(), previous_score, best_score };
                     Some(Command::RecordBaselines { run, version: previous, baselines })
                 }
                 Action::Merge { .. } if is_first_action && world.has_bug(PlantedBug::AbandonedMerge) => return,
-                Action::Merge { round } => self.merge_round(round).await,
+                Action::Merge { .. } => self.merge_round().await,
             };
             is_first_action = false;
             if let Some(command) = command
@@ -105,7 +105,7 @@ impl Driver {
     fn create_initial_version(&self, run: u64, now_ms: u64) -> Command {
         let score = self.world.draw_real(-200.0..=200.0);
         let model = self.store_model(ModelOrigin { score, ..ModelOrigin::default() });
-        Command::PublishInitialVersion { run, model, check_id: CHECK_ID.into(), score, now_ms }
+        Command::PublishInitialVersion { run, model, check_id: self.world.check_id.into(), score, now_ms }
     }
 
     fn store_model(&self, origin: ModelOrigin) -> Blob {
@@ -121,13 +121,10 @@ impl Driver {
     }
 
     /// Returns `None` while the only copies of an upload are unreachable.
-    async fn merge_round(&self, round: u64) -> Option<Command> {
+    async fn merge_round(&self) -> Option<Command> {
         let world = &self.world;
-        let (round, receipts, baselines) = world.read_ledger(self.replica, |store| {
-            let round = store.get_round(round)?.expect("the planner named it");
-            let baselines = store.get_run(round.run)?.and_then(|run| run.baselines).expect("a round needs baselines");
-            Ok((round, store.list_sealed_uploads()?, baselines))
-        });
+        let SealedRound { round, receipts, compared_versions, .. } =
+            world.read_ledger(self.replica, Queries::get_sealed_round).expect("the planner named it");
         world.scheduler.sleep_for(world.merge_ms).await;
         let (mut used, lost): (Vec<Receipt>, Vec<Receipt>) =
             receipts.into_iter().partition(|receipt| world.cluster.borrow().is_blob_available(receipt.hash));
@@ -144,24 +141,26 @@ impl Driver {
 
         // With faults, candidates fall on both sides of the gate, and a faulty driver submits them all.
         let lowest_gain = if world.fault_rate.get() > 0.0 { -0.03 } else { 0.0 };
-        let true_score =
-            baselines.previous_score + baselines.previous_score.abs() * world.draw_real(lowest_gain..=0.03);
-        let score = if world.has_bug(PlantedBug::WrongScore) { baselines.previous_score } else { true_score };
-        let verdict = if used.len() < round.quorum_size as usize {
-            Err(RefusalReason::NoQuorum)
-        } else {
-            check_gate(score, &baselines)
+        let parent_score = self.score_version(round.base_version);
+        let true_score = parent_score + parent_score.abs() * world.draw_real(lowest_gain..=0.03);
+        let score = if world.has_bug(PlantedBug::WrongScore) { parent_score } else { true_score };
+        // Each set of uploads scales the fleet's scores by its own factor. A power of two keeps their ratios exact.
+        let exponent = used.iter().map(|receipt| i32::from(receipt.hash.0[0])).sum::<i32>() % 3 - 1;
+        let scale = if is_fleet_check(world.check_id) { 2_f64.powi(exponent) } else { 1.0 };
+        let score_again = |Version { manifest, .. }: &Version| {
+            let score = scale * self.score_version(manifest.version);
+            let is_outdated = world.has_bug(PlantedBug::OutdatedFleetScores);
+            ScoredVersion { version: manifest.version, score: if is_outdated { manifest.score } else { score } }
         };
         let is_faulty = lowest_gain < 0.0 && world.draw_index(4) == 0;
         let (rejected, now_ms) = (Vec::from_iter(rejected), world.get_wall_clock_ms(self.replica));
-        if let (Err(reason), false) = (verdict, is_faulty) {
-            let (round, expected_status, candidate_score) = (round.round, RoundStatus::Sealed, Some(score));
+        if used.len() < round.quorum_size as usize && !is_faulty {
             return Some(Command::RefuseRound {
-                round,
-                expected_status,
-                reason,
+                round: round.round,
+                expected_status: RoundStatus::Sealed,
+                reason: RefusalReason::NoQuorum,
                 detail: None,
-                candidate_score,
+                candidate_score: None,
                 rejected,
                 now_ms,
             });
@@ -169,15 +168,21 @@ impl Driver {
 
         let skipped_count = usize::from(world.has_bug(PlantedBug::UnmergedUpload));
         let uploads = used.iter().skip(skipped_count).map(|receipt| receipt.hash).collect();
-        let Round { round, base_hash: parent_hash, .. } = round;
-        let command = Command::Publish(Publication {
-            round,
-            parent_hash,
-            model: self.store_model(ModelOrigin { score: true_score, uploads }),
+        // As in the learner, the first merge of a policy only calibrates it.
+        let is_trained = round.base_version > world.read_ledger(self.replica, Queries::get_state).first_policy_version;
+        let use_upload =
+            |receipt: Receipt| UsedUpload { site: receipt.site, evidence: Evidence::default(), diagnosis: None };
+        let command = Command::SubmitCandidate(Submission {
+            round: round.round,
+            parent_hash: round.base_hash,
+            model: self.store_model(ModelOrigin { score: true_score, is_trained, uploads }),
+            is_trained: is_trained || world.has_bug(PlantedBug::UntrainedRelease),
             merge_state: None,
-            check_id: CHECK_ID.into(),
-            score,
-            used: used.into_iter().map(|receipt| (receipt.site, Evidence::default())).collect(),
+            refusal_state: None,
+            check_id: world.check_id.into(),
+            score: Ok(scale * score),
+            compared_scores: compared_versions.iter().map(score_again).collect(),
+            used: used.into_iter().map(use_upload).collect(),
             rejected,
             now_ms,
         });

@@ -56,6 +56,7 @@ impl Simulation {
         let replica_count = [3, 5][seed as usize % 2];
         let mut world = World::new(&pool, seed, replica_count);
         world.planted_bug = planted_bug;
+        world.check_id = ["check", "fleet"][seed as usize / 2 % 2];
         world.merge_ms = world.draw_number(100..=2000);
         let world = Rc::new(world);
         let create_site = |index| {
@@ -220,6 +221,12 @@ impl Simulation {
                 version: world.draw_number(0..=state.next_version),
                 now_ms,
             },
+            22 => Command::WithdrawRelease { release: state.last_release + 1, now_ms },
+            23 => {
+                let target =
+                    self.read_ledger(|ledger| ledger.list_rollback_targets(1)).pop().map_or(0, |target| target.release);
+                Command::RollBackRelease { release: state.last_release + 1, target, now_ms }
+            }
             _ => world.create_start_command(self.draw_spec()),
         };
         let proposer = world.clone();
@@ -283,6 +290,7 @@ impl Simulation {
         let export: Export = serde_json::from_slice(&bytes).expect("the export has the documented form");
         checker::check_announcements(&history, &export, |hash| !cluster.list_holders(hash).is_empty())?;
         checker::check_merges(&history, &export)?;
+        checker::check_releases(&history, &export)?;
         liveness?;
         checker::check_outcomes(&history, &export)?;
         for index in 0..cluster.replicas.len() {
@@ -292,7 +300,7 @@ impl Simulation {
         let log_hash = Some(Hash::digest_bytes(&cluster.log.concat()));
         drop(cluster);
 
-        let release = self.read_ledger(Queries::get_release);
+        let release = self.read_ledger(|ledger| ledger.list_releases(None, 1)).pop();
         for site in &self.sites {
             let (mut statuses, mut installed) = (BTreeMap::new(), None);
             for record in &site.disk.borrow().records {
@@ -311,6 +319,9 @@ impl Simulation {
         verify!(Schedule, scheduled_count <= 1, "the night started {scheduled_count} times");
 
         runs.iter().for_each(|run| self.count_event(format!("run: {:?}", run.status)));
+        runs.iter()
+            .flat_map(|run| run.release_outcome)
+            .for_each(|outcome| self.count_event(format!("release: {outcome:?}")));
         for round in self.read_ledger(|ledger| ledger.list_rounds(0, usize::MAX)) {
             self.count_event(round.reason.map_or("round: Published".into(), |reason| format!("round: {reason:?}")));
         }

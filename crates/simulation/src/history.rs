@@ -21,5 +21,6 @@ pub struct History {
 #[derive(Debug, Default)]
 pub struct ModelOrigin {
     pub score: f64,
+    pub is_trained: bool,
     pub uploads: BTreeSet<Hash>,
 }

@@ -84,16 +84,17 @@ fn check_faults(seeds: Range<u64>, planted_bug: Option<PlantedBug>) -> bool {
 
 fn print_straggler_table(seeds: Range<u64>, timing: RoundTiming) {
     println!(
-        "scenario     night_s  mean_ratio  max_ratio  long  max_wait_s  min_merged  mean_merged  min_effort  wasted  refused"
+        "scenario       night_s  median_s  mean_ratio  max_ratio  long  max_wait_s  min_merged  mean_merged  min_effort  wasted  refused"
     );
     for &scenario in Scenario::value_variants() {
         let measure_seed = |seed| measure_night(scenario, seed, timing).expect("the ledger is consistent");
         let nights: Vec<_> = seeds.clone().into_par_iter().map(measure_seed).collect();
         let find_max = |get_value: fn(&Measurement) -> f64| nights.iter().map(get_value).fold(f64::MIN, f64::max);
         println!(
-            "{:<11} {:>8.0} {:>11.3} {:>10.3} {:>5} {:>11.1} {:>11.3} {:>12.3} {:>11.3} {:>7.3} {:>8}",
+            "{:<13} {:>8.0} {:>9.1} {:>11.3} {:>10.3} {:>5} {:>11.1} {:>11.3} {:>12.3} {:>11.3} {:>7.3} {:>8}",
             format!("{scenario:?}"),
             find_max(|night| night.night_seconds),
+            find_max(|night| night.median_round_seconds),
             find_max(|night| night.mean_ratio),
             find_max(|night| night.max_ratio),
             find_max(|night| night.long_round_count.into()),

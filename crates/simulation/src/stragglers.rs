@@ -27,6 +27,10 @@ pub enum Scenario {
     FewSlow,
     /// As `spread`, and one site hangs in round 5 while its heartbeats continue.
     HungSite,
+    /// Uploads of 10 MB after 15 s of training, on links of 10 or 20 Mbit/s.
+    Wide,
+    /// As `wide`, with six sites on 1 Mbit/s.
+    WideSlowLinks,
     /// Equal sites, each with its own core.
     Alike,
     /// Equal sites that share 32 cores.
@@ -38,6 +42,7 @@ pub enum Scenario {
 #[derive(Debug, Clone, Copy)]
 pub struct Measurement {
     pub night_seconds: f64,
+    pub median_round_seconds: f64,
     /// A round's duration, merge included, over the longer of its quorum's time and half the slowest cycle.
     pub mean_ratio: f64,
     pub max_ratio: f64,
@@ -57,7 +62,11 @@ pub struct Measurement {
 
 fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
     let draw_log_uniform = |maximum: f64| maximum.powf(world.draw_real(0.0..=1.0));
+    let upload_megabits =
+        if matches!(scenario, Scenario::Wide | Scenario::WideSlowLinks) { 80.0 } else { UPLOAD_MEGABITS };
     let (slowdown, megabits_per_second) = match (scenario, index) {
+        (Scenario::WideSlowLinks, 0..6) => (7.5, 1.0),
+        (Scenario::Wide | Scenario::WideSlowLinks, _) => (7.5, [10.0, 20.0][index % 2]),
         (Scenario::Alike | Scenario::Shared32 | Scenario::Shared2, _) => (1.0, 1000.0),
         (Scenario::FewSlow, 0..3) => (world.draw_real(5.0..=SPEED_SPREAD), draw_log_uniform(100.0)),
         (_, 0) => (SPEED_SPREAD, 1.0),
@@ -66,7 +75,7 @@ fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
         (Scenario::Spread | Scenario::HungSite, _) => (draw_log_uniform(SPEED_SPREAD), draw_log_uniform(100.0)),
     };
     let [download_ms, upload_ms] =
-        [DOWNLOAD_MEGABITS, UPLOAD_MEGABITS].map(|megabits| (1000.0 * megabits / megabits_per_second) as u64);
+        [DOWNLOAD_MEGABITS, upload_megabits].map(|megabits| (1000.0 * megabits / megabits_per_second) as u64);
     let training_ms = (FASTEST_TRAINING_MS * slowdown) as u64;
     SiteSpeed { download_ms, preparation_ms: 3 * training_ms, training_ms, upload_ms }
 }
@@ -109,6 +118,7 @@ fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement
     let ledger = &world.cluster.borrow().ledger;
     let run = ledger.get_run(1)?.expect("the run was started");
     let (mut ratios, mut max_wait_ms) = (Vec::new(), 0);
+    let mut durations_ms = Vec::new();
     for round in ledger.list_rounds(0, usize::MAX)? {
         let Some(((quorum_at_ms, sealed_at_ms), closed_at_ms)) =
             round.quorum_at_ms.zip(round.sealed_at_ms).zip(round.closed_at_ms)
@@ -117,6 +127,7 @@ fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement
         };
         let slowest_cycle_ms = sites.iter().map(|site| site.compute_cycle_ms(round.opened_at_ms)).max().unwrap_or(0);
         let target_ms = (quorum_at_ms - round.opened_at_ms).max(slowest_cycle_ms / 2);
+        durations_ms.push(closed_at_ms - round.opened_at_ms);
         ratios.push((closed_at_ms - round.opened_at_ms) as f64 / target_ms as f64);
         max_wait_ms = max_wait_ms.max(sealed_at_ms - quorum_at_ms);
     }
@@ -135,7 +146,9 @@ fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement
         min_effort = min_effort.min(merged_ms as f64 / (merged_count.max(1) * site.speed.training_ms) as f64);
     }
     let compute_mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
+    durations_ms.sort_unstable();
     Ok(Measurement {
+        median_round_seconds: durations_ms[durations_ms.len() / 2] as f64 / 1000.0,
         night_seconds: (run.finished_at_ms.expect("the run has finished") - run.started_at_ms) as f64 / 1000.0,
         mean_ratio: compute_mean(&ratios),
         max_ratio: ratios.iter().copied().fold(0.0, f64::max),

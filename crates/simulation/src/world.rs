@@ -33,6 +33,10 @@ pub enum PlantedBug {
     StaleRead,
     /// The driver reports the parent's score for the candidate.
     WrongScore,
+    /// With the fleet check, the driver compares with scores that the sites of earlier rounds gave.
+    OutdatedFleetScores,
+    /// The driver reports every candidate as trained.
+    UntrainedRelease,
     /// A new leader does not repeat the merge of a sealed round.
     AbandonedMerge,
 }
@@ -50,6 +54,7 @@ pub struct World {
     pub fault_rate: Cell<f64>,
     pub planted_bug: Option<PlantedBug>,
     pub merge_ms: u64,
+    pub check_id: &'static str,
     /// The cores that all sites share, if they run on one machine.
     pub shared_core_count: Option<usize>,
     pub training_count: Cell<usize>,
@@ -67,6 +72,7 @@ impl World {
             fault_rate: Cell::new(0.0),
             planted_bug: None,
             merge_ms: 300,
+            check_id: "check",
             shared_core_count: None,
             training_count: Cell::new(0),
         }

@@ -18,6 +18,9 @@ fn promises_hold_under_faults_in_every_phase() {
         "phase: between rounds",
         "fault: wiped disk",
         "fault: rolled-back disk",
+        "release: NotBetter",
+        "release: Released",
+        "release: Untrained",
         "round: BelowBest",
         "round: NoQuorum",
         "run: DeadlineReached",
@@ -47,6 +50,8 @@ fn checkers_catch_a_planted_violation_of_each_promise() {
         (PlantedBug::EarlySweep, Promise::P3),
         (PlantedBug::StaleRead, Promise::P4),
         (PlantedBug::WrongScore, Promise::P5),
+        (PlantedBug::OutdatedFleetScores, Promise::P5),
+        (PlantedBug::UntrainedRelease, Promise::Release),
         (PlantedBug::AbandonedMerge, Promise::Liveness),
     ] {
         let mut violations = (0..100).filter_map(|seed| simulate_faults(seed, Some(bug)).err());
