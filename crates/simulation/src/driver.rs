@@ -125,6 +125,9 @@ impl Driver {
         let world = &self.world;
         let SealedRound { round, receipts, compared_versions, .. } =
             world.read_ledger(self.replica, Queries::get_sealed_round).expect("the planner named it");
+        let parent_score = self.score_version(round.base_version);
+        // As in the learner, the first merge of a policy only calibrates it.
+        let is_trained = round.base_version > world.read_ledger(self.replica, Queries::get_state).first_policy_version;
         world.scheduler.sleep_for(world.merge_ms).await;
         let (mut used, lost): (Vec<Receipt>, Vec<Receipt>) =
             receipts.into_iter().partition(|receipt| world.cluster.borrow().is_blob_available(receipt.hash));
@@ -141,14 +144,13 @@ impl Driver {
 
         // With faults, candidates fall on both sides of the gate, and a faulty driver submits them all.
         let lowest_gain = if world.fault_rate.get() > 0.0 { -0.03 } else { 0.0 };
-        let parent_score = self.score_version(round.base_version);
         let true_score = parent_score + parent_score.abs() * world.draw_real(lowest_gain..=0.03);
         let score = if world.has_bug(PlantedBug::WrongScore) { parent_score } else { true_score };
         // Each set of uploads scales the fleet's scores by its own factor. A power of two keeps their ratios exact.
         let exponent = used.iter().map(|receipt| i32::from(receipt.hash.0[0])).sum::<i32>() % 3 - 1;
         let scale = if is_fleet_check(world.check_id) { 2_f64.powi(exponent) } else { 1.0 };
         let score_again = |Version { manifest, .. }: &Version| {
-            let score = scale * self.score_version(manifest.version);
+            let score = scale * world.history.borrow().models[&manifest.model_hash].score;
             let is_outdated = world.has_bug(PlantedBug::OutdatedFleetScores);
             ScoredVersion { version: manifest.version, score: if is_outdated { manifest.score } else { score } }
         };
@@ -168,8 +170,6 @@ impl Driver {
 
         let skipped_count = usize::from(world.has_bug(PlantedBug::UnmergedUpload));
         let uploads = used.iter().skip(skipped_count).map(|receipt| receipt.hash).collect();
-        // As in the learner, the first merge of a policy only calibrates it.
-        let is_trained = round.base_version > world.read_ledger(self.replica, Queries::get_state).first_policy_version;
         let use_upload =
             |receipt: Receipt| UsedUpload { site: receipt.site, evidence: Evidence::default(), diagnosis: None };
         let command = Command::SubmitCandidate(Submission {

@@ -25,7 +25,6 @@ impl Coordinator {
     }
 
     /// Refuses a command at which a node of the previous build would stop.
-    #[allow(dead_code)]
     pub fn check_command_version(&self, command: &Command) -> Result<()> {
         if command.get_required_version() > self.read_ledger(|ledger| ledger.get_state())?.version.ledger {
             self.require_own_version()?;

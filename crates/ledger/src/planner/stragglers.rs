@@ -1,8 +1,8 @@
 //! When to seal a round that has its quorum. The options and their figures are in journal/straggler-policy.md.
 //!
-//! A site's cycle is its time to download, train and upload. A round's target duration is the longer of the time to its
-//! quorum and half the slowest live cycle, so every live site finishes within two rounds and none goes stale. The round
-//! also waits a little past its target for sites that are about to report, and never for a site that cannot arrive.
+//! A site's cycle is its time to download, train and upload. Its work stays usable for three publications, so the wait
+//! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum for
+//! sites that are about to report, and never for a site that cannot arrive.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +12,9 @@ use utoipa::ToSchema;
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
 use crate::{MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, RoundTiming, SiteStatus, StoreResult, is_stale};
+
+/// The most rounds that one cycle can span.
+const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -42,13 +45,11 @@ pub fn should_train(round: &Round, last_receipt: Option<&Receipt>) -> bool {
 
 /// A live site that is working and has not reported. Times count from the opening of the round.
 struct Straggler {
-    cycle_ms: u64,
     arrival_ms: u64,
     /// When the site stops being live, unless it sends another heartbeat.
     expiry_ms: u64,
-    started_this_round: bool,
-    /// The next publication makes its work stale.
-    is_last_chance: bool,
+    /// The rounds that can merge its work, this one included.
+    remaining_round_count: u64,
 }
 
 /// Returns when to seal `round`, if nothing changes until then.
@@ -89,7 +90,7 @@ pub(super) fn compute_seal_time(
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(silent_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Such work would go stale even if every round ran to its cap.
-        if cycle_ms / (MAX_STALENESS + 1) > cap_ms {
+        if cycle_ms / ROUNDS_PER_CYCLE > cap_ms {
             continue;
         }
         // A first cycle has no estimate, so a wait for its end has no bound. It only sets the pace, even when it is
@@ -101,27 +102,24 @@ pub(super) fn compute_seal_time(
             continue;
         }
         stragglers.push(Straggler {
-            cycle_ms,
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
-            started_this_round: progress.round == round.round,
-            is_last_chance: progress.remaining_ms.is_some() && is_stale(progress.base_version, round.base_version + 1),
+            remaining_round_count: match progress.remaining_ms {
+                Some(_) => ROUNDS_PER_CYCLE - round.base_version.saturating_sub(progress.base_version),
+                None => ROUNDS_PER_CYCLE,
+            },
         });
     }
 
-    let target_ms = stragglers.iter().map(|straggler| straggler.cycle_ms / 2).fold(quorum_ms, u64::max);
     // The merge is part of the round, so it uses up part of the grace.
-    let grace_ms = (target_ms.saturating_mul(timing.grace_percent.into()) / 100).saturating_sub(clock.merge_ms);
-    let grace_end_ms = target_ms.saturating_add(grace_ms).max(min_grace_end_ms);
+    let grace_ms = (quorum_ms.saturating_mul(timing.grace_percent.into()) / 100).saturating_sub(clock.merge_ms);
+    let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
     for straggler in stragglers {
-        let wait_end_ms = if straggler.is_last_chance && straggler.arrival_ms <= cap_ms {
-            cap_ms
-        } else if straggler.arrival_ms <= grace_end_ms {
-            grace_end_ms
-        } else if straggler.started_this_round {
-            straggler.arrival_ms / 2
-        } else {
-            0
+        let wait_end_ms = match straggler.remaining_round_count {
+            1 if straggler.arrival_ms <= cap_ms => cap_ms,
+            1 => 0,
+            _ if straggler.arrival_ms <= grace_end_ms => grace_end_ms,
+            round_count => straggler.arrival_ms / round_count,
         };
         seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
     }
