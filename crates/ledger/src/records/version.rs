@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::codec::since_format_2;
 use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -41,8 +42,9 @@ pub struct Manifest {
     /// The hash of the stored JSON array of `MergedUpload`, which is sorted by site.
     pub upload_list_hash: Hash,
     pub published_at_ms: u64,
-    /// True if the version is not the initial one, but still has its policy.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// True if the version is not the initial one, but still has its policy. It is omitted when false, so that
+    /// the builds of ledger version 1 compute the same hashes.
+    #[serde(default, with = "since_format_2", skip_serializing_if = "std::ops::Not::not")]
     pub is_untrained: bool,
 }
 

@@ -79,7 +79,8 @@ impl<S: Store> Harness<S> {
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<Response, CommandError> {
-        apply_command(&mut self.store, command).unwrap().into_result()
+        let response = apply_command(&mut self.store, command).unwrap();
+        decode_value::<Response>(&encode_value(&response)).unwrap().into_result()
     }
 
     #[track_caller]
