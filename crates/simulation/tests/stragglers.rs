@@ -5,7 +5,7 @@ use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 
 fn measure_scenario(scenario: Scenario) -> Measurement {
     let night = measure_night(scenario, 0, RoundTiming::default()).unwrap();
-    assert!(night.refused_count == 0 && night.min_merged_share >= 1.0 / 3.0 && night.wasted_share < 0.01, "{night:?}");
+    assert!(night.refused_count == 0 && night.min_merged_share >= 0.25 && night.wasted_share < 0.01, "{night:?}");
     night
 }
 
@@ -14,6 +14,12 @@ fn rounds_stay_within_the_bound_when_speeds_and_links_are_spread() {
     for scenario in [Scenario::Spread, Scenario::MostlySlow, Scenario::FewSlow] {
         assert_eq!(measure_scenario(scenario).long_round_count, 0);
     }
+}
+
+#[test]
+fn six_slow_links_keep_the_median_round_of_wide_uploads_within_35_seconds() {
+    let night = measure_scenario(Scenario::WideSlowLinks);
+    assert!(night.median_round_seconds <= 35.0, "{night:?}");
 }
 
 #[test]

@@ -67,8 +67,9 @@ fn grace_is_spent_only_on_a_site_that_can_arrive_within_it() {
 }
 
 #[test]
-fn round_lasts_half_the_cycle_of_a_slow_site() {
-    assert_eq!(measure_seal_time(describe_work(4, 0, 80_000)), 40_000);
+fn wait_for_a_slow_site_is_spread_over_its_remaining_rounds() {
+    assert_eq!(measure_seal_time(describe_work(4, 0, 90_000)), 30_000);
+    assert_eq!(measure_seal_time(describe_work(3, 20_000, 70_000)), 35_000);
 }
 
 #[test]
