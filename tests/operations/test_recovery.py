@@ -74,6 +74,21 @@ def test_restore_recovers_newer_versions_from_the_sites(fleet):
     fleet.run_command("audit", "--config", "site.toml", machine="north")
 
 
+def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
+    fleet.complete_run()
+    create_backup(fleet)
+    fleet.stop_process("west")
+    fleet.run_command("sites", "revoke", "west")
+    fleet.complete_run()
+    destroy_replicas(fleet, REPLICAS)
+
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    assert fleet.get_site("west")["status"] == "revoked"
+    assert "The cluster was restored" in fleet.run_process("status").stdout
+    assert fleet.complete_run()["release_outcome"] == "held"
+
+
 def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
     fleet.complete_run()
     create_backup(fleet)

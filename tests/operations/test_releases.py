@@ -1,7 +1,51 @@
-"""Holds, rollbacks and changed tasks, as the plants see them."""
+"""Holds, rollbacks, withdrawals and changed tasks, as the plants see them."""
+
+import json
 
 import onnxruntime
 from deployment import NEW_SENSOR, TASK, create_rows, write_log
+
+
+def fail_run(fleet, round_count):
+    """Returns the error of a run that must fail."""
+    result = fleet.run_process(
+        "runs", "start", "--rounds", round_count, "--settings", json.dumps(fleet.settings), "--wait"
+    )
+    assert result.returncode == 1, result.stdout
+    return result.stderr
+
+
+def install_file(fleet, name, text):
+    for node in "abc":
+        (fleet.root / node / "task" / name).write_text(text)
+
+
+def test_edited_task_replaces_the_release_only_with_a_trained_policy_that_is_no_worse(fleet):
+    assert fleet.complete_run()["released_version"] == 3
+    edited_task = TASK.replace("discount = 0.9", "discount = 0.8").replace('log = "reference.csv"', "")
+    install_file(fleet, "task.toml", edited_task)
+    assert "no trained policy" in fail_run(fleet, 1)
+
+    old_task_hash = fleet.run_command("versions", "show", 3)["manifest"]["task_hash"]
+    install_file(fleet, "check.sh", f'grep -q {old_task_hash} "$1" && echo 2 || echo 1')
+    assert fleet.complete_run()["release_outcome"] == "not_better"
+    assert fleet.run_command("status")["release"]["version"] == 3
+    install_file(fleet, "check.sh", "echo 1")
+    assert fleet.complete_run()["release_outcome"] == "released"
+
+
+def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
+    version = fleet.complete_run()["released_version"]
+    policy = fleet.wait_for_policy("north", version)
+    assert fleet.run_command("releases", "withdraw") == {"release": None, "held": True}
+    fleet.wait_for_health("north", "release", lambda release: release == 2)
+    assert fleet.complete_run()["release_outcome"] == "held"
+    path = fleet.root / "north/data/released/policy.onnx"
+    assert b"withdr" in path.read_bytes() and b"withdr" not in policy
+
+    fleet.run_command("releases", "rollback")
+    fleet.wait_for_health("north", "release", lambda release: release == 3)
+    assert path.read_bytes() == policy
 
 
 def test_rollback_restores_the_policy_file_and_holds_it(fleet):
@@ -36,10 +80,11 @@ def test_new_sensor_starts_a_new_policy_and_names_the_site_without_it(fleet):
     write_log(fleet.root / "west/logs/log.csv", create_rows("west"), omitted_column="outflow")
     assert count_inputs(fleet.complete_run()["released_version"]) == 1
 
-    for name in "abc":
-        (fleet.root / name / "task/task.toml").write_text(TASK + NEW_SENSOR)
-    run = fleet.complete_run()
-    assert count_inputs(run["released_version"]) == 2
+    install_file(fleet, "task.toml", TASK + NEW_SENSOR)
+    assert "could not compare version 7" in fail_run(fleet, 3)
+    assert fleet.run_command("status")["release"]["version"] == 3
+    fleet.run_command("releases", "create", 7)
+    assert count_inputs(7) == 2
     assert (fleet.root / "north/data/released/task.toml").read_text() == TASK + NEW_SENSOR
     kinds = [version["manifest"]["kind"] for version in fleet.run_command("versions", "list")]
     assert kinds == 2 * ["initial", "merged", "merged", "merged"]

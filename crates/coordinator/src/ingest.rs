@@ -116,9 +116,7 @@ fn inspect_upload(
         );
         Some(Rejection { reason: RejectionReason::WrongLearnerVersion, detail: Some(detail) })
     } else if header.task_hash == expected.task_hash {
-        let without_evaluator =
-            |_| validate_upload(bytes, &pessimist_learn::get_upload_layout(&context.task, &context.settings));
-        validate_upload(bytes, &context.layout).err().filter(|_| without_evaluator(()).is_err()).map(|error| {
+        validate_upload(bytes, &context.layout).err().map(|error| {
             let mut rejection = create_rejection(&error);
             // Agents of learner version 1 state no version, send other tensors, and cannot parse a newer reason.
             if learner_version.is_none() && rejection.reason == RejectionReason::Malformed {

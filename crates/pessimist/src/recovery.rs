@@ -9,8 +9,8 @@ use serde_json::json;
 use crate::operator::{Connection, run_to_completion};
 use crate::output::Output;
 
-const NEXT_STEPS: &str =
-    "Start all replicas. Runs resume when the sites have handed back newer versions; see `pessimist status`.";
+const NEXT_STEPS: &str = "Start all replicas. Runs resume when the sites have handed back newer versions; see `pessimist status`. \
+     Releases are then held until `pessimist releases resume`.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -4,8 +4,10 @@ use std::fs;
 use std::time::Duration;
 
 use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
-use pessimist_nn::Policy;
+use pessimist_nn::{Policy, TensorMap};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
+use pessimist_safety::Evaluator;
+use pessimist_task::Task;
 
 use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
 
@@ -118,6 +120,45 @@ async fn check_that_is_broken_only_on_the_leader_fails_neither_the_run_nor_a_rou
     assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
     assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
     assert!(cluster.wait_until_finished(run.run).await.has_succeeded());
+}
+
+#[tokio::test]
+async fn fleet_check_needs_no_files_and_survives_absent_sites_false_evaluators_and_a_failover() {
+    let mut cluster = Cluster::start_with_sites(5).await;
+    let task_text = TASK_TEXT.split("[reference]").next().map(String::from);
+    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None).await.unwrap();
+    for (number, false_value) in (1..).zip([0.0, 1e15, -1e15, 1e-38, f32::MAX]) {
+        let round = cluster.wait_until_opened(number).await;
+        for site_index in 0..3 {
+            let mut tensors = cluster.create_tensors(site_index, &round).await;
+            let mut values = tensors.get_tensor(Evaluator::TENSOR_NAME).unwrap().get_values().to_vec();
+            if site_index == 0 {
+                values.fill(false_value);
+            }
+            values[0] = find_evaluator_format();
+            tensors.insert_vector(Evaluator::TENSOR_NAME, values);
+            let bytes = tensors.to_bytes().into();
+            cluster.sites[site_index].send_upload(&get_site_id(site_index), number, bytes, false).await.unwrap();
+        }
+        if number == 3 {
+            cluster.stop_node(cluster.find_leader().await);
+        }
+        let round = cluster.wait_until_closed(number).await;
+        assert!(round.candidate_score.is_some(), "{round:?}");
+    }
+    let manifest = cluster.operator.get_version(1).await.unwrap().manifest;
+    assert_eq!((manifest.is_untrained, manifest.score, manifest.parent_score), (true, -1.0, Some(-1.0)));
+}
+
+/// Returns the format version that the first value of an evaluator must hold.
+fn find_evaluator_format() -> f32 {
+    let task = Task::parse_toml(TASK_TEXT).unwrap();
+    let is_accepted = |&format: &f32| {
+        let mut tensors = TensorMap::default();
+        tensors.insert_vector(Evaluator::TENSOR_NAME, vec![format; Evaluator::count_values(&task)]);
+        Evaluator::from_tensors(&tensors, &task).is_ok()
+    };
+    (1..=u8::MAX).map(f32::from).find(is_accepted).unwrap()
 }
 
 async fn wait_for_hanging_check(cluster: &Cluster) -> usize {

@@ -50,6 +50,8 @@ struct Straggler {
     expiry_ms: u64,
     /// The rounds that can merge its work, this one included.
     remaining_round_count: u64,
+    /// Its estimate comes from a complete cycle of this run. Otherwise it is often too low, and one round is kept in reserve.
+    has_uploaded: bool,
 }
 
 /// Returns when to seal `round`, if nothing changes until then.
@@ -104,6 +106,7 @@ pub(super) fn compute_seal_time(
         stragglers.push(Straggler {
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
+            has_uploaded: site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run)),
             remaining_round_count: match progress.remaining_ms {
                 Some(_) => ROUNDS_PER_CYCLE - round.base_version.saturating_sub(progress.base_version),
                 None => ROUNDS_PER_CYCLE,
@@ -119,7 +122,7 @@ pub(super) fn compute_seal_time(
             1 if straggler.arrival_ms <= cap_ms => cap_ms,
             1 => 0,
             _ if straggler.arrival_ms <= grace_end_ms => grace_end_ms,
-            round_count => straggler.arrival_ms / round_count,
+            round_count => straggler.arrival_ms / (round_count - u64::from(!straggler.has_uploaded)),
         };
         seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
     }
