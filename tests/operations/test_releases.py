@@ -41,7 +41,7 @@ def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
     fleet.wait_for_health("north", "release", lambda release: release == 2)
     assert fleet.complete_run()["release_outcome"] == "held"
     path = fleet.root / "north/data/released/policy.onnx"
-    assert b"withdr" in path.read_bytes() and b"withdr" not in policy
+    assert not path.exists()
 
     fleet.run_command("releases", "rollback")
     fleet.wait_for_health("north", "release", lambda release: release == 3)

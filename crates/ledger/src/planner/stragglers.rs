@@ -50,7 +50,7 @@ struct Straggler {
     expiry_ms: u64,
     /// The rounds that can merge its work, this one included.
     remaining_round_count: u64,
-    /// Its estimate comes from a complete cycle of this run. Otherwise it is often too low, and one round is kept in reserve.
+    /// Its estimate comes from a complete cycle of this run. Otherwise it is often too low, so half a round is reserved.
     has_uploaded: bool,
 }
 
@@ -122,7 +122,9 @@ pub(super) fn compute_seal_time(
             1 if straggler.arrival_ms <= cap_ms => cap_ms,
             1 => 0,
             _ if straggler.arrival_ms <= grace_end_ms => grace_end_ms,
-            round_count => straggler.arrival_ms / (round_count - u64::from(!straggler.has_uploaded)),
+            round_count => {
+                straggler.arrival_ms.saturating_mul(2) / (2 * round_count - u64::from(!straggler.has_uploaded))
+            }
         };
         seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
     }

@@ -68,8 +68,13 @@ fn grace_is_spent_only_on_a_site_that_can_arrive_within_it() {
 
 #[test]
 fn wait_for_a_slow_site_is_spread_over_its_remaining_rounds() {
-    assert_eq!(measure_seal_time(describe_work(4, 0, 90_000)), 30_000);
-    assert_eq!(measure_seal_time(describe_work(3, 20_000, 70_000)), 35_000);
+    assert_eq!(measure_seal_time(describe_work(4, 0, 75_000)), 30_000);
+    assert_eq!(measure_seal_time(describe_work(3, 20_000, 45_000)), 30_000);
+
+    // Half a round is reserved only until the site has completed a cycle.
+    let mut ledger = Harness::with_open_round(5);
+    ledger.complete_round(0..5, 100.0);
+    assert_eq!(run_until_command(&mut ledger, describe_work(2, 0, 75_000)).0, 25_000);
 }
 
 #[test]
