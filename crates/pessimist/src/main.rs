@@ -2,6 +2,7 @@
 
 mod advice;
 mod agent;
+mod control;
 mod dashboard;
 mod fleet;
 mod local;
@@ -58,6 +59,8 @@ enum Command {
     Recovery(recovery::Command),
     #[command(flatten)]
     Dashboard(dashboard::Command),
+    /// Read the sensors and write the setpoints of a plant over OPC UA or Modbus TCP
+    Control(control::Arguments),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -100,6 +103,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Operator(command) => operator::run_command(command),
         Command::Recovery(command) => recovery::run_command(command),
         Command::Dashboard(command) => dashboard::run_command(command),
+        Command::Control(arguments) => control::run_command(arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "pessimist", &mut script);

@@ -1,0 +1,46 @@
+//! The client's application certificate, and the pinned certificate of the server.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use opcua::crypto::{CertificateStore, X509, X509Data};
+use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+
+pub const APPLICATION_NAME: &str = "Pessimist";
+pub const APPLICATION_URI: &str = "urn:pessimist:control";
+/// The plant's engineer has to trust each new certificate on the server, so it is not renewed automatically.
+const VALIDITY_DAYS: u32 = 20 * 365;
+
+/// Creates the client's key and certificate unless they exist, and returns the certificate's path. The library's own
+/// function writes a world-readable key and a certificate that expires after a year.
+pub fn create_client_certificate(pki_directory: &Path) -> anyhow::Result<PathBuf> {
+    let store = CertificateStore::new(pki_directory);
+    if !store.own_certificate_path().exists() {
+        let (certificate, key) = X509::cert_and_pkey(&X509Data {
+            key_size: 2048,
+            common_name: APPLICATION_NAME.into(),
+            organization: APPLICATION_NAME.into(),
+            organizational_unit: String::new(),
+            country: String::new(),
+            state: String::new(),
+            alt_host_names: X509Data::alt_host_names(APPLICATION_URI, None, false, true, false),
+            certificate_duration_days: VALIDITY_DAYS,
+        })
+        .map_err(anyhow::Error::msg)?;
+        let key_pem = key.to_der()?.to_pem("PRIVATE KEY", Default::default())?;
+        for (path, contents, mode) in [
+            (store.own_private_key_path(), key_pem.as_bytes(), PRIVATE_MODE),
+            (store.own_certificate_path(), &certificate.to_der()?, PUBLIC_MODE),
+        ] {
+            std::fs::create_dir_all(path.parent().unwrap_or(pki_directory))?;
+            write_atomically(&path, contents, mode)?;
+        }
+    }
+    Ok(store.own_certificate_path())
+}
+
+pub fn read_server_certificate(path: &Path) -> anyhow::Result<X509> {
+    CertificateStore::read_cert(path)
+        .map_err(|cause| anyhow!(cause))
+        .context("control.opc_ua.server_certificate must be a readable .der or .pem file")
+}

@@ -1,0 +1,139 @@
+//! The recorded log: one CSV file per day, which the agent imports like any other log.
+//!
+//! A row holds a step's sensors, and the setpoints and reward that followed. Those are known only at the next step, so
+//! the incomplete row is first saved in a separate file.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use jiff::Timestamp;
+use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
+use pessimist_task::RECORDED_LOG_PREAMBLE;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The cells of a row after its timestamp, by column name.
+pub type Cells = BTreeMap<String, String>;
+
+#[derive(Serialize, Deserialize)]
+struct PendingRow {
+    format_version: u32,
+    timestamp: Timestamp,
+    cells: Cells,
+}
+
+pub struct Recorder {
+    log_directory: PathBuf,
+    pending_path: PathBuf,
+    timestamp_column: String,
+    pending_row: Option<PendingRow>,
+}
+
+fn read_optional_file(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record([first].into_iter().chain(rest))?;
+    Ok(writer.into_inner()?)
+}
+
+impl Recorder {
+    pub fn open_directories(
+        log_directory: &Path,
+        state_directory: &Path,
+        timestamp_column: &str,
+    ) -> anyhow::Result<Self> {
+        fs::create_dir_all(log_directory).with_context(|| format!("cannot create {}", log_directory.display()))?;
+        let pending_path = state_directory.join("pending-row.json");
+        let pending_row: Option<PendingRow> = (read_optional_file(&pending_path)?.as_deref())
+            .map(serde_json::from_slice)
+            .transpose()
+            .with_context(|| format!("invalid {}", pending_path.display()))?;
+        let version = pending_row.as_ref().map_or(FORMAT_VERSION, |row| row.format_version);
+        ensure!(version == FORMAT_VERSION, "{} has the unknown format_version {version}", pending_path.display());
+        Ok(Self {
+            log_directory: log_directory.into(),
+            pending_path,
+            timestamp_column: timestamp_column.into(),
+            pending_row,
+        })
+    }
+
+    pub fn get_pending_timestamp(&self) -> Option<Timestamp> {
+        self.pending_row.as_ref().map(|row| row.timestamp)
+    }
+
+    /// Appends the pending row, with its cells replaced by `outcome`, and durably starts the next one.
+    pub fn start_row(&mut self, outcome: Cells, timestamp: Timestamp, cells: Cells) -> anyhow::Result<()> {
+        if let Some(mut row) = self.pending_row.take() {
+            row.cells.extend(outcome);
+            self.append_row(&row).with_context(|| format!("cannot append to {}", self.log_directory.display()))?;
+        }
+        let row = self.pending_row.insert(PendingRow { format_version: FORMAT_VERSION, timestamp, cells });
+        Ok(write_atomically(&self.pending_path, &serde_json::to_vec(row)?, PRIVATE_MODE)?)
+    }
+
+    fn append_row(&self, row: &PendingRow) -> anyhow::Result<()> {
+        let header = encode_line(&self.timestamp_column, row.cells.keys())?;
+        // A changed set of columns starts another file.
+        let name = format!("{}-{}.csv", row.timestamp.strftime("%F"), &blake3::hash(&header).to_hex()[..8]);
+        let path = self.log_directory.join(name);
+        let timestamp = row.timestamp.to_string();
+        let line = encode_line(&timestamp, row.cells.values())?;
+        let Some(contents) = read_optional_file(&path)? else {
+            return Ok(write_atomically(
+                &path,
+                &[RECORDED_LOG_PREAMBLE.as_bytes(), b"\n", &header, &line].concat(),
+                PRIVATE_MODE,
+            )?);
+        };
+        // A power loss can leave part of a line, and a restart or a clock that was set back can repeat a timestamp.
+        let complete_length = contents.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        if contents[..complete_length].split(|&byte| byte == b'\n').any(|line| line.starts_with(timestamp.as_bytes())) {
+            return Ok(());
+        }
+        let mut file = File::options().append(true).open(&path)?;
+        file.set_len(complete_length as u64)?;
+        file.write_all(&line)?;
+        Ok(file.sync_data()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_row_is_appended_once_across_restarts_and_partial_writes() {
+        let directory = tempfile::tempdir().unwrap();
+        let log_directory = directory.path().join("recorded");
+        let pending_path = directory.path().join("pending-row.json");
+        let restart_and_record = |second: i64| {
+            let mut recorder = Recorder::open_directories(&log_directory, directory.path(), "time").unwrap();
+            let outcome = Cells::from([("setpoint".into(), (10 * second).to_string())]);
+            let cells = Cells::from([("flow, total".into(), second.to_string())]);
+            recorder.start_row(outcome, Timestamp::from_second(second).unwrap(), cells).unwrap();
+        };
+        restart_and_record(1);
+        restart_and_record(2);
+        let log_path = fs::read_dir(&log_directory).unwrap().next().unwrap().unwrap().path();
+        File::options().append(true).open(&log_path).unwrap().write_all(b"1970-01-01T00:00:02Z,2").unwrap();
+        let earlier_pending_row = fs::read(&pending_path).unwrap();
+        restart_and_record(3);
+        fs::write(&pending_path, earlier_pending_row).unwrap();
+        restart_and_record(4);
+        assert_eq!(
+            fs::read_to_string(log_path).unwrap().strip_prefix(RECORDED_LOG_PREAMBLE).unwrap(),
+            "\ntime,\"flow, total\",setpoint\n1970-01-01T00:00:01Z,1,20\n1970-01-01T00:00:02Z,2,30\n"
+        );
+    }
+}

@@ -1,0 +1,255 @@
+"""`pessimist control` between a simulated plant, the agent and a cluster."""
+
+import asyncio
+import copy
+import json
+import shutil
+
+import pytest
+from asyncua import ua
+from controlled_plant import ControlledPlant
+from deployment import SITES, Deployment, wait_until, write_log
+from heating_plant import LIMITS, STEPS_PER_DAY, TASK, HeatingPlant, format_time
+from servers import ModbusServer, OpcUaServer
+
+pytestmark = pytest.mark.anyio
+SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'
+TRIAL = "[trial]\namplitude = { setpoint = 1.5 }\n"
+
+
+class Alliance(Deployment):
+    def start_alliance(self, trial_sites=()):
+        (self.root / "task/task.toml").write_text(TASK)
+        self.settings = {}
+        self.start_cluster()
+        self.plants = {name: HeatingPlant(name) for name in SITES}
+        for name, plant in self.plants.items():
+            self.prepare_site(name)
+            (self.root / name / "site.toml").write_text(SITE_CONFIG + LIMITS + TRIAL * (name in trial_sites))
+            write_log(self.root / name / "logs/log.csv", plant.generate_log(day_count=120))
+            assert self.enrol_site(name).returncode == 0
+            self.start_agent(name)
+        self.run_night(12)
+
+    def run_night(self, round_count):
+        self.start_run(round_count, "--wait")
+        self.wait_for_release()
+
+    def wait_for_release(self):
+        version = self.run_command("releases", "list")[0]["version"]
+        for name in SITES:
+            path = self.root / name / "data/released/release.json"
+            wait_until(lambda path=path: path.exists() and json.loads(path.read_text())["version"] == version, name)
+        return version
+
+
+@pytest.fixture(scope="module")
+def anyio_backend():
+    return "asyncio"
+
+
+@pytest.fixture(scope="module")
+def alliance(binary, tmp_path_factory):
+    alliance = Alliance(binary, tmp_path_factory.mktemp("alliance"))
+    try:
+        alliance.start_alliance(trial_sites=["south"])
+        shutil.copytree(alliance.root / "west/data/released", alliance.root / "first-release")
+        yield alliance
+    finally:
+        alliance.kill_processes()
+
+
+def create_detached_plant(alliance, directory, server_type):
+    """Returns a copy of a plant with its first site policy, and with no agent."""
+    shutil.copytree(alliance.root / "first-release", directory / "data/released")
+    (directory / "site.toml").write_text(SITE_CONFIG + LIMITS)
+    return ControlledPlant(alliance.binary, directory, copy.deepcopy(alliance.plants["west"]), server_type)
+
+
+@pytest.fixture(params=[OpcUaServer, ModbusServer])
+async def site(request, alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, request.param) as site:
+        yield site
+
+
+@pytest.fixture
+async def opc_ua_site(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, OpcUaServer) as site:
+        yield site
+
+
+@pytest.mark.parametrize(("name", "server_type"), [("north", OpcUaServer), ("south", ModbusServer)])
+async def test_the_cost_falls_over_several_nights_and_releases_reach_the_plant(alliance, name, server_type):
+    plant = alliance.plants[name]
+    twin = copy.deepcopy(plant)
+    async with ControlledPlant(alliance.binary, alliance.root / name, plant, server_type) as site:
+        site.start_control()
+        cost = own_cost = 0.0
+        transition_counts = []
+        for _ in range(3):
+            for _ in range(7 * STEPS_PER_DAY):
+                cost += await site.advance_step()
+                own_cost += twin.advance_step(None)
+            await asyncio.to_thread(alliance.run_night, 4)
+            transition_counts.append(alliance.get_site(name)["health"]["transition_count"])
+        print(f"cost change: {cost / own_cost - 1:+.1%}")
+        assert cost < 0.99 * own_cost
+        assert transition_counts[2] - transition_counts[0] >= 14 * STEPS_PER_DAY - 2
+
+        alliance.run_command("releases", "withdraw")
+        policy_path = site.directory / "data/released/policy.onnx"
+        await site.wait_until(lambda: not policy_path.exists(), "the withdrawal")
+        for _ in range(3):
+            await site.advance_step()
+            assert not site.outputs["write_active"]
+        alliance.run_command("releases", "rollback")
+        await asyncio.to_thread(alliance.wait_for_release)
+        await site.advance_until_active()
+        await site.check_writes()
+
+
+async def test_the_default_mode_records_the_plants_log_and_writes_nothing(site):
+    expected_rows = copy.deepcopy(site.plant).generate_log(day_count=1)[:5]
+    site.start_control(mode=None)
+    pending_path = site.directory / "data/control/pending-row.json"
+    for _ in range(6):
+        await site.wait_until(
+            lambda: pending_path.exists() and format_time(site.plant.clock) in pending_path.read_text(), "a row"
+        )
+        await site.advance_step(is_heartbeat_alive=False)
+    for row, expected in zip(site.read_recorded_rows()[:5], expected_rows, strict=True):
+        assert row["timestamp"] == expected.pop("timestamp")
+        assert {name: float(row[name]) for name in expected} == pytest.approx(expected)
+    assert not site.write_counts
+
+
+async def test_advice_mode_writes_only_the_advice_tags(site):
+    site.start_control(mode="advice")
+    for _ in range(5):
+        await site.wait_for_poll("advice")
+        await site.advance_step(is_heartbeat_alive=False)
+    assert set(site.write_counts) == {"advice_setpoint", "advice_active", "advice_heartbeat"}
+
+
+async def test_each_detected_fault_returns_control_within_the_step(site):
+    site.start_control()
+    for inject_fault, cause in [
+        (lambda: site.server.set_bad_quality("outdoor"), "outdoor"),
+        (lambda: site.server.set_value("supply", float("nan")), "supply"),
+        (lambda: site.server.set_value("flow", 1.3), "pump_capacity"),
+        (lambda: site.server.set_value("enable", False), "control.enable"),
+    ]:
+        await site.advance_until_active()
+        await inject_fault()
+        await site.wait_for_poll()
+        assert not site.outputs["write_active"], cause
+        assert cause in site.read_output().splitlines()[-1]
+
+    site.is_enabled = False
+    write_count = site.write_counts["write_setpoint"]
+    for _ in range(3):
+        await site.advance_step()
+    assert site.write_counts["write_setpoint"] == write_count
+    site.is_enabled = True
+
+    await site.advance_until_active()
+    await site.server.set_writable("write_setpoint", False)
+    for _ in range(3):
+        await site.advance_step()
+        await site.wait_for_poll()
+        assert not site.outputs["write_active"]
+    assert "cannot write setpoint" in site.read_output()
+    await site.server.set_writable("write_setpoint", True)
+    await site.advance_until_active()
+    await site.check_writes()
+
+
+async def test_a_restart_or_a_new_connection_never_confirms_an_old_setpoint(site):
+    site.start_control()
+    await site.advance_until_active()
+    site.kill_control()
+    await asyncio.sleep(0.1)
+    await site.advance_step(is_heartbeat_alive=False)
+    site.write_counts.clear()
+    site.outputs.clear()
+    site.start_control()
+    await site.wait_for_poll()
+    assert list(site.write_counts)[:2] == ["write_active", "write_heartbeat"]
+
+    await site.advance_until_active()
+    await site.server.stop_server()
+    await site.wait_for_output("cannot connect")
+    await site.server.start_server()
+    await site.publish_values()
+    await site.wait_for_poll()
+    assert not site.outputs["write_active"]
+    await site.advance_until_active()
+    await site.check_writes()
+
+    await site.advance_until_active()
+    site.process.terminate()
+    await site.wait_until(lambda: site.process.poll() is not None, "the exit")
+    assert (site.process.returncode, site.outputs["write_active"]) == (0, False)
+
+
+async def test_a_stopped_plant_clock_returns_control(site):
+    site.start_control(timeout_seconds=3)
+    await site.advance_until_active()
+    await site.wait_for_output("all values are stale")
+    assert not site.outputs["write_active"]
+    await site.advance_until_active()
+
+
+async def test_an_old_timestamp_returns_control(opc_ua_site):
+    site = opc_ua_site
+    site.start_control()
+    await site.advance_until_active()
+    await site.server.set_value("outdoor", site.plant.values["outdoor"], age_days=1)
+    await site.wait_for_output("outdoor: the value is stale")
+    assert not site.outputs["write_active"]
+
+
+async def test_opc_ua_needs_encryption_the_pinned_certificate_and_the_password(opc_ua_site):
+    site, policies = opc_ua_site, ua.SecurityPolicyType
+    for policy, certificate_name, expected in [
+        (policies.Basic256Sha256_Sign, "server", "no SignAndEncrypt endpoint"),
+        (policies.Basic256Sha256_SignAndEncrypt, "other", "is not the one in control.opc_ua.server_certificate"),
+    ]:
+        await site.server.stop_server()
+        site.server.security_policy = policy
+        await site.server.start_server(certificate_name)
+        site.start_control()
+        await site.wait_for_output(expected)
+        site.kill_control()
+    assert site.server.login_count == 0
+
+    await site.server.stop_server()
+    site.server.security_policy = policies.Aes256Sha256RsaPss_SignAndEncrypt
+    await site.server.start_server()
+    password_path = site.directory / "password"
+    password = password_path.read_bytes()
+    password_path.write_text("wrong")
+    site.start_control()
+    await site.wait_for_output("BadUserAccessDenied")
+    assert not site.write_counts
+    password_path.write_bytes(password)
+    await site.wait_for_poll()
+    assert (site.directory / "data/control/opc-ua/private/private.pem").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("\nactive = { coil = 1 }", "\nactive = { coil = 0 }", "control.write.active overlaps control.enable"),
+        ("\nenable = ", "\n# ", "needs [control.write] and control.enable"),
+        ("\nflow = ", "\n# ", 'control.read lacks ["flow"]'),
+        ("setpoints.setpoint", "setpoints.supply", 'but the plant\'s are ["setpoint"]'),
+        ("poll_seconds = 0.002", "poll_seconds = nan", "control.poll_seconds must be between"),
+        ("unit_id", "unit", "unknown field `unit`"),
+    ],
+)
+def test_an_unsafe_config_is_refused_before_connecting(alliance, tmp_path, old, new, expected):
+    site = create_detached_plant(alliance, tmp_path, ModbusServer)
+    (tmp_path / "site.toml").write_text(SITE_CONFIG + site.format_config("control", 10).replace(old, new))
+    result = alliance.run_process("control", "--config", tmp_path / "site.toml")
+    assert result.returncode == 1 and expected in result.stderr, result.stderr
