@@ -20,8 +20,10 @@ pub struct SealedRound {
     pub round: Round,
     /// Sorted by site.
     pub receipts: Vec<Receipt>,
-    /// The versions to score together with the candidate. Only a released one that has no other role may be omitted.
+    /// The versions to score together with the candidate.
     pub compared_versions: Vec<Version>,
+    /// The released version, if only the release rule needs its score. Without one, the round can still publish.
+    pub optional_version: Option<u64>,
 }
 
 /// The ledger's queries, available on every `ReadStore`.
@@ -134,12 +136,12 @@ pub trait Queries: ReadStore {
         let run = tables::RUNS.get_existing(self, &round.run)?;
         let mut numbers = list_rescored_versions(&state, &run);
         let scored_release = run.released_baseline.filter(|_| numbers.is_empty()).map(|scored| scored.version);
-        numbers.extend(
-            self.get_release()?.map(|release| release.version).filter(|&number| Some(number) != scored_release),
-        );
+        let released_version = self.get_release()?.map(|release| release.version);
+        let optional_version =
+            released_version.filter(|&number| Some(number) != scored_release && numbers.insert(number));
         let compared_versions =
             numbers.into_iter().map(|number| get_existing_version(self, number)).collect::<StoreResult<_>>()?;
-        Ok(Some(SealedRound { run, round, receipts: self.list_sealed_uploads()?, compared_versions }))
+        Ok(Some(SealedRound { run, round, receipts: self.list_sealed_uploads()?, compared_versions, optional_version }))
     }
 
     /// Returns the bytes whose hash identifies the version.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use bytes::Bytes;
 use pessimist_learn::{
     Candidate, Contribution, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
@@ -13,7 +14,7 @@ use pessimist_ledger::{
 use pessimist_nn::{Policy, TensorMap};
 use pessimist_safety::FleetCheck;
 
-use crate::{Check, ScoredUpload};
+use crate::{Check, ScoredUpload, catch_panic};
 
 pub struct RoundInput<'a> {
     pub sealed: &'a SealedRound,
@@ -60,7 +61,8 @@ pub fn merge_round(input: &RoundInput) -> Decision {
         rejected: rejected
             .filter_map(|(receipt, upload)| Some((receipt.site.clone(), upload.clone().err()?)))
             .collect(),
-        merged: merge_uploads(input),
+        merged: catch_panic(|| merge_uploads(input))
+            .unwrap_or_else(|| Err((RefusalReason::MergeFailed, "the merge panicked".into()))),
     }
 }
 
@@ -136,10 +138,8 @@ impl Decision {
 
     pub fn check_candidate(&mut self, input: &RoundInput) {
         if let Ok(merged) = &mut self.merged {
-            merged.scores = input
-                .check
-                .score_models(merged.fleet.as_ref(), &merged.model, input.models)
-                .map_err(|error| format!("{error:#}"));
+            let scores = catch_panic(|| input.check.score_models(merged.fleet.as_ref(), &merged.model, input.models));
+            merged.scores = scores.context("the check panicked").flatten().map_err(|error| format!("{error:#}"));
         }
     }
 

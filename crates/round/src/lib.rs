@@ -15,3 +15,8 @@ pub use check::Check;
 pub use decision::{Decision, RoundInput, decide_round, merge_round};
 pub use spec::{create_run_spec, has_same_interface};
 pub use upload::{ScoredUpload, create_rejection, get_upload_layout, score_upload};
+
+/// A panic on a round's inputs would recur on every node and in every retry, so it becomes that step's error.
+fn catch_panic<T>(run_step: impl FnOnce() -> T) -> Option<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(run_step)).ok()
+}

@@ -1,13 +1,13 @@
 //! Reduces one upload to what the merge and the fleet check need.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use anyhow::Context;
 use pessimist_learn::{CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload};
 use pessimist_ledger::{Rejection, RejectionReason};
 use pessimist_nn::TensorMap;
 use pessimist_safety::Evaluator;
 use pessimist_task::Task;
+
+use crate::catch_panic;
 
 /// It is never stored, and travels only between nodes of one `ClusterVersion`.
 pub struct ScoredUpload {
@@ -50,13 +50,13 @@ pub fn create_rejection(error: &Error) -> Rejection {
     Rejection { reason, detail: Some(error.to_string()) }
 }
 
-/// Runs on the calling thread. An upload that causes a panic would do so on every node, so it is rejected.
+/// Runs on the calling thread.
 pub fn score_upload(bytes: &[u8], states: &EvaluationStates, task: &Task) -> Result<ScoredUpload, Rejection> {
-    let result = catch_unwind(AssertUnwindSafe(|| {
+    let result = catch_panic(|| {
         let evaluator = Evaluator::from_tensors(&TensorMap::from_bytes(bytes)?, task).ok();
         Ok(ScoredUpload { evaluation: evaluate_upload(bytes, states)?, evaluator })
-    }));
+    });
     result
-        .unwrap_or_else(|_| Err(Error::Malformed("scoring the upload panicked".into())))
+        .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))
         .map_err(|error| create_rejection(&error))
 }

@@ -77,8 +77,8 @@ impl Driver {
                 Ok(bytes) => {
                     models.push((manifest.version, GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?))
                 }
-                Err(error) if error.get_code() == ErrorCode::NotFound => {
-                    tracing::error!(version = manifest.version, %error, "cannot compare with a lost model");
+                Err(error) if sealed.optional_version == Some(manifest.version) => {
+                    tracing::error!(version = manifest.version, %error, "cannot load the released model");
                 }
                 Err(error) => return Err(error),
             }

@@ -90,6 +90,10 @@ impl Ledger<'_> {
         }
         round.status = RoundStatus::Sealed;
         round.sealed_at_ms = Some(now_ms);
+        if !self.has_version_1_rules() {
+            // The two times come from different nodes.
+            round.quorum_at_ms = round.quorum_at_ms.min(round.sealed_at_ms);
+        }
         ROUNDS.put_record(self.store, &number, &round)?;
         Ok(round)
     }

@@ -12,7 +12,7 @@ pub struct RunSpec {
     /// The text of task.toml.
     pub task_text: String,
     pub task_hash: Hash,
-    /// The learner's settings as JSON text. The ledger does not read them.
+    /// The operator's overrides of the learner's settings, as JSON text. The ledger does not read them.
     pub learner_settings: String,
     /// Describes the model's shape. A change to it or to `task_hash` starts a new policy.
     pub model_signature: String,

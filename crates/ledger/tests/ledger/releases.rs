@@ -183,3 +183,11 @@ fn withdrawal_holds_releases_and_a_later_rollback_returns_to_it() {
     assert_eq!(roll_back_release(&mut ledger), None);
     assert_eq!(ledger.store.get_withdrawal().unwrap().unwrap().release, 4);
 }
+
+#[test]
+fn offset_in_the_score_widens_the_gate_but_releases_no_worse_policy() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[1e6 + 10.0, 1e6 - 500.0]);
+    ledger.run_night(&[1e6 + 9.0]);
+    assert_eq!((ledger.get_state().latest_version, ledger.get_released_version()), (Some(3), Some(1)));
+}
