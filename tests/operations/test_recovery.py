@@ -165,6 +165,7 @@ def test_backup_is_never_replaced_by_an_unrelated_history(fleet):
     create_backup(fleet)
     destroy_replicas(fleet, REPLICAS)
     for name in REPLICAS:
+        (fleet.root / name / "credentials/joined.txt").unlink(missing_ok=True)
         fleet.start_node(name, "--bootstrap")
     fleet.wait_for_nodes(3)
     result = fleet.run_process("backup", fleet.root / "backup", *CONFIG, machine="b")

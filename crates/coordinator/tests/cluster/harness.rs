@@ -172,7 +172,10 @@ impl Cluster {
     }
 
     pub async fn wait_until_ready(&self, index: usize) {
-        let is_ready = async || self.call_node(&self.operator, index, "GET", "/v1/ready", Bytes::new()).await.ok();
+        let is_ready = async || {
+            let result = self.call_node(&self.operator, index, "GET", "/v1/ready", Bytes::new()).await;
+            result.err().is_none_or(|error| error.message.starts_with("the disk is full")).then_some(())
+        };
         wait_until("the node is ready", is_ready).await;
     }
 
