@@ -15,6 +15,7 @@ mod cache;
 mod config;
 mod driver;
 mod error;
+mod health;
 mod heartbeats;
 mod ingest;
 mod maintenance;

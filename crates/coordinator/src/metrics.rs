@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::health::{UNREADY_KINDS, WARNING_KINDS};
 use crate::state::Coordinator;
 
 /// How many of the latest runs are searched for one that succeeded.
@@ -118,20 +119,33 @@ impl Coordinator {
     fn add_node_metrics(&self, scrape: &mut Scrape) {
         let health = self.get_health();
         let is_leader = health.leader.as_ref() == Some(&health.name);
-        scrape.add_gauge("node_ready", "1 if the node has recovered and knows a leader", f64::from(health.is_ready));
+        scrape.add_gauge("node_ready", "1 if the node reaches a quorum and can write", f64::from(health.is_ready));
         scrape.add_gauge("node_leader", "1 if the node is the leader", f64::from(is_leader));
         scrape.add_gauge("raft_term", "The Raft term, which grows with each election", health.term as f64);
         scrape.add_gauge("raft_applied_index", "The last applied Raft entry", health.applied_index as f64);
         scrape.add_gauge("disk_free_bytes", "Free space of the data directory", health.free_disk_bytes as f64);
         let expiry = convert_to_seconds(health.certificate_expires_at_ms);
         scrape.add_gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires", expiry);
+        let offset_seconds = health.clock_offset_ms.map(|offset_ms| offset_ms as f64 / 1000.0);
+        scrape.add_gauge("clock_offset_seconds", "How far the system clock is ahead of the majority's", offset_seconds);
+        let kinds = UNREADY_KINDS.into_iter().chain(WARNING_KINDS);
+        let kinds: Vec<_> = kinds.map(|kind| (kind, serde_json::json!(kind))).collect();
+        let problems = kinds.iter().filter_map(|(kind, name)| {
+            Some((name.as_str()?, f64::from(health.problems.iter().any(|problem| problem.kind == *kind))))
+        });
+        scrape.add_labelled_gauge("node_problem", "1 while the node has this kind of problem", "kind", problems);
         let reports = self.list_node_reports();
         let reachability = reports.iter().map(|report| (report.name.as_str(), f64::from(report.is_reachable)));
-        scrape.add_labelled_gauge("peer_reachable", "1 if the peer answered the last ping", "peer", reachability);
+        scrape.add_labelled_gauge("peer_reachable", "1 if the peer answers on both ports", "peer", reachability);
 
         let (registry, metrics) = (&mut scrape.0, &self.metrics);
         let corrupt_count = ConstCounter::new(self.blobs.get_corrupt_count());
         registry.register("corrupt_blobs", "Files that did not match their hash", corrupt_count);
+        registry.register(
+            "disk_errors",
+            "Failed blob reads and writes",
+            ConstCounter::new(self.blobs.get_error_count()),
+        );
         registry.register("fetched_copies", "Blobs copied from other nodes by repair", metrics.fetched_copies.clone());
         let missing_count = metrics.missing_version_blobs.clone();
         registry.register("missing_version_blobs", "Models that the last scrub could not repair", missing_count);

@@ -35,6 +35,11 @@ pub async fn run_coordinator(
     let blobs = BlobStore::open_directory(&config.data_directory, config.storage.reserved_bytes)
         .with_context(|| format!("cannot open data_directory {}", config.data_directory.display()))?;
 
+    let marker_path = maintenance::get_joined_marker_path(&config);
+    if bootstrap && marker_path.exists() {
+        tracing::info!(path = %marker_path.display(), "ignoring --bootstrap, since this file records an earlier cluster");
+    }
+    let bootstrap = bootstrap && !marker_path.exists();
     let (hook, membership_requests) = MembershipHook::new();
     let consensus = Consensus::start_node(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
     let listener = TlsListener::new(listener, &credentials);
@@ -53,6 +58,8 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::maintain_upload_copies(coordinator.clone()));
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
+    tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());
+    tasks.spawn(maintenance::maintain_credentials(coordinator.clone()));
     tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));
 
     // Requests in progress are not awaited: nothing was promised for them, and clients repeat them on another node.

@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pessimist_consensus::{Consensus, LedgerView, Phase};
+use pessimist_consensus::{Consensus, LedgerView};
 use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
-use pessimist_protocol::runtime::convert_to_ms;
-use pessimist_protocol::wire::{DriverPhase, ErrorCode, NodeHealth};
+use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use tokio::sync::watch;
 
 use crate::CoordinatorConfig;
@@ -138,36 +137,6 @@ impl Coordinator {
     pub fn get_node_id(&self) -> Result<NodeId> {
         let node_id = self.consensus.watch_status().borrow().node_id;
         node_id.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the node has not joined the cluster yet"))
-    }
-
-    pub fn get_health(&self) -> NodeHealth {
-        let status = self.consensus.get_status();
-        let leader = status.members.iter().find(|member| Some(member.id) == status.leader);
-        let detail = match &status.phase {
-            Phase::Recovering { waiting_for } if waiting_for.is_empty() => {
-                Some("recovering; waiting for a leader".to_owned())
-            }
-            Phase::Recovering { waiting_for } => Some(format!("recovering; waiting for {}", waiting_for.join(", "))),
-            Phase::Joining => Some("joining the cluster".to_owned()),
-            Phase::DiskFull => Some("the disk is full".to_owned()),
-            Phase::Failed { cause } => Some(format!("the storage has failed: {cause}")),
-            Phase::Removed => Some("removed from the cluster".to_owned()),
-            Phase::Stopped => Some("stopping".to_owned()),
-            Phase::Ready => leader.is_none().then(|| "no leader is known".to_owned()),
-        };
-        NodeHealth {
-            name: self.config.name.clone(),
-            software_version: env!("CARGO_PKG_VERSION").to_owned(),
-            supported_version: Self::SUPPORTED_VERSION,
-            is_ready: detail.is_none(),
-            detail,
-            leader: leader.map(|member| member.peer.name.clone()),
-            term: status.term,
-            applied_index: status.applied_index,
-            free_disk_bytes: self.blobs.measure_free_bytes().unwrap_or(0),
-            certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
-            driver_phase: *self.driver_phase.lock(),
-        }
     }
 }
 

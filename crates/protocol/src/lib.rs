@@ -2,6 +2,7 @@
 //!
 //! This crate knows nothing about learning, and no message type can hold a log row.
 
+mod administration;
 mod client;
 pub mod files;
 pub mod pki;

@@ -15,7 +15,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -115,6 +115,9 @@ impl ServerCertVerifier for NodeVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the constant is a DNS name");
+        if CertificateInfo::from_der(certificate).is_ok_and(|info| self.0.is_revoked(&info.identity)) {
+            return Err(CertificateError::Revoked.into());
+        }
         let verifier = self.create_verifier();
         let verify_chain = |chain| verifier.verify_server_cert(certificate, chain, &name, ocsp_response, now);
         verify_chain(&[]).or_else(|_| verify_chain(intermediates).inspect(|_| self.0.record_replaced_authority()))
@@ -154,7 +157,7 @@ pub struct Peer {
 
 /// A listener for `axum::serve(listener, router.into_make_service_with_connect_info::<Peer>())`.
 ///
-/// It authenticates only. The routes check the peer's role, and whether a site is revoked.
+/// It authenticates only. The routes check the peer's role, and whether it is revoked.
 pub struct TlsListener {
     listener: TcpListener,
     acceptor: TlsAcceptor,

@@ -3,7 +3,7 @@
 use pessimist_simulation::recovery::{Flaw, RecoveryModel};
 
 fn find_violation(node_count: u8, campaign_limit: u8, log_limit: u8, flaw: Option<Flaw>) -> Option<String> {
-    let verdict = RecoveryModel { node_count, campaign_limit, log_limit, flaw }.check_safety(4);
+    let verdict = RecoveryModel { node_count, campaign_limit, log_limit, has_exclusions: false, flaw }.check_safety(4);
     verdict.violation.map(|violation| format!("{violation:?}"))
 }
 
@@ -16,6 +16,21 @@ fn three_replicas_lose_no_committed_entry() {
 #[test]
 fn five_replicas_lose_no_committed_entry_under_one_leader() {
     assert_eq!(find_violation(5, 1, 2, None), None);
+}
+
+#[test]
+fn exclusion_loses_no_committed_entry_and_needs_each_of_its_rules() {
+    for (log_limit, flaw) in [
+        (1, None),
+        (1, Some(Flaw::OneSidedExclusion)),
+        (1, Some(Flaw::UncoveredExclusion)),
+        (1, Some(Flaw::EarlyReadmission)),
+        (1, Some(Flaw::ForgottenExclusion)),
+        (2, Some(Flaw::KeptExclusion)),
+    ] {
+        let model = RecoveryModel { node_count: 3, campaign_limit: 1, log_limit, has_exclusions: true, flaw };
+        assert_eq!(model.check_safety(4).violation.is_some(), flaw.is_some(), "{flaw:?}");
+    }
 }
 
 #[test]

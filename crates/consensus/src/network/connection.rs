@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
+use pessimist_protocol::pki::{self, CertificateInfo, Credentials};
 use pessimist_protocol::runtime::run_blocking;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -37,19 +38,33 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     }
 }
 
-pub struct Connection(Framed<TlsStream<TcpStream>, LengthDelimitedCodec>);
+pub struct Connection {
+    frames: Framed<TlsStream<TcpStream>, LengthDelimitedCodec>,
+    peer_identity: Option<pki::Identity>,
+}
 
 impl Connection {
     pub fn new(stream: impl Into<TlsStream<TcpStream>>) -> Self {
-        Self(LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_framed(stream.into()))
+        let stream = stream.into();
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer_identity = certificate.and_then(|der| CertificateInfo::from_der(der).ok()).map(|info| info.identity);
+        Self {
+            frames: LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_framed(stream),
+            peer_identity,
+        }
+    }
+
+    /// A revocation must also end the connections that are open.
+    pub fn is_revoked(&self, credentials: &Credentials) -> bool {
+        self.peer_identity.as_ref().is_none_or(|identity| credentials.is_revoked(identity))
     }
 
     pub async fn send_encoded(&mut self, message: Vec<u8>) -> io::Result<()> {
-        self.0.send(tokio_util::bytes::Bytes::from(message)).await
+        self.frames.send(tokio_util::bytes::Bytes::from(message)).await
     }
 
     pub async fn receive_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        decode_message(&self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??)
+        decode_message(&self.frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)??)
     }
 
     pub async fn send_ledger(&mut self, view: LedgerView) -> Result<(), Error> {

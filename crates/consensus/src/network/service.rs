@@ -38,6 +38,9 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
 async fn serve_connection(node: Arc<Node>, mut connection: Connection) -> io::Result<()> {
     loop {
         let (sender_address, request): Envelope = timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await??;
+        if connection.is_revoked(&node.config.credentials) {
+            return Ok(());
+        }
         if let Some(address) = sender_address {
             node.record_caller(address);
         }

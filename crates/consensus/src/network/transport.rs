@@ -33,6 +33,7 @@ pub struct Transport {
     /// The factor on the timeouts of calls and of Raft, which `latency` sets.
     pub timeout_factor: watch::Sender<u32>,
     connector: TlsConnector,
+    credentials: Credentials,
     own_address: Option<String>,
     idle_connections: Mutex<HashMap<String, Vec<(Instant, Connection)>>>,
     /// Addresses that nodes reported themselves. They override the membership, which a moved node can only update
@@ -47,6 +48,7 @@ impl Transport {
         Self {
             timeout_factor: watch::Sender::new(1),
             own_address,
+            credentials: credentials.clone(),
             connector: Arc::new(pessimist_protocol::tls::create_client_config(credentials)).into(),
             idle_connections: Mutex::default(),
             announced_addresses: Mutex::default(),
@@ -69,7 +71,9 @@ impl Transport {
 
     async fn get_connection(&self, address: &str) -> io::Result<Connection> {
         if let Some(connections) = self.idle_connections.lock().expect("no holder panics").get_mut(address) {
-            connections.retain(|(idle_since, _)| idle_since.elapsed() < IDLE_TIMEOUT);
+            connections.retain(|(idle_since, connection)| {
+                idle_since.elapsed() < IDLE_TIMEOUT && !connection.is_revoked(&self.credentials)
+            });
             if let Some((_, connection)) = connections.pop() {
                 return Ok(connection);
             }

@@ -12,9 +12,35 @@ use pessimist_protocol::wire::ErrorCode;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
+fn get_peer(parts: &Parts) -> &Peer {
+    &parts.extensions.get::<ConnectInfo<Peer>>().expect("the TLS listener adds the peer").0
+}
+
 pub fn get_certificate(parts: &Parts) -> Arc<CertificateInfo> {
-    let ConnectInfo(peer) = parts.extensions.get::<ConnectInfo<Peer>>().expect("the TLS listener adds the peer");
-    peer.certificate.clone()
+    get_peer(parts).certificate.clone()
+}
+
+/// Refuses a revoked identity, and a replaced authority's certificate unless the ledger pins its key to a site.
+pub fn check_revocation(parts: &Parts, coordinator: &Coordinator) -> Result<()> {
+    let Peer { certificate, has_replaced_issuer, .. } = get_peer(parts);
+    let identity = &certificate.identity;
+    let cause = if coordinator.credentials.is_revoked(identity) {
+        "is revoked"
+    } else if *has_replaced_issuer && !has_pinned_key(coordinator, certificate)? {
+        "is from an authority that was replaced"
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorCode::Forbidden, format!("the certificate of {identity} {cause}; ask for new credentials")))
+}
+
+fn has_pinned_key(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
+    if certificate.identity.role != Role::Site {
+        return Ok(false);
+    }
+    let id = parse_site_id(certificate)?;
+    let pinned = coordinator.read_ledger(|ledger| ledger.get_site(&id))?.and_then(|site| site.certificate);
+    Ok(pinned.is_some_and(|pinned| pinned.key_hash == Hash(certificate.key_hash)))
 }
 
 fn require_role(parts: &Parts, roles: &[Role]) -> Result<Arc<CertificateInfo>> {
@@ -43,6 +69,9 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
 
 /// An operator. The read barrier has passed, so the handler's reads are linearizable.
 pub struct OperatorCaller;
+
+/// An operator, without a read barrier, for calls that concern one node and must work without a quorum.
+pub struct LocalOperatorCaller;
 
 /// A monitoring system or an operator, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
@@ -98,7 +127,17 @@ impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         require_role(parts, &[Role::Operator])?;
-        coordinator.wait_for_read_barrier().await.map(|()| Self)
+        coordinator.wait_for_read_barrier().await?;
+        coordinator.copy_revocations()?;
+        check_revocation(parts, coordinator).map(|()| Self)
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for LocalOperatorCaller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
+        require_role(parts, &[Role::Operator]).map(|_| Self)
     }
 }
 

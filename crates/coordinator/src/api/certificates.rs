@@ -1,14 +1,16 @@
-//! Routes that issue certificates. A node without the issuing key answers `unavailable`, so clients try another.
+//! Routes that issue and revoke certificates. A node that cannot issue answers `unavailable`, so clients try another.
 
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{ConnectInfo, Path, State};
+use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId, Subject};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
 use pessimist_protocol::runtime::{convert_to_ms, get_now_ms, is_clock_confirmed};
+use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, TokenReply, TokenRequest};
 use utoipa_axum::routes;
 
@@ -19,7 +21,11 @@ use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 pub fn create_routes() -> Routes {
-    Routes::new().routes(routes!(create_token)).routes(routes!(enrol_site)).routes(routes!(renew_certificate))
+    Routes::new()
+        .routes(routes!(create_token))
+        .routes(routes!(enrol_site))
+        .routes(routes!(renew_certificate))
+        .routes(routes!(list_revoked_identities, revoke_identity))
 }
 
 fn get_authority(coordinator: &Coordinator) -> Result<&Authority> {
@@ -103,4 +109,42 @@ async fn renew_certificate(
         }
     };
     Ok(Json(IssuedCertificate { certificate }))
+}
+
+/// List the revoked operators, monitors and nodes
+#[utoipa::path(
+    get, path = "/v1/revoked-identities", tag = "operator",
+    responses((status = OK, description = "Each role and name, with a space between them", body = Vec<String>)),
+)]
+async fn list_revoked_identities(State(coordinator): CoordinatorState, _: OperatorCaller) -> Json<Vec<String>> {
+    Json(coordinator.credentials.list_revoked_identities().into_iter().collect())
+}
+
+/// Revoke an operator, a monitor or a node
+///
+/// Every certificate with this role and name is refused for good. A node must be removed first.
+#[utoipa::path(post, path = "/v1/revoked-identities", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn revoke_identity(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    ConnectInfo(caller): ConnectInfo<Peer>,
+    Json(identity): Json<Identity>,
+) -> Result<StatusCode> {
+    let Identity { role, name } = &identity;
+    let nodes = coordinator.read_ledger(|ledger| ledger.list_nodes())?;
+    let refusal = match role {
+        Role::Site | Role::Enrolment => "a site or its token is revoked with `pessimist sites revoke`".into(),
+        Role::Node if nodes.iter().any(|node| node.name == *name) => {
+            format!("node {name} is a member; run `pessimist nodes remove {name}` first")
+        }
+        _ if identity == caller.certificate.identity => format!(
+            "{identity} cannot revoke itself; first run `pessimist cluster issue NEW_NAME --credentials DIRECTORY`, \
+             and use those credentials"
+        ),
+        _ => {
+            coordinator.propose_command(Command::RevokeIdentity { identity: identity.to_string() }).await?;
+            return Ok(StatusCode::NO_CONTENT);
+        }
+    };
+    Err(Error::new(ErrorCode::Conflict, refusal))
 }

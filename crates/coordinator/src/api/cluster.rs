@@ -11,6 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{Node, NodeRole, Queries, RoundTiming, export_ledger};
+use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
 use tokio::io::AsyncSeekExt;
@@ -18,7 +19,7 @@ use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::routes;
 
-use super::access::{MonitoringCaller, OperatorCaller};
+use super::access::{LocalOperatorCaller, MonitoringCaller, OperatorCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 
@@ -33,6 +34,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(get_status))
         .routes(routes!(download_ledger))
         .routes(routes!(add_node, remove_node))
+        .routes(routes!(waive_replica))
 }
 
 /// Check that the process responds
@@ -53,7 +55,7 @@ async fn get_health(State(coordinator): CoordinatorState) -> Json<NodeHealth> {
 
 /// Check that this node can serve linearizable reads
 ///
-/// The answer is `unavailable` while the node recovers or has no contact with a quorum.
+/// The answer is `unavailable` while the node recovers, has no contact with a quorum, or cannot write to its disk.
 #[utoipa::path(get, path = "/v1/ready", tag = "any", responses((status = NO_CONTENT, description = "The node is ready")))]
 async fn check_readiness(State(coordinator): CoordinatorState) -> Result<StatusCode> {
     match coordinator.get_health().detail {
@@ -140,6 +142,12 @@ async fn add_node(
     Path(name): Path<String>,
     Json(request): Json<AddNodeRequest>,
 ) -> Result<StatusCode> {
+    if coordinator.credentials.is_revoked(&Identity::new(pki::Role::Node, &name)) {
+        return Err(Error::new(
+            ErrorCode::Conflict,
+            format!("node {name} is revoked; create a node with another name"),
+        ));
+    }
     let peer = Peer { name, api_address: request.api_address, consensus_address: request.raft_address };
     let role = if request.worker { Role::Worker } else { Role::Voter };
     coordinator.consensus.admit_node(peer.clone(), role).await?;
@@ -178,5 +186,22 @@ async fn remove_node(
     Path(name): Path<String>,
 ) -> Result<StatusCode> {
     coordinator.consensus.remove_node(&name).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Make this node stop waiting for a silent replica
+///
+/// The body is the replica's name. It has no effect unless the node waits for that replica, and it needs no quorum.
+/// Acknowledged data can be lost only if the disk of a running replica was rolled back.
+#[utoipa::path(
+    post, path = "/v1/waived-replicas", tag = "operator", request_body(content = String, content_type = "application/json"),
+    responses((status = NO_CONTENT, description = "Done")),
+)]
+async fn waive_replica(
+    State(coordinator): CoordinatorState,
+    _: LocalOperatorCaller,
+    Json(name): Json<String>,
+) -> Result<StatusCode> {
+    coordinator.consensus.waive_voter(&name)?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -11,12 +11,13 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Queries};
+use pessimist_protocol::wire::ErrorCode;
 
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
 use crate::driver::TrialRequest;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
 use crate::state::Coordinator;
@@ -41,6 +42,7 @@ async fn answer_ping(
         heartbeats,
         scoring_thread_count: coordinator.scorer.get_thread_count(),
         clock: Some(ClockReading::read_own_clocks()),
+        reachable_names: coordinator.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
     })
 }
 
@@ -55,6 +57,14 @@ async fn store_copy(
     Query(query): Query<CopyQuery>,
     body: Body,
 ) -> Result<Json<CopyReply>> {
+    if let Some(name) = query.relay_to {
+        let peer = coordinator.list_reachable_peers().into_iter().find(|peer| peer.name == name);
+        let peer = peer.ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("it cannot reach node {name}")))?;
+        let body = reqwest::Body::wrap_stream(body.into_data_stream());
+        return Ok(Json(CopyReply {
+            node_id: peer.send_copy(key, CopyQuery { relay_to: None, ..query }, body).await?,
+        }));
+    }
     let node_id = coordinator.get_node_id()?;
     let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
     writer.append_body(&mut body.into_data_stream(), std::future::pending()).await?;

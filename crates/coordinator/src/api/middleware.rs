@@ -1,24 +1,25 @@
-//! What applies to every request: certificate expiry, one error format, and delivery of early errors.
+//! What applies to every request: expiry, revocation, one error format, and delivery of early errors.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use pessimist_protocol::wire::ErrorCode;
 
-use super::access::get_certificate;
+use super::CoordinatorState;
+use super::access::{check_revocation, get_certificate};
 use crate::error::Error;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DRAIN_BYTES: usize = 64 << 20;
 
-pub async fn handle_request(request: Request, next: Next) -> Response {
+pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {
     let (parts, mut body) = request.into_parts();
     if !body.is_end_stream() {
         body = Body::from_stream(DrainingBody(Some(body.into_data_stream())));
@@ -27,6 +28,9 @@ pub async fn handle_request(request: Request, next: Next) -> Response {
     if !get_certificate(&parts).is_valid_now() {
         let error = Error::new(ErrorCode::Unavailable, "the certificate of this connection has expired");
         return ([(header::CONNECTION, "close")], error).into_response();
+    }
+    if let Err(error) = check_revocation(&parts, &coordinator) {
+        return error.into_response();
     }
     let route = (parts.method.clone(), parts.uri.clone());
     let response = next.run(Request::from_parts(parts, body)).await;

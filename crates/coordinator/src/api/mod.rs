@@ -54,7 +54,7 @@ pub fn generate_openapi_json() -> String {
 pub fn create_router(coordinator: Arc<Coordinator>) -> Router {
     Router::from(create_public_routes())
         .merge(internal::create_routes())
-        .layer(axum::middleware::from_fn(middleware::handle_request))
+        .layer(axum::middleware::from_fn_with_state(coordinator.clone(), middleware::handle_request))
         .with_state(coordinator)
 }
 

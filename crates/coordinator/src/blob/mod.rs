@@ -4,6 +4,7 @@
 //! outside `staging/` was complete when it was written. Disks can still corrupt it, so every read checks the hash.
 
 mod buffers;
+mod disk;
 mod partial;
 mod store;
 mod sweep;
@@ -14,6 +15,7 @@ mod writer;
 use std::io;
 
 pub use buffers::{BufferPool, LoadedBlob};
+pub use disk::DiskFault;
 pub use partial::PartialUploads;
 use pessimist_ledger::Hash;
 use serde::{Deserialize, Serialize};

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_ledger::Hash;
 use pessimist_protocol::files::sync_directory;
-use pessimist_protocol::runtime::run_blocking;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
+use super::disk::DiskHistory;
 use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob};
 
 /// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
@@ -29,7 +29,8 @@ pub(super) struct StoreState {
     pub staging_directory: PathBuf,
     pub uploads_directory: PathBuf,
     pub versions_directory: PathBuf,
-    reserved_bytes: u64,
+    pub reserved_bytes: u64,
+    pub disk_history: Mutex<DiskHistory>,
     /// Bytes that open writers have declared and not yet written.
     pub unwritten_bytes: AtomicU64,
     pub writer_count: AtomicUsize,
@@ -53,6 +54,7 @@ impl BlobStore {
             uploads_directory: root_directory.join("uploads"),
             versions_directory: root_directory.join("versions"),
             reserved_bytes,
+            disk_history: Mutex::default(),
             unwritten_bytes: AtomicU64::new(0),
             writer_count: AtomicUsize::new(0),
             write_slots: Semaphore::new(MAX_WRITER_COUNT),
@@ -102,7 +104,7 @@ impl BlobStore {
     /// Starts a blob of `size_bytes`, or refuses at once if the disk has no room for it.
     pub async fn create_writer(&self, key: BlobKey, size_bytes: u64) -> Result<BlobWriter, BlobError> {
         let store = self.clone();
-        run_blocking(move || {
+        self.run_file_operation(move || {
             // Versions may use half of the reserve, because finishing a round is what makes uploads deletable.
             let reserved_bytes = if key.round.is_some() { store.0.reserved_bytes } else { store.0.reserved_bytes / 2 };
             if store.measure_free_bytes()? < size_bytes.saturating_add(reserved_bytes) {
@@ -151,10 +153,11 @@ impl BlobStore {
     /// Reads a whole blob and checks its hash.
     pub async fn read_blob(&self, key: BlobKey, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
         let store = self.clone();
-        let size_bytes = run_blocking(move || Ok::<_, BlobError>(store.open_file(key)?.metadata()?.len())).await?;
+        let size_bytes =
+            self.run_file_operation(move || Ok::<_, BlobError>(store.open_file(key)?.metadata()?.len())).await?;
         let mut buffer = pool.acquire_buffer(size_bytes).await;
         let store = self.clone();
-        run_blocking(move || {
+        self.run_file_operation(move || {
             store.scan_file(key, |file, hasher| {
                 // Hashing each block while it is in the CPU cache saves a second pass over memory.
                 for block in buffer.get_mut_slice(size_bytes as usize).chunks_mut(READ_BLOCK_BYTES) {
@@ -171,7 +174,7 @@ impl BlobStore {
     /// Succeeds if this node has a valid, durable copy, which the sweep then leaves alone.
     pub async fn confirm_copy(&self, key: BlobKey) -> Result<(), BlobError> {
         let store = self.clone();
-        run_blocking(move || {
+        self.run_file_operation(move || {
             store.0.marked_hashes.lock().remove(&key.hash);
             store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
             // The file's writer may not have reached this step yet, or may have been killed before it. For versions

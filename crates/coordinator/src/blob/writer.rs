@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use pessimist_ledger::Hash;
-use pessimist_protocol::runtime::run_blocking;
 use tempfile::NamedTempFile;
 
 use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};
@@ -112,7 +111,7 @@ impl BlobWriter {
             block.clear();
             Ok::<_, BlobError>((Some(output), block))
         };
-        (self.output, self.block) = run_blocking(write_block).await?;
+        (self.output, self.block) = self.store.run_file_operation(write_block).await?;
         Ok(())
     }
 
@@ -150,17 +149,18 @@ impl StagedBlob {
     pub async fn read_bytes(&self, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
         let mut buffer = pool.acquire_buffer(self.size_bytes).await;
         let (file, length) = (self.file.as_file().try_clone()?, self.size_bytes as usize);
-        run_blocking(move || {
-            file.read_exact_at(buffer.get_mut_slice(length), 0)?;
-            Ok(buffer.into_blob())
-        })
-        .await
+        self.store
+            .run_file_operation(move || {
+                file.read_exact_at(buffer.get_mut_slice(length), 0)?;
+                Ok(buffer.into_blob())
+            })
+            .await
     }
 
     /// Makes the blob durable under its final name.
     pub async fn persist_blob(self) -> Result<(), BlobError> {
         let store = self.store.clone();
         let _slot = store.0.sync_slots.acquire().await;
-        run_blocking(move || self.store.install_file(self.key, self.file)).await
+        store.run_file_operation(move || self.store.install_file(self.key, self.file)).await
     }
 }

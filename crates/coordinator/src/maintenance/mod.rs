@@ -1,11 +1,13 @@
 //! Background work that keeps a node's files and certificate in order.
 
+mod credentials;
 mod membership;
 mod renewal;
 mod repair;
 mod restore;
 mod retention;
 
+pub use credentials::{get_joined_marker_path, maintain_credentials};
 pub use membership::{MembershipHook, serve_membership_requests};
 pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};

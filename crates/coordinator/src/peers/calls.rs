@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_ledger::{Hash, NodeId};
 use pessimist_protocol::wire::{ApiError, ErrorCode, NodeHealth};
-use reqwest::{Method, RequestBuilder, StatusCode};
+use reqwest::{Body, Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +32,16 @@ pub struct PingReply {
     pub heartbeats: Vec<Heartbeat>,
     pub scoring_thread_count: usize,
     pub clock: Option<ClockReading>,
+    /// The nodes to which this one can relay a copy.
+    #[serde(default)]
+    pub reachable_names: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CopyQuery {
     pub size_bytes: u64,
+    /// The name of another node that is to store the copy.
+    pub relay_to: Option<String>,
 }
 
 /// Confirms a durable copy.
@@ -50,10 +55,9 @@ impl Peer {
         self.fetch_json(self.build_request(Method::GET, "ping", timeout).query(&PingQuery { max_age_ms })).await
     }
 
-    /// Stores a durable copy on the node, and returns the node's current ID.
-    pub async fn send_copy(&self, key: BlobKey, bytes: Bytes) -> Result<NodeId> {
-        let query = CopyQuery { size_bytes: bytes.len() as u64 };
-        let request = self.build_request(Method::PUT, "blob", TRANSFER_TIMEOUT).query(&key).query(&query).body(bytes);
+    /// Stores a durable copy, and returns the current ID of the node that holds it.
+    pub async fn send_copy(&self, key: BlobKey, query: CopyQuery, body: Body) -> Result<NodeId> {
+        let request = self.build_request(Method::PUT, "blob", TRANSFER_TIMEOUT).query(&key).query(&query).body(body);
         Ok(self.fetch_json::<CopyReply>(request).await?.node_id)
     }
 

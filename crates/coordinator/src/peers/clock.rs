@@ -33,11 +33,16 @@ impl ClockReading {
 }
 
 /// Returns the median of the majority of `voter_count` clocks that agree most closely.
+///
+/// If all voters answer and no majority agrees, several clocks are wrong, and the median of all is the best estimate.
 fn find_agreed_time(mut times_ms: Vec<u64>, voter_count: usize) -> Option<u64> {
     times_ms.sort_unstable();
     let compute_spread = |window: &&[u64]| window[window.len() - 1] - window[0];
     let majority = times_ms.windows(voter_count / 2 + 1).min_by_key(compute_spread)?;
-    (compute_spread(&majority) <= CLOCK_TOLERANCE_MS).then(|| majority[majority.len() / 2])
+    if compute_spread(&majority) <= CLOCK_TOLERANCE_MS {
+        return Some(majority[majority.len() / 2]);
+    }
+    (times_ms.len() == voter_count && voter_count > 2).then(|| times_ms[voter_count / 2])
 }
 
 impl Coordinator {
@@ -46,7 +51,7 @@ impl Coordinator {
         let (own_reading, max_age) = (ClockReading::read_own_clocks(), self.consensus.scale_timeout(MAX_READING_AGE));
         let voters = self.consensus.watch_status().borrow().get_voters();
         let readings = voters.into_iter().map(|voter| {
-            let peer = self.peers.get_peer(&voter.peer.name, &voter.peer.api_address);
+            let peer = self.peers.get_member_peer(&voter);
             let ping = peer.last_ping.lock();
             let reading = ping.as_ref().filter(|ping| ping.answered_at.elapsed() < max_age).map(|ping| {
                 // A replica that sends no reading must not stop the schedule during a rolling upgrade.
@@ -84,7 +89,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_majority_of_agreeing_clocks_sets_the_time() {
+    fn minority_of_wrong_clocks_does_not_move_the_time() {
         for (times_ms, voter_count, expected) in [
             (vec![3_700_000, 100_000, 100_010], 3, Some(100_010)),
             (vec![0, 100_000, 100_010], 3, Some(100_010)),
@@ -92,6 +97,7 @@ mod tests {
             (vec![100_000, 3_700_000], 3, None),
             (vec![3_700_000, 3_700_000, 100_000, 100_010, 100_020], 5, Some(100_010)),
             (vec![100_000, 100_000], 5, None),
+            (vec![0, 3_700_000, 100_000], 3, Some(100_000)),
             (vec![7], 1, Some(7)),
             (vec![], 0, None),
         ] {

@@ -11,10 +11,11 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 pub use calls::{CopyQuery, CopyReply, PingQuery, PingReply};
-pub use clock::{ClockReading, maintain_cluster_time};
+pub use clock::{CLOCK_TOLERANCE_MS, ClockReading, maintain_cluster_time};
 pub use health::{Health, collect_successes};
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
+use pessimist_consensus::Member;
 use pessimist_ledger::Node;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
@@ -53,6 +54,7 @@ pub struct AnsweredPing {
     pub answered_at: Instant,
     pub health: NodeHealth,
     pub clock: Option<ClockReading>,
+    pub reachable_names: Vec<String>,
 }
 
 impl Peer {
@@ -88,6 +90,10 @@ impl Peers {
             .entry((name.to_owned(), address.to_owned()))
             .or_insert_with(|| Arc::new(create_peer()))
             .clone()
+    }
+
+    pub fn get_member_peer(&self, member: &Member) -> Arc<Peer> {
+        self.get_peer(&member.peer.name, &member.peer.api_address)
     }
 
     pub fn get_node_peer(&self, node: &Node) -> Arc<Peer> {

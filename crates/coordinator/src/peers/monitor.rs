@@ -11,6 +11,8 @@ use super::{AnsweredPing, Peer};
 use crate::state::{Coordinator, wait_for_change};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that misses pings for a shorter time, as under load or in a restart, is not reported as a problem.
+const REPORTED_SILENCE: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
@@ -52,7 +54,12 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
             peer.set_scoring_thread_count(reply.scoring_thread_count);
             // After a pause of this process, the reply is older than the round trip suggests.
             let answered_at = start + start.elapsed().min(timeout) / 2;
-            *peer.last_ping.lock() = Some(AnsweredPing { answered_at, health: reply.health, clock: reply.clock });
+            *peer.last_ping.lock() = Some(AnsweredPing {
+                answered_at,
+                health: reply.health,
+                clock: reply.clock,
+                reachable_names: reply.reachable_names,
+            });
             coordinator.update_cluster_time();
             for heartbeat in reply.heartbeats {
                 coordinator.heartbeats.record_heartbeat(heartbeat, false);
@@ -63,10 +70,29 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
 }
 
 impl Coordinator {
+    pub fn is_silent(&self, peer: &Peer) -> bool {
+        !peer.health.is_reachable()
+            && peer.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() > REPORTED_SILENCE)
+    }
+
+    /// Returns the other members that answered their last ping.
+    pub fn list_reachable_peers(&self) -> Vec<Arc<Peer>> {
+        let members = self.consensus.get_status().members;
+        let peers = members.iter().map(|member| self.peers.get_member_peer(member));
+        peers.filter(|peer| peer.health.is_reachable() && !self.is_own_peer(peer)).collect()
+    }
+
+    /// Returns a node that both this one and `target` are connected to.
+    pub fn find_relay(&self, target: &Peer) -> Option<Arc<Peer>> {
+        let reaches_target = |ping: &AnsweredPing| ping.reachable_names.contains(&target.name);
+        self.list_reachable_peers().into_iter().find(|peer| peer.last_ping.lock().as_ref().is_some_and(reaches_target))
+    }
+
     /// Returns what this node last heard from each member, itself included, sorted by name.
     pub fn list_node_reports(&self) -> Vec<NodeReport> {
         let members = self.consensus.get_status().members.into_iter();
         let addresses: BTreeMap<_, _> = members.map(|member| (member.peer.name, member.peer.api_address)).collect();
+        let silent_names = self.consensus.get_contact().silent_names;
         let create_report = |(name, address): (String, String)| {
             let peer = self.peers.get_peer(&name, &address);
             let health = if self.is_own_peer(&peer) {
@@ -74,7 +100,8 @@ impl Coordinator {
             } else {
                 peer.last_ping.lock().as_ref().map(|ping| ping.health.clone())
             };
-            NodeReport { name, is_reachable: peer.health.is_reachable() && health.is_some(), health }
+            let is_reachable = peer.health.is_reachable() && health.is_some() && !silent_names.contains(&name);
+            NodeReport { name, is_reachable, health }
         };
         addresses.into_iter().map(create_report).collect()
     }

@@ -1,17 +1,18 @@
 //! Which nodes hold a blob, and how any node gets one.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::Either;
+use futures::future::{Either, select};
 use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
-use super::{Peer, collect_successes};
+use super::{CopyQuery, Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
@@ -55,8 +56,9 @@ impl Coordinator {
         let nodes = &nodes;
         let attempts = self.rank_peers(nodes, key.hash, &[own_id]).into_iter().map(|peer| {
             let (own_copy, bytes) = (write_own_copy.take_if(|_| self.is_own_peer(&peer)), bytes.clone());
-            (peer.health.clone(), async move {
-                let copy = own_copy.map_or_else(|| Either::Right(peer.send_copy(key, bytes)), Either::Left);
+            let relay = if peer.health.is_reachable() { None } else { self.find_relay(&peer) };
+            (relay.as_ref().unwrap_or(&peer).health.clone(), async move {
+                let copy = own_copy.map_or_else(|| Either::Right(self.deliver_copy(&peer, key, bytes)), Either::Left);
                 let node_id = copy.await.inspect_err(|_| peer.health.add_penalty())?;
                 // Comparing the name too keeps two names that lead to one node from counting as two copies.
                 let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
@@ -70,6 +72,23 @@ impl Coordinator {
                 let code = if is_disk_full { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
                 Err(Error::from_causes(code, &format!("cannot store {required_count} durable copies"), &causes))
             }
+        }
+    }
+
+    /// Sends a copy to `peer`, and also through a relay if the direct link fails its pings.
+    async fn deliver_copy(&self, peer: &Peer, key: BlobKey, bytes: Bytes) -> Result<NodeId> {
+        let create_query = |relay_to| CopyQuery { size_bytes: bytes.len() as u64, relay_to };
+        let relayed_copy = async {
+            peer.health.wait_until_unreachable().await;
+            let query = create_query(Some(peer.name.clone()));
+            self.find_relay(peer)?.send_copy(key, query, bytes.clone().into()).await.ok()
+        };
+        let direct_copy = peer.send_copy(key, create_query(None), bytes.clone().into());
+        match select(pin!(relayed_copy), pin!(direct_copy)).await {
+            Either::Left((Some(node_id), _)) => Ok(node_id),
+            Either::Left((None, direct_copy)) => direct_copy.await,
+            Either::Right((Err(error), relayed_copy)) if !peer.health.is_reachable() => relayed_copy.await.ok_or(error),
+            Either::Right((result, _)) => result,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Commands that set up and operate a cluster.
 
 mod audit;
+mod keys;
 mod nodes;
 mod releases;
 mod runs;
@@ -21,15 +22,18 @@ use crate::output::Output;
 
 /// Long enough for an election, and short enough for a person at a terminal.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Create a cluster's certificate authority, and the directories of its nodes and operators
+    /// Create or rotate a cluster's certificate authority, and create the directories of its nodes and operators
     Cluster(setup::Arguments),
     /// Show whether the last run worked, whether the policy improved, and which sites need attention
     Status(Session),
     /// List, add and remove replicas and workers
     Nodes(Group<nodes::Command>),
+    /// Revoke the key of an operator, a monitor or a node
+    Keys(Group<keys::Command>),
     /// Invite, list, suspend, resume and revoke sites
     Sites(Group<sites::Command>),
     /// Start, cancel and inspect runs
@@ -80,16 +84,27 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Also renews the operator's certificate if that is due.
+    /// Also renews the operator's certificate whenever that is due, for as long as the command runs.
     pub async fn create_client(&self) -> anyhow::Result<Client> {
         let credentials = Credentials::load_directory(&self.credentials)
             .context("no operator credentials; set --credentials or PESSIMIST_CREDENTIALS")?;
         let client =
             Client::new(credentials, ClientOptions { proxy: self.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?;
-        if let Err(error) = client.renew_certificate_if_due().await {
-            tracing::warn!("cannot renew the operator's certificate: {error}");
-        }
+        renew_certificate(&client).await;
+        let renewing_client = client.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_CHECK_INTERVAL).await;
+                renew_certificate(&renewing_client).await;
+            }
+        });
         Ok(client)
+    }
+}
+
+async fn renew_certificate(client: &Client) {
+    if let Err(error) = client.renew_certificate_if_due().await {
+        tracing::warn!("cannot renew the operator's certificate: {error}");
     }
 }
 
@@ -115,6 +130,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(arguments) => setup::run_command(arguments),
         Command::Status(session) => session.run_with_client(status::print_status),
         Command::Nodes(group) => group.run_subcommand(nodes::run_command),
+        Command::Keys(group) => group.run_subcommand(keys::run_command),
         Command::Sites(group) => group.run_subcommand(sites::run_command),
         Command::Runs(group) => group.run_subcommand(runs::run_command),
         Command::Schedule(group) => group.run_subcommand(runs::run_schedule_command),

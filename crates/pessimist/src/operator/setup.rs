@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
-use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
+use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, replace_key};
 use pessimist_task::Task;
 use serde_json::json;
 
@@ -57,13 +57,18 @@ enum Command {
     /// Issue credentials to another operator, or to an operator or node whose certificate has expired
     Issue {
         name: String,
-        /// The credentials directory to write; an existing key in it is kept
+        /// The credentials directory to write; an existing key in it is kept only for the same role and name
         #[arg(long, value_name = "DIRECTORY")]
         credentials: PathBuf,
         /// Issue them to a node instead of an operator
         #[arg(long)]
         node: bool,
+        /// Issue them to a monitoring system instead of an operator
+        #[arg(long, conflicts_with = "node")]
+        monitor: bool,
     },
+    /// Replace the authority and every key in the cluster directory; the sites follow by themselves
+    RotateAuthority,
 }
 
 struct ClusterDirectory {
@@ -88,8 +93,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             check_distinct(&nodes)?;
             vec![cluster.create_node(&node, &nodes, &task)?]
         }
-        Command::Issue { name, credentials, node } => {
-            let identity = Identity::new(if node { Role::Node } else { Role::Operator }, name);
+        Command::RotateAuthority => cluster.rotate_authority()?,
+        Command::Issue { name, credentials, node, monitor } => {
+            let role = if node {
+                Role::Node
+            } else if monitor {
+                Role::Monitor
+            } else {
+                Role::Operator
+            };
+            let identity = Identity::new(role, name);
+            // The earlier name may be revoked because this key was stolen.
+            if Credentials::load_directory(&credentials).is_ok_and(|earlier| earlier.get_identity() != identity) {
+                replace_key(&credentials)?;
+            }
             cluster.issue_credentials(&credentials, &identity, &cluster.list_current_nodes()?)?;
             vec![credentials]
         }
@@ -144,9 +161,33 @@ impl ClusterDirectory {
         Ok(directory)
     }
 
+    /// The new keys travel as files. A replica must not take them over a connection that the stolen key could make.
+    fn rotate_authority(self) -> anyhow::Result<Vec<PathBuf>> {
+        let nodes = self.list_current_nodes()?;
+        let mut directories = vec![self.path.join("operator"), self.path.join("monitor")];
+        for entry in fs::read_dir(self.path.join("nodes"))? {
+            directories.push(entry?.path().join("credentials"));
+        }
+        directories.retain(|directory| directory.exists());
+        directories.sort();
+        let holders = directories.iter().map(|directory| Credentials::load_directory(directory));
+        let holders = holders.collect::<Result<Vec<_>, _>>()?;
+        let cluster = Self { authority: self.authority.generate_successor()?, ..self };
+        for (directory, holder) in directories.iter().zip(holders) {
+            replace_key(directory)?;
+            cluster.issue_credentials(directory, &holder.get_identity(), &nodes)?;
+        }
+        cluster.authority.save_files(&cluster.path.join("authority"))?;
+        eprintln!("Copy each node's credentials over those on its machine, and then restart all nodes.");
+        Ok(directories)
+    }
+
     fn issue_credentials(&self, directory: &Path, identity: &Identity, nodes: &[NodeConfig]) -> anyhow::Result<()> {
         let addresses: Vec<_> = nodes.iter().map(|node| node.api_address.clone()).collect();
         let lifetime = if identity.role == Role::Monitor { MONITOR_LIFETIME } else { self.certificate_lifetime };
+        if directory.join("ca-key.pem").exists() {
+            self.authority.save_files(directory)?;
+        }
         self.authority.issue_credentials(directory, identity, &addresses, lifetime)?;
         Ok(())
     }

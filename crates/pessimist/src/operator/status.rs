@@ -2,13 +2,15 @@
 
 use std::fmt::Write;
 
+use anyhow::anyhow;
 use pessimist_ledger::SiteId;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use pessimist_report::{find_site_problem, format_score};
 use serde::Serialize;
+use serde_json::json;
 
-use super::nodes::{NodeReport, format_nodes, inspect_nodes};
+use super::nodes::{NodeReport, format_nodes, inspect_nodes, wait_for_outage};
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
 use crate::output::{Output, format_table};
@@ -31,7 +33,20 @@ struct SiteProblem {
 }
 
 pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
-    let status = client.get_status().await?;
+    let (result, node_health) = tokio::select! {
+        result = client.get_status() => {
+            let members = result.as_ref().map_or(&[][..], |status| &status.nodes);
+            let node_health = inspect_nodes(client, members).await?;
+            (result.map_err(Into::into), node_health)
+        }
+        node_health = wait_for_outage(client) => {
+            (Err(anyhow!("the cluster has no quorum, so no round can finish; the nodes' states name the cause")), node_health?)
+        }
+    };
+    if result.is_err() {
+        output.print_result(&json!({"node_health": node_health}), || format_nodes(&node_health))?;
+    }
+    let status = result?;
     let mut released = Vec::new();
     let releases = client.list_releases(PageQuery { from: None, limit: Some(10) }).await?;
     for release in releases.iter().filter(|release| status.release.is_some() && !release.is_withdrawal).take(2) {
@@ -47,7 +62,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
     let report = Report {
         released_score: released.first().map(|manifest| manifest.score),
         previous_released_score: previous.map(|manifest| manifest.score),
-        node_health: inspect_nodes(client, &status.nodes).await?,
+        node_health,
         site_problems: site_problems.collect(),
         status,
     };

@@ -50,13 +50,13 @@ impl NodeAddress {
         NodeConfig { name: name.clone(), api_address, raft_address, worker }
     }
 
-    /// A node with a loopback address listens only there. Any other listens on all interfaces.
+    /// A node with a loopback address listens only there. Any other listens on all interfaces, where `[::]` includes IPv4.
     pub fn choose_listen_ip(&self) -> IpAddr {
         match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         }
     }
 }

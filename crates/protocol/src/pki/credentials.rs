@@ -1,5 +1,7 @@
-//! A credentials directory: `ca.pem`, `certificate.pem`, `key.pem` and `replicas.toml`.
+//! A credentials directory: `ca.pem`, `certificate.pem`, `key.pem` and `replicas.toml`, and after a rotation
+//! or a revocation `ca-history.pem` and `revoked.toml`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +10,7 @@ use std::sync::{Arc, RwLock};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::sign::CertifiedKey;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::identity::decode_certificate;
@@ -18,12 +21,19 @@ use crate::files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, write_atomically};
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
 const REPLICAS_FILE: &str = "replicas.toml";
+const REVOKED_FILE: &str = "revoked.toml";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct ReplicaList {
     format_version: u32,
     addresses: Vec<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct RevokedList {
+    format_version: u32,
+    identities: BTreeSet<String>,
 }
 
 /// One holder's key and certificate. Clones share the certificate, so a renewal reaches every TLS configuration.
@@ -39,6 +49,8 @@ struct SharedCredentials {
     key_pem: String,
     certificate: RwLock<(Arc<CertifiedKey>, CertificateInfo)>,
     replica_addresses: RwLock<Vec<String>>,
+    /// Each is an `Identity` as text.
+    revoked_identities: RwLock<BTreeSet<String>>,
 }
 
 /// Returns the PEM private key of `directory`, and creates both if they are missing.
@@ -78,7 +90,7 @@ impl Credentials {
         let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
         let trust = TrustBundle::load_directory(directory)?;
         let key_pem = read_text(directory.join(KEY_FILE))?;
-        let addresses = read_replica_list(directory)?;
+        let addresses = read_list::<ReplicaList>(directory.join(REPLICAS_FILE))?.addresses;
         Self::from_parts(Some(directory.to_owned()), trust, &certificate_pem, key_pem, addresses)
             .map_err(|error| PkiError::from_cause(format!("credentials in {}", directory.display()), error))
     }
@@ -96,7 +108,10 @@ impl Credentials {
         key_pem: String,
         replica_addresses: Vec<String>,
     ) -> Result<Self, PkiError> {
+        let revoked_path = directory.as_ref().map(|directory| directory.join(REVOKED_FILE));
+        let revoked: Option<RevokedList> = revoked_path.filter(|path| path.exists()).map(read_list).transpose()?;
         Ok(Self(Arc::new(SharedCredentials {
+            revoked_identities: RwLock::new(revoked.unwrap_or_default().identities),
             directory,
             certificate: RwLock::new(pair_certificate_with_key(certificate_pem, &key_pem, &trust)?),
             trust: RwLock::new(trust),
@@ -145,6 +160,29 @@ impl Credentials {
             }
         }
         Ok(())
+    }
+
+    pub fn is_revoked(&self, identity: &Identity) -> bool {
+        let identities = self.0.revoked_identities.read().expect("lock is not poisoned");
+        !identities.is_empty() && identities.contains(&identity.to_string())
+    }
+
+    pub fn list_revoked_identities(&self) -> BTreeSet<String> {
+        self.0.revoked_identities.read().expect("lock is not poisoned").clone()
+    }
+
+    /// Refuses `identities` from now on, even if storing them fails.
+    pub fn add_revoked_identities(&self, identities: Vec<String>) -> Result<(), PkiError> {
+        let mut revoked = self.0.revoked_identities.write().expect("lock is not poisoned");
+        let previous_count = revoked.len();
+        revoked.extend(identities);
+        match &self.0.directory {
+            Some(directory) if revoked.len() > previous_count => {
+                let list = RevokedList { format_version: FORMAT_VERSION, identities: revoked.clone() };
+                write_list(&directory.join(REVOKED_FILE), &list)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Stores the result of `Authority::renew_certificate`. Every later handshake uses it.
@@ -205,19 +243,22 @@ fn pair_certificate_with_key(
     Ok((Arc::new(certified_key), info))
 }
 
-fn read_replica_list(directory: &Path) -> Result<Vec<String>, PkiError> {
-    let path = directory.join(REPLICAS_FILE);
-    let list: ReplicaList =
-        toml::from_str(&read_text(path.clone())?).map_err(|error| PkiError::from_cause(path.display(), error))?;
-    if list.format_version != FORMAT_VERSION {
-        let cause = format!("format_version is {}, expected {FORMAT_VERSION}", list.format_version);
+fn read_list<T: DeserializeOwned>(path: PathBuf) -> Result<T, PkiError> {
+    let to_error = |error: toml::de::Error| PkiError::from_cause(path.display(), error);
+    let table: toml::Table = toml::from_str(&read_text(path.clone())?).map_err(to_error)?;
+    if let Some(version) = table.get("format_version").filter(|version| **version != FORMAT_VERSION.into()) {
+        let cause = format!("format_version is {version}, expected {FORMAT_VERSION}");
         return Err(PkiError::from_cause(path.display(), cause));
     }
-    Ok(list.addresses)
+    table.try_into().map_err(to_error)
+}
+
+fn write_list(path: &Path, list: &impl Serialize) -> Result<(), PkiError> {
+    let text = toml::to_string(list).expect("a list of strings serializes");
+    Ok(write_atomically(path, text.as_bytes(), PUBLIC_MODE)?)
 }
 
 fn write_replica_list(directory: &Path, addresses: &[String]) -> Result<(), PkiError> {
     let list = ReplicaList { format_version: FORMAT_VERSION, addresses: addresses.to_vec() };
-    let text = toml::to_string(&list).expect("a list of strings serializes");
-    Ok(write_atomically(&directory.join(REPLICAS_FILE), text.as_bytes(), PUBLIC_MODE)?)
+    write_list(&directory.join(REPLICAS_FILE), &list)
 }

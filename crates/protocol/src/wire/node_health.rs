@@ -12,10 +12,14 @@ pub struct NodeHealth {
     pub software_version: String,
     /// The newest formats that the node's build supports.
     pub supported_version: ClusterVersion,
-    /// True if the node has recovered and knows a leader.
+    /// True if the node has recovered, is in contact with a quorum, and can write to its disk.
     pub is_ready: bool,
     /// Why the node is not ready, including whom it waits for.
     pub detail: Option<String>,
+    /// Everything that is wrong, including what leaves the node ready.
+    pub problems: Vec<NodeProblem>,
+    /// How far the system clock is ahead of the time that a majority of the replicas agree on.
+    pub clock_offset_ms: Option<i64>,
     pub leader: Option<String>,
     pub term: u64,
     pub applied_index: u64,
@@ -23,6 +27,32 @@ pub struct NodeHealth {
     pub certificate_expires_at_ms: u64,
     /// Present on the leader.
     pub driver_phase: Option<DriverPhase>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeProblem {
+    pub kind: NodeProblemKind,
+    /// The cause, and the remedy if there is a command for it.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeProblemKind {
+    /// The node is starting, catching up, stopping or removed.
+    NotJoined,
+    /// The node cannot continue safely without a silent replica.
+    AwaitedReplica,
+    NoQuorum,
+    DiskFull,
+    DiskFailing,
+    /// Too few nodes can store an upload for it to be acknowledged.
+    TooFewDisks,
+    UnreachablePeers,
+    WrongClock,
+    /// A kind that a newer node sent.
+    #[serde(other)]
+    Unknown,
 }
 
 /// What the leader's round driver is doing.
@@ -46,7 +76,7 @@ pub enum DriverPhase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeReport {
     pub name: String,
-    /// True if the member answered the last ping.
+    /// True if the member answered the last ping, and is not silent on its Raft port.
     pub is_reachable: bool,
     /// From the last ping that the member answered.
     pub health: Option<NodeHealth>,

@@ -5,14 +5,16 @@
 //! when it is sent, so it outlives the rollback of its sender. The numbers of campaigns and entries are bounded.
 //!
 //! Not modelled: membership changes and snapshots. A node that would rejoin under a new ID resumes under its old one
-//! here, which gives it more influence. A restart without a rollback only restricts a node, so it is left out too.
+//! here, which gives it more influence. Outside an exclusion, a restart without a rollback only restricts a node, so it
+//! is left out too.
 
+mod exclusion;
 mod state;
 
-use pessimist_consensus::rules::{self, Barrier, BarrierDecision, Fence, Report};
+use pessimist_consensus::rules::{self, Barrier, BarrierDecision, ExclusionStage, Fence, Report};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use state::{Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, Recovery, State};
+use state::{Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, Partner, Recovery, State};
 
 /// A weakened rule. Each one must lead to a violation, which shows that the rule is needed and that the model can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -33,6 +35,16 @@ pub enum Flaw {
     EarlyFenceEnd,
     /// A majority may be rolled back at once.
     MajorityRollback,
+    /// A node omits the minority although its partners have not stored the exclusion.
+    OneSidedExclusion,
+    /// A node stores the exclusion before its vote and log cover its partners'.
+    UncoveredExclusion,
+    /// A node readmits the minority without asking its partners.
+    EarlyReadmission,
+    /// A restarted node readmits the minority although a partner reports an exclusion.
+    ForgottenExclusion,
+    /// A stored exclusion survives a fence from a barrier.
+    KeptExclusion,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -44,6 +56,9 @@ pub struct RecoveryModel {
     pub campaign_limit: u8,
     #[arg(long = "entries", value_parser = clap::value_parser!(u8).range(1..=MAX_ENTRIES as i64))]
     pub log_limit: u8,
+    /// Also model the exclusion of a silent minority.
+    #[arg(long = "exclusion")]
+    pub has_exclusions: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -55,12 +70,14 @@ pub enum Step {
     GrantVote { node: usize, campaign: usize },
     Append { node: usize, campaign: usize },
     Replicate { node: usize, campaign: usize, length: u8 },
-    Restart { node: usize, vote: Ballot, log: Log },
+    Restart { node: usize, vote: Ballot, log: Log, stage: ExclusionStage },
     FinishFirstPoll { node: usize },
     AnswerSecondPoll { node: usize, peer: usize },
     FinishSecondPoll { node: usize },
     ReceiveBarrier { node: usize, campaign: usize, length: u8 },
     EndFence { node: usize },
+    RestartIntact { node: usize },
+    SetStage { node: usize, stage: ExclusionStage },
 }
 
 #[derive(Debug)]
@@ -113,12 +130,13 @@ impl RecoveryModel {
             }
         }
         for (index, campaign) in iterate_campaigns().filter(|(_, campaign)| campaign.ballot >= own.vote) {
+            let Some(max_length) = Self::find_deliverable_length(state, node, index) else { continue };
             if campaign.is_running && own.is_owner[index] {
                 if campaign.has_won && own.log.length < self.log_limit {
                     steps.push(Step::Append { node, campaign: index });
                 }
             } else if campaign.has_won && !own.is_owner[index] {
-                steps.extend((0..=campaign.log.length).map(|length| Step::Replicate { node, campaign: index, length }));
+                steps.extend((0..=max_length).map(|length| Step::Replicate { node, campaign: index, length }));
             } else if campaign.is_running && self.may_vote(state, node, campaign.log) {
                 steps.push(Step::GrantVote { node, campaign: index });
             }
@@ -127,8 +145,11 @@ impl RecoveryModel {
 
     fn add_restart_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
         let own = &state.nodes[node];
-        let behind_count = state.recoveries.iter().flatten().count() + usize::from(own.recovery.is_none());
-        if self.is_majority(behind_count - usize::from(self.has_flaw(Flaw::MajorityRollback))) {
+        let is_behind = |other: &&state::Node| other.recovery.is_some() && !other.is_intact;
+        let behind_count = state.nodes.iter().filter(is_behind).count() + usize::from(!is_behind(&own));
+        if self.is_majority(behind_count - usize::from(self.has_flaw(Flaw::MajorityRollback)))
+            || own.recovery.is_none() && !state.recoveries.contains(&None)
+        {
             return;
         }
         // An old disk can hold entries that the node has since replaced. Votes 0 and 1 differ only for the first leader.
@@ -139,7 +160,10 @@ impl RecoveryModel {
         logs.dedup();
         for log in logs.into_iter().filter(|log| state.get_last_log_id(*log) <= state.get_last_log_id(own.log)) {
             let lowest_vote = state.get_last_log_id(log).0.max(1 - u8::from(own.is_owner[0]));
-            steps.extend((lowest_vote..=own.vote).map(|vote| Step::Restart { node, vote, log }));
+            let stored = own.partner.map(|_| ExclusionStage::Stored);
+            for stage in stored.into_iter().chain([ExclusionStage::Inactive]) {
+                steps.extend((lowest_vote..=own.vote).map(|vote| Step::Restart { node, vote, log, stage }));
+            }
         }
     }
 
@@ -148,6 +172,9 @@ impl RecoveryModel {
         match state.get_recovery(node) {
             Some(Recovery::Restarted { log_lengths }) => {
                 steps.push(Step::FinishFirstPoll { node });
+                if state.nodes[node].get_stage() == ExclusionStage::Stored && !self.has_flaw(Flaw::KeptExclusion) {
+                    return;
+                }
                 for (campaign, leader) in iterate_leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
                     let first_length = if self.has_flaw(Flaw::OldBarrier) { 1 } else { log_lengths[campaign] + 1 };
                     let lengths = first_length..=leader.committed_length;
@@ -187,15 +214,23 @@ impl RecoveryModel {
     fn start_campaign(state: &mut State, node: usize, has_won: bool) {
         let index = state.campaign_count as usize;
         let own = &mut state.nodes[node];
-        state.campaigns[index] =
-            Campaign { ballot: own.vote, log: own.log, committed_length: 0, has_won, is_running: true };
+        state.campaigns[index] = Campaign {
+            ballot: own.vote,
+            log: own.log,
+            committed_length: 0,
+            has_won,
+            is_running: true,
+            sent_length: None,
+        };
         state.campaign_count += 1;
         own.is_owner[index] = true;
         own.has_granted[index] = true;
     }
 
-    fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log) {
+    fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log, stage: ExclusionStage) {
         state.stop_campaigns(node);
+        state.nodes[node].set_stage(stage);
+        state.nodes[node].is_intact = false;
         (state.nodes[node].vote, state.nodes[node].log) = (vote, log);
         let restarted = Some(Recovery::Restarted { log_lengths: state.campaigns.map(|campaign| campaign.log.length) });
         state.set_recovery(node, restarted);
@@ -215,8 +250,12 @@ impl RecoveryModel {
     }
 
     fn may_answer(&self, state: &State, recovery_index: usize, peer: usize) -> bool {
-        let peer = &state.nodes[peer];
-        !peer.has_reported[recovery_index] && (peer.recovery.is_none() || !self.has_flaw(Flaw::MajorityPoll))
+        let poller = state.nodes.iter().position(|node| node.recovery == Some(recovery_index as u8));
+        let omits_minority =
+            matches!(state.recoveries[recovery_index], Some(Recovery::Polling { omits_minority: true, .. }));
+        !state.nodes[peer].has_reported[recovery_index]
+            && (state.nodes[peer].recovery.is_none() || !self.has_flaw(Flaw::MajorityPoll))
+            && self.has_countable_stage(state, poller.expect("a recovery has a node"), peer, omits_minority)
     }
 
     /// Only the running maximum of the answers is kept, which merges states that differ in who reported what.
@@ -237,6 +276,8 @@ impl RecoveryModel {
     /// Takes every step that only counts replies, ends a fence or answers a poll without raising it.
     /// Taking them early allows more, never less.
     fn settle_state(&self, state: &mut State) {
+        self.read_partners(state);
+        Self::send_to_minority(state);
         let nodes = &mut state.nodes[..self.node_count as usize];
         for (index, campaign) in state.campaigns.iter_mut().enumerate() {
             if campaign.is_running {
@@ -251,7 +292,7 @@ impl RecoveryModel {
                 }
             }
             if !campaign.is_running && !campaign.has_won {
-                campaign.log = Log::default();
+                (campaign.log, campaign.sent_length) = (Log::default(), None);
             }
             // Forgetting replies that can no longer matter merges equivalent states.
             for node in nodes.iter_mut() {
@@ -269,16 +310,19 @@ impl RecoveryModel {
                 && state.get_last_log_id(state.nodes[node].log) >= last_log_id
             {
                 state.set_recovery(node, None);
+                state.nodes[node].is_intact = false;
             }
         }
         for (index, recovery) in state.recoveries.into_iter().enumerate() {
-            let Some(Recovery::Polling { highest, .. }) = recovery else { continue };
+            let Some(Recovery::Polling { highest, omits_minority, .. }) = recovery else { continue };
             for peer in 0..self.node_count as usize {
                 let is_answered =
                     self.may_answer(state, index, peer) && Self::add_answer(state, highest, peer) == highest;
-                state.nodes[peer].has_reported[index] |= is_answered;
+                state.nodes[peer].has_reported[index] |=
+                    is_answered || omits_minority && state.nodes[peer].partner.is_none();
             }
         }
+        state.sort_recoveries();
         state.nodes[..self.node_count as usize].sort_unstable();
     }
 }
@@ -289,11 +333,20 @@ impl Model for RecoveryModel {
 
     /// One node leads under ballot 1. Entries that every node holds are left out of the logs.
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
-        state.nodes[..self.node_count as usize].iter_mut().for_each(|node| node.vote = 1);
-        Self::start_campaign(&mut state, 0, true);
-        self.settle_state(&mut state);
-        vec![state]
+        let partner_count = if self.has_exclusions { self.node_count / 2 + 1 } else { 0 };
+        let create_state = |leader| {
+            let mut state = State::default();
+            for (index, node) in (0..self.node_count).zip(&mut state.nodes) {
+                node.vote = 1;
+                // A node with one partner need not tell it from others, and equal indexes keep the two symmetric.
+                let partner_index = if partner_count == 2 { 0 } else { index };
+                node.partner = (index < partner_count).then(|| Partner { index: partner_index, ..Partner::default() });
+            }
+            Self::start_campaign(&mut state, leader, true);
+            self.settle_state(&mut state);
+            state
+        };
+        vec![create_state(0), create_state(self.node_count as usize - 1)]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -306,6 +359,7 @@ impl Model for RecoveryModel {
             }
             self.add_restart_steps(state, node, steps);
             self.add_recovery_steps(state, node, steps);
+            self.add_exclusion_steps(state, node, steps);
         }
     }
 
@@ -336,21 +390,33 @@ impl Model for RecoveryModel {
                 }
                 own.acknowledged_length[campaign] = own.acknowledged_length[campaign].max(length);
             }
-            Step::Restart { node, vote, log } => self.restart_node(&mut state, node, vote, log),
+            Step::Restart { node, vote, log, stage } => self.restart_node(&mut state, node, vote, log, stage),
+            Step::RestartIntact { node } => {
+                let own = previous.nodes[node];
+                let stage = Some(own.get_stage()).filter(|stage| *stage == ExclusionStage::Stored).unwrap_or_default();
+                self.restart_node(&mut state, node, own.vote, own.log, stage);
+                state.nodes[node].is_intact = true;
+            }
+            Step::SetStage { node, stage } => state.nodes[node].set_stage(stage),
             Step::FinishFirstPoll { node } => state.set_recovery(
                 node,
-                Some(Recovery::Polling { highest: Fence::default(), fence_log_id: previous.get_fence_log_id(node) }),
+                Some(Recovery::Polling {
+                    highest: Fence::default(),
+                    fence_log_id: previous.get_fence_log_id(node),
+                    omits_minority: previous.nodes[node].get_stage() == ExclusionStage::Stored,
+                }),
             ),
             Step::AnswerSecondPoll { node, peer } => {
-                let Some(Recovery::Polling { highest, fence_log_id }) = previous.get_recovery(node) else {
+                let Some(Recovery::Polling { highest, fence_log_id, omits_minority }) = previous.get_recovery(node)
+                else {
                     return None;
                 };
                 let highest = Self::add_answer(previous, highest, peer);
                 state.recoveries[previous.nodes[node].recovery? as usize] =
-                    Some(Recovery::Polling { highest, fence_log_id });
+                    Some(Recovery::Polling { highest, fence_log_id, omits_minority });
             }
             Step::FinishSecondPoll { node } => {
-                let Some(Recovery::Polling { highest, fence_log_id }) = previous.get_recovery(node) else {
+                let Some(Recovery::Polling { highest, fence_log_id, .. }) = previous.get_recovery(node) else {
                     return None;
                 };
                 match fence_log_id {

@@ -1,11 +1,14 @@
 //! The model's state. Everything that concerns a node is stored in that node, so sorting the nodes removes symmetry.
 
-use pessimist_consensus::rules::Fence;
+use std::cmp::Reverse;
+
+use pessimist_consensus::rules::{ExclusionStage, Fence};
 
 pub const MAX_NODES: usize = 5;
 pub const MAX_CAMPAIGNS: usize = 4;
 pub const MAX_ENTRIES: usize = 4;
 pub const MAX_RECOVERIES: usize = 3;
+pub const MAX_PARTNERS: usize = 3;
 
 /// Stands for openraft's totally ordered (term, candidate).
 pub type Ballot = u8;
@@ -49,6 +52,8 @@ pub struct Campaign {
     pub has_won: bool,
     /// False once the owner has restarted or accepted a higher ballot.
     pub is_running: bool,
+    /// How much of the log the owner has sent to the minority. `None` if it has not even sent a vote request.
+    pub sent_length: Option<u8>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +68,31 @@ pub struct Node {
     pub acknowledged_length: [u8; MAX_CAMPAIGNS],
     /// By recovery.
     pub has_reported: [bool; MAX_RECOVERIES],
+    /// The node is recovering from a restart without a rollback.
+    pub is_intact: bool,
+    /// `None` for a node of the minority, and for all nodes if exclusions are not modelled.
+    pub partner: Option<Partner>,
+}
+
+/// A node of the majority that may exclude the others.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Partner {
+    pub index: u8,
+    pub stage: ExclusionStage,
+    /// By partner, its vote and last log ID in a report that lets this node leave its stage.
+    pub reports: [Option<(Ballot, LogId)>; MAX_PARTNERS],
+}
+
+impl Node {
+    pub fn get_stage(&self) -> ExclusionStage {
+        self.partner.unwrap_or_default().stage
+    }
+
+    pub fn set_stage(&mut self, stage: ExclusionStage) {
+        if let Some(partner) = &mut self.partner {
+            (partner.stage, partner.reports) = (stage, Default::default());
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -76,6 +106,7 @@ pub enum Recovery {
     Polling {
         highest: Fence<Ballot, LogId>,
         fence_log_id: Option<LogId>,
+        omits_minority: bool,
     },
     Fenced {
         last_log_id: LogId,
@@ -120,6 +151,20 @@ impl State {
         self.recoveries[index] = recovery;
         self.nodes[node].recovery = recovery.map(|_| index as u8);
         self.nodes.iter_mut().for_each(|node| node.has_reported[index] = false);
+    }
+
+    /// Orders the recoveries by their nodes, so that the order of the restarts does not distinguish states.
+    pub fn sort_recoveries(&mut self) {
+        let mut order: [usize; MAX_RECOVERIES] = std::array::from_fn(|index| index);
+        order.sort_unstable_by_key(|&index| {
+            let node = self.nodes.iter().find(|node| node.recovery == Some(index as u8));
+            Reverse(node.map(|node| (node.partner, node.is_intact, node.is_owner, node.vote, node.log)))
+        });
+        self.recoveries = order.map(|index| self.recoveries[index]);
+        for node in &mut self.nodes {
+            node.has_reported = order.map(|index| node.has_reported[index]);
+            node.recovery = order.iter().position(|&index| node.recovery == Some(index as u8)).map(|index| index as u8);
+        }
     }
 
     pub fn raise_vote(&mut self, node: usize, ballot: Ballot) {

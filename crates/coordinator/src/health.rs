@@ -1,0 +1,178 @@
+//! The one diagnosis behind `status`, `nodes list`, readiness and the metrics.
+
+use std::collections::BTreeSet;
+
+use pessimist_consensus::{Contact, Phase, Status};
+use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
+use pessimist_protocol::wire::NodeProblemKind::{self, *};
+use pessimist_protocol::wire::{NodeHealth, NodeProblem};
+
+use crate::blob::DiskFault;
+use crate::peers::CLOCK_TOLERANCE_MS;
+use crate::state::Coordinator;
+
+/// The problems that make a node not ready.
+pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
+pub const WARNING_KINDS: [NodeProblemKind; 3] = [TooFewDisks, UnreachablePeers, WrongClock];
+
+fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<NodeProblem> {
+    Some(NodeProblem { kind, message: message.into() })
+}
+
+fn is_disk_problem(problem: &NodeProblem) -> bool {
+    matches!(problem.kind, DiskFull | DiskFailing)
+}
+
+fn describe_wait(contact: &Contact) -> String {
+    let names = &contact.awaited_names;
+    let remedy = if contact.has_intact_majority {
+        format!("otherwise run `pessimist nodes resume-without {}`", names.join(" "))
+    } else {
+        "only if a majority is lost for good, run `pessimist override-quorum`".into()
+    };
+    format!("waiting for {0} (start {0}; {remedy})", names.join(", "))
+}
+
+fn describe_offset(offset_ms: i64) -> String {
+    let duration = jiff::SignedDuration::from_secs((offset_ms.abs() + 500) / 1000);
+    format!("{duration:#} {}", if offset_ms > 0 { "ahead of" } else { "behind" })
+}
+
+impl Coordinator {
+    pub fn get_health(&self) -> NodeHealth {
+        let (status, contact) = (self.consensus.get_status(), self.consensus.get_contact());
+        let clock_offset_ms = get_cluster_time_ms().map(|time_ms| get_system_time_ms() as i64 - time_ms as i64);
+        let disk_problem = self.find_disk_problem(&status.phase);
+        let problems = [
+            find_consensus_problem(&status, &contact),
+            disk_problem.clone(),
+            self.find_copy_problem(&status, disk_problem.is_some()),
+            self.find_link_problem(&status, &contact),
+            self.find_clock_problem(clock_offset_ms),
+        ];
+        let problems: Vec<_> = problems.into_iter().flatten().collect();
+        let causes = problems.iter().filter(|problem| UNREADY_KINDS.contains(&problem.kind));
+        let causes: Vec<_> = causes.map(|problem| problem.message.as_str()).collect();
+        let leader = status.members.iter().find(|member| contact.has_quorum && Some(member.id) == status.leader);
+        NodeHealth {
+            name: self.config.name.clone(),
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            supported_version: Self::SUPPORTED_VERSION,
+            is_ready: causes.is_empty(),
+            detail: (!causes.is_empty()).then(|| causes.join("; ")),
+            problems,
+            clock_offset_ms,
+            leader: leader.map(|member| member.peer.name.clone()),
+            term: status.term,
+            applied_index: status.applied_index,
+            free_disk_bytes: self.blobs.measure_free_bytes().unwrap_or(0),
+            certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
+            driver_phase: *self.driver_phase.lock(),
+        }
+    }
+
+    fn find_disk_problem(&self, phase: &Phase) -> Option<NodeProblem> {
+        let fault = match phase {
+            Phase::DiskFull => DiskFault::Full,
+            Phase::Failed { cause } => DiskFault::Failing { cause: cause.clone() },
+            _ => self.blobs.find_disk_fault()?,
+        };
+        let directory = self.config.data_directory.display();
+        match fault {
+            DiskFault::Full => create_problem(DiskFull, format!("the disk is full (free space in {directory})")),
+            DiskFault::Failing { cause } => {
+                create_problem(DiskFailing, format!("the storage has failed: {cause} (in {directory})"))
+            }
+        }
+    }
+
+    fn find_copy_problem(&self, status: &Status, has_own_disk_problem: bool) -> Option<NodeProblem> {
+        let (mut usable_count, mut faulty_names) = (0, Vec::new());
+        for member in status.members.iter().filter(|member| member.is_holder) {
+            let peer = self.peers.get_member_peer(member);
+            let has_disk_problem = if self.is_own_peer(&peer) {
+                has_own_disk_problem
+            } else if self.is_silent(&peer) && self.find_relay(&peer).is_none() {
+                continue;
+            } else {
+                peer.last_ping.lock().as_ref().is_some_and(|ping| ping.health.problems.iter().any(is_disk_problem))
+            };
+            if has_disk_problem {
+                faulty_names.push(member.peer.name.as_str());
+            } else {
+                usable_count += 1;
+            }
+        }
+        let required_count = status.get_voters().len() / 2 + 1;
+        if usable_count >= required_count || faulty_names.is_empty() {
+            return None;
+        }
+        let names = faulty_names.join(", ");
+        create_problem(
+            TooFewDisks,
+            format!("rounds wait: uploads need {required_count} disks, and {names} cannot write"),
+        )
+    }
+
+    fn find_link_problem(&self, status: &Status, contact: &Contact) -> Option<NodeProblem> {
+        let silent = status.members.iter().filter(|member| self.is_silent(&self.peers.get_member_peer(member)));
+        let api_names: BTreeSet<_> = silent.map(|member| &member.peer.name).collect();
+        let raft_names: BTreeSet<_> = contact.silent_names.iter().collect();
+        let describe_peer = |name: &&String| match (api_names.contains(name), raft_names.contains(name)) {
+            (true, false) => format!("{name} on its API port"),
+            (false, _) => format!("{name} on its Raft port"),
+            _ => name.to_string(),
+        };
+        let names: Vec<_> = api_names.union(&raft_names).map(describe_peer).collect();
+        if names.is_empty() {
+            return None;
+        }
+        let mut message = format!("cannot reach {}", names.join(", "));
+        if !contact.excluded_names.is_empty() {
+            message += &format!(" (a restart does not wait for {})", contact.excluded_names.join(", "));
+        }
+        create_problem(UnreachablePeers, message)
+    }
+
+    fn find_clock_problem(&self, offset_ms: Option<i64>) -> Option<NodeProblem> {
+        let offsets = match offset_ms {
+            Some(offset_ms) => vec![(offset_ms, "the other replicas".to_owned())],
+            None => {
+                let readings = self.list_clock_readings().into_iter().filter_map(|(name, reading)| {
+                    let reference = format!("that of {name}; schedules and timeouts wait until a majority agrees");
+                    Some((get_system_time_ms() as i64 - reading?.system_time_ms as i64, reference))
+                });
+                readings.collect()
+            }
+        };
+        let (offset_ms, reference) =
+            offsets.iter().find(|(offset_ms, _)| offset_ms.unsigned_abs() > CLOCK_TOLERANCE_MS)?;
+        let name = &self.config.name;
+        create_problem(WrongClock, format!("the clock of {name} is {} {reference}", describe_offset(*offset_ms)))
+    }
+}
+
+fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProblem> {
+    let is_waiting = !contact.awaited_names.is_empty();
+    match status.phase {
+        Phase::Ready if contact.has_quorum && status.leader.is_some() => None,
+        Phase::Ready if contact.has_quorum => create_problem(NotJoined, "no leader is known"),
+        Phase::Ready if is_waiting => create_problem(AwaitedReplica, format!("no quorum; {}", describe_wait(contact))),
+        Phase::Ready => create_problem(NoQuorum, "no contact with a quorum of replicas"),
+        Phase::Recovering { .. } if is_waiting => {
+            create_problem(AwaitedReplica, format!("recovering; {}", describe_wait(contact)))
+        }
+        Phase::Recovering { .. } if contact.has_intact_majority => {
+            create_problem(NotJoined, "recovering; waiting for a leader")
+        }
+        Phase::Recovering { .. } => create_problem(
+            NotJoined,
+            "recovering; no majority has a state (a new cluster needs --bootstrap, and one that lost its disks \
+             `pessimist override-quorum` or `pessimist restore`)",
+        ),
+        Phase::Joining => create_problem(NotJoined, "joining the cluster"),
+        Phase::Removed => create_problem(NotJoined, "removed from the cluster"),
+        Phase::Stopped => create_problem(NotJoined, "stopping"),
+        Phase::DiskFull | Phase::Failed { .. } => None,
+    }
+}

@@ -1,0 +1,21 @@
+//! The operator's calls that concern keys and silent replicas.
+
+use reqwest::Method;
+
+use crate::pki::Identity;
+use crate::{Client, ClientError};
+
+impl Client {
+    pub async fn revoke_identity(&self, identity: &Identity) -> Result<(), ClientError> {
+        self.send_command(Method::POST, "/v1/revoked-identities", identity).await
+    }
+
+    pub async fn list_revoked_identities(&self) -> Result<Vec<String>, ClientError> {
+        self.get_json("/v1/revoked-identities", &()).await
+    }
+
+    /// Makes the node at `address` stop waiting for the silent replica `name`.
+    pub async fn waive_replica(&self, address: &str, name: &str) -> Result<(), ClientError> {
+        self.pin_address(address).send_command(Method::POST, "/v1/waived-replicas", &name).await
+    }
+}
