@@ -53,6 +53,18 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} is down or cannot serve.
           action: Run `pessimist nodes list`, which says whom a recovering node waits for.
+      - alert: PessimistNodeProblem
+        # The node itself waits a few seconds before it reports these, so the alert does not.
+        expr: pessimist_node_problem{kind!~"not_joined|unreachable_peers"} == 1
+        annotations:
+          summary: Node {{ $labels.instance }} reports {{ $labels.kind }}.
+          action: Run `pessimist nodes list`, which names the cause and the remedy.
+      - alert: PessimistPartition
+        expr: pessimist_node_problem{kind="unreachable_peers"} == 1 and on () min(up{job="pessimist"}) == 1
+        for: 4s
+        annotations:
+          summary: Node {{ $labels.instance }} cannot reach another node, although all of them run.
+          action: Run `pessimist nodes list`, which names the peer and the port, and check the firewall.
       - alert: PessimistLaggingReplica
         # A count of entries would depend on the fleet's size: a night of 12 sites has fewer than 1,000.
         expr: pessimist_raft_applied_index < scalar(max(pessimist_raft_applied_index offset 5m))
@@ -72,7 +84,9 @@ groups:
           summary: The certificate of node {{ $labels.instance }} expires within 30 days.
           action: The node's log says why renewal fails.
       - alert: PessimistDamagedBlobs
-        expr: increase(pessimist_corrupt_blobs_total[1d]) > 0 or pessimist_missing_version_blobs > 0
+        expr: >
+          increase(pessimist_corrupt_blobs_total[1d]) > 0 or increase(pessimist_disk_errors_total[1d]) > 0
+          or pessimist_missing_version_blobs > 0
         annotations:
-          summary: Node {{ $labels.instance }} has found corrupt files, or lacks a model that no node can supply.
+          summary: Node {{ $labels.instance }} has had corrupt files or I/O errors, or lacks a model that no node can supply.
           action: Check its disk. A model that stays missing must come from a backup.

@@ -51,6 +51,8 @@ tests:
       - { series: 'pessimist_certificate_expiry_timestamp_seconds{instance="faulty"}', values: 2500000x30 }
       - { series: 'pessimist_corrupt_blobs_total{instance="healthy"}', values: 0x30 }
       - { series: 'pessimist_corrupt_blobs_total{instance="corrupt"}', values: 0x9 1x20 }
+      - { series: 'pessimist_disk_errors_total{instance="healthy"}', values: 0x30 }
+      - { series: 'pessimist_disk_errors_total{instance="failing"}', values: 0x9 1x20 }
       - { series: 'pessimist_missing_version_blobs{instance="healthy"}', values: 0x30 }
       - { series: 'pessimist_missing_version_blobs{instance="faulty"}', values: 1x30 }
     promql_expr_test:
@@ -64,3 +66,19 @@ tests:
           - { labels: '{alertname="PessimistNodeCertificateExpiring", instance="faulty"}', value: 1 }
           - { labels: '{alertname="PessimistDamagedBlobs", instance="corrupt"}', value: 1 }
           - { labels: '{alertname="PessimistDamagedBlobs", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="PessimistDamagedBlobs", instance="failing"}', value: 1 }
+
+  - name: problems
+    interval: 1m
+    input_series:
+      - { series: 'up{job="pessimist", instance="b"}', values: 1x4 0x4 }
+      - { series: 'pessimist_node_problem{instance="a", kind="unreachable_peers"}', values: 1x9 }
+      - { series: 'pessimist_node_problem{instance="a", kind="not_joined"}', values: 1x9 }
+      - { series: 'pessimist_node_problem{instance="a", kind="disk_full"}', values: 0x2 1 0x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="PessimistNodeProblem", instance="a"}', value: 1 }
+          - { labels: '{alertname="PessimistPartition", instance="a"}', value: 1 }
+      - { expr: *firing, eval_time: 7m }

@@ -1,10 +1,14 @@
 """A small cluster on loopback, driven only through the command line."""
 
+import contextlib
 import csv
+import http.client
 import json
+import os
 import random
 import shutil
 import socket
+import ssl
 import subprocess
 import time
 
@@ -112,7 +116,7 @@ class Deployment:
 
     def __init__(self, binary, root):
         self.binary, self.root = binary, root
-        self.addresses, self.processes = {}, {}
+        self.addresses, self.processes, self.environments = {}, {}, {}
         self.settings = dict(SETTINGS)
         write_task_directory(root / "task")
 
@@ -129,7 +133,8 @@ class Deployment:
     def start_process(self, machine, *arguments, binary=None):
         with (self.root / f"{machine}.log").open("a") as log:
             command = [binary or self.binary, *arguments]
-            self.processes[machine] = subprocess.Popen(command, cwd=self.root / machine, stdout=log, stderr=log)
+            options = {"cwd": self.root / machine, "env": os.environ | self.environments.get(machine, {})}
+            self.processes[machine] = subprocess.Popen(command, stdout=log, stderr=log, **options)
 
     def stop_process(self, machine):
         process = self.processes.pop(machine)
@@ -151,14 +156,49 @@ class Deployment:
     def start_node(self, name, *options, binary=None):
         self.start_process(name, "coordinator", "--config", "coordinator.toml", *options, binary=binary)
 
-    def start_cluster(self, *options):
-        self.addresses = {name: find_free_address() for name in "abc"}
+    def restart_node(self, name):
+        self.stop_process(name)
+        self.start_node(name)
+
+    def start_cluster(self, *options, names="abc", network=None):
+        self.addresses = {name: find_free_address() for name in names}
         replicas = [f"{name}={address}" for name, address in self.addresses.items()]
         self.run_command("cluster", "create", "--task", "task", *replicas, *options)
         for name in self.addresses:
             self.copy_node_directory(name)
+            if network:
+                self.insert_relays(name, network)
             self.start_node(name, "--bootstrap")
-        self.wait_for_nodes(3)
+        self.wait_for_nodes(len(names))
+
+    def insert_relays(self, name, network):
+        path = self.root / name / "coordinator.toml"
+        public_port, port = (int(address.split(":")[1]) for address in (self.addresses[name], find_free_address()))
+        for offset in (0, 1):
+            prefix = 'listen_address = "127.0.0.1:'
+            path.write_text(path.read_text().replace(f"{prefix}{public_port + offset}", f"{prefix}{port + offset}"))
+            network.add_relay(name, "127.0.0.1", public_port + offset, port + offset)
+
+    def call_node(self, name, path, credentials="cluster/monitor"):
+        """Returns the status and the body of a GET request."""
+        directory = self.root / credentials
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        connection = http.client.HTTPSConnection(self.addresses[name], context=context, timeout=TIMEOUT_SECONDS)
+        with contextlib.closing(connection):
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+
+    def wait_for_problem(self, name, kind):
+        """Returns the message of the node's problem of this kind."""
+
+        def find_message():
+            with contextlib.suppress(ConnectionError):
+                problems = json.loads(self.call_node(name, "/v1/health")[1])["problems"]
+                return next((problem["message"] for problem in problems if problem["kind"] == kind), None)
+
+        return wait_until(find_message, f"{kind} on {name}")
 
     def wait_for_nodes(self, voter_count):
         def count_ready_voters():

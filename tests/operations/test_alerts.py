@@ -40,8 +40,7 @@ def test_prometheus_scrapes_every_metric_of_the_alerts_and_sees_a_stopped_replic
     for name, address in fleet.addresses.items():
         config = config.replace(f"replica-{name}.example.org:7400", address)
     shutil.copy(ALERTS, fleet.root / "cluster")
-    intervals = "global: {scrape_interval: 2s, evaluation_interval: 2s}\n"
-    (fleet.root / "cluster/prometheus.yml").write_text(intervals + config)
+    (fleet.root / "cluster/prometheus.yml").write_text(config)
     address = find_free_address()
     fleet.start_process(
         "cluster", f"--web.listen-address={address}", "--config.file=prometheus.yml", binary="prometheus"

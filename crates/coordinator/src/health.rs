@@ -1,14 +1,12 @@
 //! The one diagnosis behind `status`, `nodes list`, readiness and the metrics.
 
-use std::collections::BTreeSet;
-
-use pessimist_consensus::{Contact, Phase, Status};
+use pessimist_consensus::{Contact, Member, Phase, Status};
 use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
 use pessimist_protocol::wire::NodeProblemKind::{self, *};
 use pessimist_protocol::wire::{NodeHealth, NodeProblem};
 
 use crate::blob::DiskFault;
-use crate::peers::CLOCK_TOLERANCE_MS;
+use crate::peers::{CLOCK_TOLERANCE_MS, Peer};
 use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
@@ -19,8 +17,9 @@ fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<N
     Some(NodeProblem { kind, message: message.into() })
 }
 
-fn is_disk_problem(problem: &NodeProblem) -> bool {
-    matches!(problem.kind, DiskFull | DiskFailing)
+fn reports_disk_problem(peer: &Peer) -> bool {
+    let is_disk_problem = |problem: &NodeProblem| matches!(problem.kind, DiskFull | DiskFailing);
+    peer.last_ping.lock().as_ref().is_some_and(|ping| ping.health.problems.iter().any(is_disk_problem))
 }
 
 fn describe_wait(contact: &Contact) -> String {
@@ -95,7 +94,7 @@ impl Coordinator {
             } else if self.is_silent(&peer) && self.find_relay(&peer).is_none() {
                 continue;
             } else {
-                peer.last_ping.lock().as_ref().is_some_and(|ping| ping.health.problems.iter().any(is_disk_problem))
+                reports_disk_problem(&peer)
             };
             if has_disk_problem {
                 faulty_names.push(member.peer.name.as_str());
@@ -115,15 +114,17 @@ impl Coordinator {
     }
 
     fn find_link_problem(&self, status: &Status, contact: &Contact) -> Option<NodeProblem> {
-        let silent = status.members.iter().filter(|member| self.is_silent(&self.peers.get_member_peer(member)));
-        let api_names: BTreeSet<_> = silent.map(|member| &member.peer.name).collect();
-        let raft_names: BTreeSet<_> = contact.silent_names.iter().collect();
-        let describe_peer = |name: &&String| match (api_names.contains(name), raft_names.contains(name)) {
-            (true, false) => format!("{name} on its API port"),
-            (false, _) => format!("{name} on its Raft port"),
-            _ => name.to_string(),
+        let describe_link = |member: &Member| {
+            let (peer, name) = (self.peers.get_member_peer(member), &member.peer.name);
+            match (self.is_silent(&peer), contact.silent_names.contains(name)) {
+                (true, false) if member.is_voter => Some(format!("{name} on its API port")),
+                (true, _) => Some(name.clone()),
+                // A node whose storage has failed answers no Raft call, although the link works.
+                (false, true) if !reports_disk_problem(&peer) => Some(format!("{name} on its Raft port")),
+                (false, _) => None,
+            }
         };
-        let names: Vec<_> = api_names.union(&raft_names).map(describe_peer).collect();
+        let names: Vec<_> = status.members.iter().filter_map(describe_link).collect();
         if names.is_empty() {
             return None;
         }

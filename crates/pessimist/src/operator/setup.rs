@@ -102,12 +102,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             } else {
                 Role::Operator
             };
-            let identity = Identity::new(role, name);
+            let (identity, nodes) = (Identity::new(role, name), cluster.list_current_nodes()?);
             // The earlier name may be revoked because this key was stolen.
             if Credentials::load_directory(&credentials).is_ok_and(|earlier| earlier.get_identity() != identity) {
                 replace_key(&credentials)?;
             }
-            cluster.issue_credentials(&credentials, &identity, &cluster.list_current_nodes()?)?;
+            cluster.issue_credentials(&credentials, &identity, &nodes)?;
             vec![credentials]
         }
     };

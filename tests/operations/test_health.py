@@ -1,0 +1,90 @@
+"""`status`, `nodes list`, readiness and the metrics name the same cause."""
+
+import re
+import shlex
+
+import pytest
+from deployment import SITES, wait_until
+
+from tools.fault_test.relay import NetworkManager, list_all_flows
+
+
+@pytest.fixture
+def network():
+    with NetworkManager() as manager:
+        yield manager.Network()
+
+
+def check_problem(cluster, name, kind, is_ready):
+    message = cluster.wait_for_problem(name, kind)
+    for command in (["status"], ["nodes", "list"]):
+        assert re.search(f"^{name} .*{re.escape(message[:12])}", cluster.run_process(*command).stdout, re.MULTILINE)
+    status, body = cluster.call_node(name, "/v1/ready")
+    assert (status, message in body) == ((204, False) if is_ready else (503, True))
+    metrics = cluster.call_node(name, "/metrics")[1]
+    assert f'node_problem{{kind="{kind}"}} 1' in metrics and f"node_ready {int(is_ready)}." in metrics
+    return message
+
+
+def test_lost_quorum_is_reported_although_every_node_runs(deployment, network):
+    deployment.start_cluster(network=network)
+    network.block_flows(list_all_flows(list("abc"), list("abc")))
+    check_problem(deployment, "a", "no_quorum", is_ready=False)
+    result = deployment.run_process("status")
+    assert result.returncode == 1 and result.stdout.count("not ready: no contact with a quorum") == 3
+    network.heal_partition(True)
+    deployment.wait_for_nodes(3)
+
+
+def test_followers_that_reach_only_the_leader_report_it_and_still_take_uploads(deployment, network):
+    deployment.start_cluster(names="abcde", network=network)
+    followers = sorted(set("abcde") - {deployment.run_command("status")["leader"]})
+    network.block_flows(list_all_flows(followers, followers))
+    for site, follower in zip(SITES, followers, strict=False):
+        deployment.add_site(site, f'replica_addresses = ["{deployment.addresses[follower]}"]\n')
+    assert check_problem(deployment, followers[0], "unreachable_peers", is_ready=True).startswith("cannot reach")
+    deployment.complete_run()
+
+
+def test_full_and_failing_disks_are_named_while_rounds_wait(fleet):
+    with (fleet.root / "a/coordinator.toml").open("a") as config:
+        config.write(f"[storage]\nreserved_bytes = {1 << 60}\n")
+    fleet.restart_node("a")
+    assert "the disk is full" in check_problem(fleet, "a", "disk_full", is_ready=False)
+    fleet.start_run(10_000)
+    fleet.wait_for_rounds(2)
+
+    staging = fleet.root / "b/data/blobs/staging"
+    moved = staging.rename(fleet.root / "b/staging")
+    assert "No such file" in check_problem(fleet, "b", "disk_failing", is_ready=False)
+    assert "disk_errors_total 0" not in fleet.call_node("b", "/metrics")[1]
+    assert "a, b cannot write" in check_problem(fleet, "c", "too_few_disks", is_ready=True)
+    moved.rename(staging)
+    fleet.wait_for_rounds(2)
+    fleet.wait_for_nodes(2)
+
+
+def test_restarts_beside_a_dead_replica_resume_the_same_run(fleet):
+    fleet.start_run(10_000)
+    fleet.stop_process("c")
+    fleet.restart_node("b")
+    [command] = re.findall("`pessimist (.*?)`", fleet.wait_for_problem("b", "awaited_replica"))
+    fleet.run_command(*shlex.split(command))
+    fleet.wait_for_rounds(2)
+
+    wait_until(lambda: fleet.run_process("status").stdout.count("a restart does not wait for c") == 2, "the exclusion")
+    for names in ["a", "b", "ab"]:
+        for name in names:
+            fleet.stop_process(name)
+        for name in names:
+            fleet.start_node(name)
+        fleet.wait_for_rounds(2)
+
+    fleet.start_node("c")
+    fleet.wait_for_nodes(3)
+    wait_until(lambda: all("ended the exclusion" in fleet.read_output(name) for name in "ab"), "the readmission")
+    fleet.stop_process("a")
+    fleet.wait_for_rounds(2)
+    [run] = fleet.run_command("runs", "list")
+    assert (run["status"], run["refused_count"]) == ("running", 0)
+    fleet.run_command("audit")
