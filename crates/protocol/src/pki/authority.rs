@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
-    SubjectPublicKeyInfo,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
 };
 use time::OffsetDateTime;
 
 use super::identity::CLOCK_SKEW_ALLOWANCE;
-use super::trust::{TrustBundle, add_signature_context, split_certificates};
+use super::trust::{TrustBundle, split_certificates};
 use super::{
     CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
     read_text,
@@ -99,11 +98,6 @@ impl Authority {
     /// Returns the authority's certificate, followed by those of its predecessors.
     pub fn get_certificate_pem(&self) -> &str {
         self.trust.get_pem()
-    }
-
-    /// Returns a signature for [`Credentials::verify_authority_signature`].
-    pub fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>, PkiError> {
-        Ok(self.issuer.key().sign(&add_signature_context(message))?)
     }
 
     /// Writes a complete credentials directory, keeping a key that is already there.

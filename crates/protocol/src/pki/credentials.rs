@@ -134,11 +134,6 @@ impl Credentials {
         format!("{:.16}", blake3::hash(&self.get_trust().all_roots.roots[0].subject_public_key_info).to_hex())
     }
 
-    /// Checks a signature from `Authority::sign_message` of the current authority or a predecessor.
-    pub fn verify_authority_signature(&self, message: &[u8], signature: &[u8]) -> bool {
-        self.get_trust().verify_signature(message, signature)
-    }
-
     /// After a rotation a site renews at once, so that it stops trusting the replaced authority.
     pub fn is_renewal_due(&self) -> bool {
         let certificate = self.get_certificate_info();

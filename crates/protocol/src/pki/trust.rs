@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
-use rustls::{RootCertStore, SignatureScheme};
 
 use super::identity::decode_certificate;
 use super::{PkiError, read_text};
@@ -20,11 +20,6 @@ pub(super) fn split_certificates(pem: &str) -> Vec<String> {
         .filter(|part| part.ends_with(PEM_END))
         .map(|part| format!("{}\n", part.trim()))
         .collect()
-}
-
-/// Keeps a signed message from also being a valid certificate body.
-pub(super) fn add_signature_context(message: &[u8]) -> Vec<u8> {
-    [b"pessimist message 1\0", message].concat()
 }
 
 #[derive(Clone)]
@@ -75,17 +70,5 @@ impl TrustBundle {
 
     pub(super) fn get_pem(&self) -> &str {
         &self.pem
-    }
-
-    pub(super) fn verify_signature(&self, message: &[u8], signature: &[u8]) -> bool {
-        let mapping = crate::tls::create_provider().signature_verification_algorithms.mapping;
-        let algorithms = mapping.iter().find(|(scheme, _)| *scheme == SignatureScheme::ECDSA_NISTP256_SHA256);
-        let algorithm = algorithms.expect("the provider supports the authority's key type").1[0];
-        let message = add_signature_context(message);
-        self.history.iter().chain([&self.current]).rev().flat_map(|der| x509_parser::parse_x509_certificate(der)).any(
-            |(_, root)| {
-                algorithm.verify_signature(&root.public_key().subject_public_key.data, &message, signature).is_ok()
-            },
-        )
     }
 }
