@@ -29,9 +29,9 @@ its own physics, and shares only the assignment of sites, the faults and the eva
 
 ## Calibration
 
-All figures are for seed 0. The first draft's operators were too far from the cliff: the untuned ceiling still gained at 7
-of 28 plants when run 4 K colder. Before freezing I moved the attended operators' supply margins down by 0.5 to 1 K and
-their pressure margins by 0.2 bar, and raised the price of unmet demand from 150 to 250 EUR/MWh. These were one change,
+All figures are for seed 0. The first draft's operators were too far from the cliff: the untuned ceiling still gained at 8
+of 28 plants when run 4 K colder (on another year's weather). Before freezing I moved the attended operators' supply margins down by 0.5 to 1 K and
+all pressure margins by 0.1 to 0.2 bar, and raised the price of unmet demand from 150 to 250 EUR/MWh. These were one change,
 not measured separately. It strengthened the baselines:
 
 | 28 sites | Own operators, EUR/h/MW | Best operator | Own comfort violations |
@@ -71,7 +71,8 @@ Over half of the best operator's gain comes from the stale quarter, whose logs c
 A controller tuned for each plant at evaluation time would cost seconds per plant in every benchmark. The ceiling instead
 has 20 weights per fuel, over features that the plant's design normalises, tuned once on 96 other plants (270 core-seconds).
 Its loss adds 1.5% of the cost for each point of constraint violations. With all weights 0 it gave -12.7% on the draft;
-tuned, -15.1% on the frozen 28 sites. It is no upper bound: 5 of those 28 still gain when it runs 4 K colder, by up to 3 points.
+tuned, -15.1% on the frozen 28 sites. It is no upper bound: 5 of those 28 still gain when it runs 4 K colder, by up to 3 points
+(again on another year's weather).
 
 The events are hard even for it. For one week from 21 January, on 24 plants:
 
