@@ -80,3 +80,23 @@ its own observations. A new leader restarts the timeouts and knows no heartbeats
 cores of a machine that was overloaded at times, had 3, 2 and 4 such rounds, with maxima of 1.40, 1.89 and 1.43. The simulated
 table did not change. Contention for the cores was the cause: three more nights, on 8 cores of the nearly idle machine, had 1, 0 and 1
 such rounds, with maxima of 1.28, 1.25 and 1.27. Both were round 5, which was not investigated.
+
+## Three rounds per cycle
+
+With 20 MB uploads, six sites on 1 Mbit/s doubled every round, and the target became a median of 35 s with each site merged in a quarter
+of the rounds. At 20 MB the transfer alone takes 160 s, so no pace can meet it: "wide" below assumes 10 MB on the wire and 15 s of
+training. Its median is 24.1 s without the slow links. The test's lowest share went from a third to a quarter with the target.
+
+`stragglers --seeds 3`, worst seed. Each row adds one change, except that the last two are alternatives.
+
+| Variant | Wide: median s / least share | Spread: night s | Few slow: night s / highest ratio / least effort |
+|---|---|---|---|
+| Half the cycle (2cb4b78) | 48.4 / 50% | 1,110 | 779 / 1.10 / 93% |
+| Remaining time over remaining rounds; grace only on the quorum's time (175eb4a) | 32.3 / 32.5% | 779 | 392 / 0.69 / 36% |
+| A stale first cycle does not shorten the agent's training | 32.3 / 32.5% | 779 | 564 / 1.32 / 98% |
+| One round in reserve before a site's first upload (1e625c4; 6 seeds) | | | 581 / 1.44 / 98% |
+| Half a round in reserve (chosen) | 32.3 / 32.5% | 779 | 571 / 1.08 / 98% |
+
+The second row looked best and was wrong: the agent stopped training in the last usable round, which is now the normal case, so its
+estimates and the rounds shrank together. The full reserve passed the test's seed and only moved the long round. The cost of the
+new pace is participation: in Spread the average site is merged in 78% of the rounds instead of 87%. I did not measure its effect on the policy.
