@@ -13,7 +13,7 @@ Only the chosen one was built.
 | Option | Verdict |
 |---|---|
 | Rewrite all records at the first start | An upgraded leader could not send a snapshot to an old follower. |
-| A frozen copy of every old struct, with conversions | Duplicates most record types for nine new fields. |
+| A frozen copy of every old struct, with conversions | Duplicates most record types for ten new fields. |
 | JSON records | Larger rows in the upload table, no NaN, and an old build ignores unknown fields silently. |
 | Write each value in the oldest format that holds it, and switch rules with one log entry | Chosen. No record is rewritten. |
 
