@@ -56,6 +56,27 @@ node needs for a new connection.
 
 The pauses came at different moments, so the rows are not a controlled comparison.
 
+## Stalled tunnels and returning replicas
+
+A ping uses another connection, so it says nothing about the request's own. Behind a proxy whose open tunnels discarded
+data, an agent was silent for 603 s. A site makes no long call, so its requests now time out after 18 s of silence, and
+the client then drops all pooled connections. In `test_stalled_tunnels_are_replaced_during_a_run`, the next upload was
+acknowledged 18.3 s after the last one before the stall.
+
+I first planned to watch an upload through `GET .../transfer`, but that call ends the running request. So an upload gets
+the same timeout, resumes on the same node while its offset grows, and after its last byte gets the time that 1 Mbit/s
+needs for the whole body. A stall of only that tunnel, at that moment, is noticed after 18 s plus 8 s per MB.
+
+After a power loss of all replicas, 3 of 120 agents had been silent for 29 s. The likely cause: if the other nodes
+were down at the first ping, the client waited for 30 s without pinging again. It now repeats the pings every second.
+This was tested with mock nodes, not on separate machines.
+
+## A proxy's refusals
+
+A refused login was repeated 60 times in 20 s. It is now 1 in 20 s and 2 in 95 s. hyper-util discards a refused
+CONNECT's status and headers, so the client repeats it as a plain request, without the password after a 407. That
+separates 403 from 502, and a wrong password from a proxy that offers only NTLM.
+
 ## What is left
 
 - A long poll is expected to be silent, so an agent notices a paused replica up to 2.5 s later than a plain call does.

@@ -65,6 +65,30 @@ def test_upload_over_a_1_mbit_link_is_sent_once(cluster):
     assert proxy.uploaded_byte_count < 1.5 * upload["receipt"]["size_bytes"]
 
 
+def test_slow_upload_is_abandoned_when_it_cannot_be_merged(cluster):
+    # The upload must exceed the socket buffers.
+    cluster.settings |= {"critic_widths": [1500, 1500, 1500], "critic_step_count": 1}
+    proxy, config = create_proxy_config(cluster, "plant:correct", bytes_per_second=125_000)
+    with proxy:
+        cluster.add_site("north", config)
+        cluster.start_run(2)
+        wait_until(lambda: proxy.uploaded_byte_count > 200_000, "the transfer")
+        cluster.run_command("runs", "cancel")
+        wait_until(lambda: "abandoned the upload" in cluster.read_output("north"), "the end of the transfer")
+    assert cluster.run_command("uploads", "--site", "north") == []
+
+
+def test_state_trained_on_other_rewards_is_not_resumed(cluster):
+    cluster.add_site("north")
+    cluster.start_run(10_000)
+    cluster.wait_for_rounds(3)
+    cluster.stop_process("north")
+    write_log(cluster.root / "north/logs/log.csv", [row | {"reward": -row["reward"]} for row in create_rows("north")])
+    cluster.start_agent("north")
+    cluster.wait_for_rounds(3)
+    assert "cannot resume the learner's state" in cluster.read_output("north")
+
+
 def test_certificates_are_renewed_without_a_restart(deployment):
     lifetime_seconds = 30
     deployment.start_cluster("--certificate-lifetime", f"{lifetime_seconds}s")

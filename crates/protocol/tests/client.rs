@@ -299,3 +299,26 @@ async fn refused_login_is_not_repeated_for_other_addresses_or_calls() {
     }
     assert_eq!(login_count.load(Ordering::Relaxed), 1);
 }
+
+#[tokio::test]
+async fn call_to_a_silent_node_fails_over_to_one_that_returns_later() {
+    let cluster = Cluster::new();
+    let ((_silent_listener, silent_address), (listener, address)) = (bind_loopback(), bind_loopback());
+    let node_credentials = cluster.issue_credentials(Role::Node, &[], DEFAULT_CERTIFICATE_LIFETIME);
+    let credentials =
+        cluster.issue_credentials(Role::Operator, &[silent_address, address], DEFAULT_CERTIFICATE_LIFETIME);
+    let ping_count = Arc::new(AtomicUsize::new(0));
+    let counter = ping_count.clone();
+    tokio::spawn(async move {
+        // These include the first ping, whichever node the client prefers.
+        for _ in 0..2 {
+            drop(listener.accept().await.unwrap());
+        }
+        let router =
+            create_echo_router().route("/v1/ping", get(async move || _ = counter.fetch_add(1, Ordering::Relaxed)));
+        axum::serve(TlsListener::new(listener, &node_credentials), router.into_make_service_with_connect_info::<Peer>())
+            .await
+    });
+    Client::new(credentials, ClientOptions::default()).unwrap().export_ledger().await.unwrap();
+    assert!(ping_count.load(Ordering::Relaxed) >= 5, "the failover must follow a ping series, not a timeout");
+}

@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_ledger::SiteId;
+use pessimist_task::strip_log_extensions;
 
 use crate::SiteConfig;
-
-const LOG_SUFFIXES: [&str; 5] = [".parquet", ".csv", ".csv.gz", ".zip", ".xlsx"];
 
 #[derive(Debug)]
 pub struct SiteLog {
@@ -19,9 +18,9 @@ pub struct SiteLog {
 }
 
 /// Returns the site ID in the name of a log file or a directory of logs.
-fn strip_log_suffix(name: &str, is_directory: bool) -> Option<&str> {
-    let suffix = LOG_SUFFIXES.into_iter().find(|suffix| name.to_ascii_lowercase().ends_with(suffix));
-    suffix.map(|suffix| &name[..name.len() - suffix.len()]).or(is_directory.then_some(name))
+fn find_site_name(name: &str, is_directory: bool) -> Option<&str> {
+    // A .txt file among the sites is more likely a note than a site.
+    strip_log_extensions(name).filter(|_| !name.to_ascii_lowercase().ends_with(".txt")).or(is_directory.then_some(name))
 }
 
 /// Prints a warning for each entry of `sites/` that belongs to no site.
@@ -38,7 +37,7 @@ pub fn list_site_logs(task_directory: &Path) -> Result<BTreeMap<SiteId, SiteLog>
         }
         // Without its config, a directory is more likely an archive of other sites' logs.
         let is_site_directory = path.is_dir() && directory.join(format!("{name}.toml")).exists();
-        let Some(stem) = strip_log_suffix(&name, is_site_directory) else {
+        let Some(stem) = find_site_name(&name, is_site_directory) else {
             other_paths.push(path);
             continue;
         };
@@ -51,7 +50,7 @@ pub fn list_site_logs(task_directory: &Path) -> Result<BTreeMap<SiteId, SiteLog>
         }
     }
     let config_paths: BTreeSet<PathBuf> = site_logs.keys().map(get_config_path).collect();
-    let suffixes = LOG_SUFFIXES.join(", ");
+    let suffixes = ".parquet, .csv, .csv.gz, .zip or .xlsx";
     for path in other_paths.iter().filter(|path| !config_paths.contains(*path)) {
         eprintln!(
             "warning: ignoring {}, which is not a log ({suffixes}), a log's .toml or a directory with its own .toml",

@@ -99,13 +99,7 @@ impl Trainer {
         let mut tensors = self
             .learner
             .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
-            .map_err(|error| {
-            // The saved state may be what diverged, so the next round starts again from the log.
-            if let Err(error) = self.storage.remove_slot(Slot::Learner) {
-                tracing::warn!("cannot remove the learner's state: {error}");
-            }
-            Problem::from_training_error(error)
-        })?;
+            .map_err(Problem::from_training_error)?;
         tensors.metadata.extend(encode_upload_header(&UploadHeader {
             site: self.source.site.clone(),
             round: round.round,

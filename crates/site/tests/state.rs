@@ -1,9 +1,12 @@
 //! The agent's decisions against a cluster that misbehaves. The simulation crate covers one that only fails.
 
+use std::time::{Duration, Instant};
+
 use pessimist_ledger::{
     Hash, Manifest, Receipt, Release, Round, RoundStatus, SiteStatus, Upload, UploadStatus, Version, VersionKind,
 };
 use pessimist_protocol::wire::SiteView;
+use pessimist_site::progress::ProgressTracker;
 use pessimist_site::state::{AgentState, Record, Step};
 
 fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String {
@@ -180,4 +183,31 @@ fn late_upload_keeps_the_site_out_of_its_target_round_only_while_pending() {
     assert!(matches!(decide_step(&mut state, &view), Step::Train(_)));
     view.last_upload = Some(create_upload(2, UploadStatus::Rejected));
     assert_eq!(decide_step(&mut state, &view), Step::Wait);
+}
+
+#[test]
+fn withdrawal_precedes_the_outbox() {
+    let chain = create_chain(2);
+    let withdrawal = Release { release: 2, is_withdrawal: true, ..Release::default() };
+    let (mut state, view) =
+        (create_state(&chain[1]), SiteView { withdrawal: Some(withdrawal), ..create_view(&chain[1]) });
+    state.fill_outbox(2);
+    assert_eq!(decide_step(&mut state, &view), Step::InstallRelease(withdrawal));
+    state.apply_record(&Record::Release { release: withdrawal, epoch: 0 }).unwrap();
+    assert_eq!(decide_step(&mut state, &view), Step::SendOutbox { round: 2 });
+}
+
+#[test]
+fn first_upload_is_estimated_from_its_bytes_even_if_it_is_abandoned() {
+    let (mut tracker, start) = (ProgressTracker::default(), Instant::now());
+    let get_time = |seconds| start + Duration::from_secs(seconds);
+    let round = create_view(&create_chain(1)[0]).round.unwrap();
+    tracker.start_cycle(&round, start);
+    tracker.finish_phase(start);
+    tracker.finish_phase(start);
+    tracker.record_upload_progress(0.125, get_time(10));
+    assert_eq!(tracker.estimate_progress(get_time(10)).unwrap().remaining_ms, Some(70_000));
+    tracker.abandon_cycle();
+    tracker.start_cycle(&Round { round: 4, ..round }, get_time(10));
+    assert_eq!(tracker.estimate_progress(get_time(10)).unwrap().remaining_ms, Some(80_000));
 }

@@ -193,9 +193,12 @@ impl Agent<'_> {
                     self.state.skip_round(round.round);
                 } else if let Err(problem) = self.train_round(round).await? {
                     tracing::error!(round = round.round, "{}: {:#}", problem.summary, problem.cause);
-                    let mut report = self.report.borrow_mut();
-                    report.training_problem = Some(problem.summary).filter(|_| report.log_problem.is_none());
                     self.state.skip_round(round.round);
+                    if self.report.borrow().log_problem.is_none() {
+                        self.report.borrow_mut().training_problem = Some(problem.summary);
+                        // The saved state may be what diverged or panicked, so the next round starts from the log.
+                        self.storage.remove_slot(Slot::Learner)?;
+                    }
                 }
             }
             // Nobody trains on a run's last version, but a restore needs its model from somewhere.
@@ -243,7 +246,8 @@ impl Agent<'_> {
 }
 
 fn find_version_mismatch(view: &SiteView) -> Option<String> {
-    let expected = view.learner_version.filter(|version| *version != LEARNER_VERSION)?;
+    // Replicas with learner version 1 do not report it.
+    let expected = view.learner_version.or(view.active_run.map(|_| 1)).filter(|version| *version != LEARNER_VERSION)?;
     let remedy = if expected > LEARNER_VERSION { "must upgrade" } else { "waits for the cluster's upgrade" };
     Some(format!("{remedy}: the agent has learner version {LEARNER_VERSION}, the cluster {expected}"))
 }
