@@ -4,6 +4,7 @@ import json
 
 import onnxruntime
 from deployment import create_rows, wait_until, write_log
+from test_upgrade import released_fleet  # noqa: F401
 
 
 def run_policy_command(cluster, *arguments):
@@ -63,6 +64,26 @@ def test_alliance_withdrawal_overrides_a_hold_and_survives_a_restart(cluster):
     assert read_installed_version(cluster) is None
 
 
+def test_withdrawn_policy_does_not_return_when_the_history_loses_its_last_record(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    cluster.run_command("releases", "withdraw")
+    wait_for_latest_release(cluster, 2)
+    cluster.kill_processes()
+    history = cluster.root / "north/data/history.jsonl"
+    *lines, withdrawal = history.read_text().splitlines(keepends=True)
+    assert json.loads(withdrawal)["release"]["release"]["is_withdrawal"]
+    history.write_text("".join(lines))
+
+    (cluster.root / "north.log").unlink()
+    cluster.start_agent("north")
+    wait_until(lambda: "no replica answered" in cluster.read_output("north"), "the agent's retry timeout")
+    for name in "abc":
+        cluster.start_node(name)
+    wait_until(lambda: withdrawal in history.read_text(), "the withdrawal's record")
+    assert "derived the site policy" not in cluster.read_output("north")
+
+
 def test_policy_is_derived_again_from_a_longer_log_without_a_new_release(cluster):
     cluster.add_site("north")
     version = cluster.complete_run()["released_version"]
@@ -87,3 +108,18 @@ def test_unusable_log_is_reported_before_the_first_run_and_cleared_when_correcte
     write_log(cluster.root / "north/logs/log.csv", create_rows("north"))
     cluster.wait_for_health("north", "problem", lambda problem: problem is None)
     assert cluster.run_command("runs", "list") == []
+
+
+def test_directory_of_the_previous_release_gets_a_site_policy_without_the_cluster(released_fleet):  # noqa: F811
+    directory = released_fleet.root / "north/data"
+    history = (directory / "history.jsonl").read_bytes()
+    release = json.loads((directory / "released/release.json").read_text())
+    assert run_policy_command(released_fleet, "show")["installed"].items() >= release.items()
+    released_fleet.start_agent("north")
+    wait_until(lambda: run_policy_command(released_fleet, "show")["latest"], "a derivation")
+    assert read_installed_version(released_fleet) == release["version"]
+    assert (
+        json.loads((directory / "released/release.json").read_text()).items()
+        >= (release | {"format_version": 1}).items()
+    )
+    assert (directory / "history.jsonl").read_bytes() == history

@@ -46,8 +46,8 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut wait_for_signal = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
 
-    eprintln!("Starting {} replicas and {} sites", arguments.replica_count, task_directory.site_logs.len());
     let progress = Progress::new(prints_rounds);
+    progress.report_step(format!("Starting {} replicas and {} sites", arguments.replica_count, layout.sites.len()));
     let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;

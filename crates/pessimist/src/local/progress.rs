@@ -43,6 +43,11 @@ impl Progress {
             let remaining = elapsed / round.index_in_run * remaining_count;
             line += &format!(", {:#} left", HumanDuration(remaining));
         }
+        self.report_step(line);
+    }
+
+    /// Without `prints_rounds`, only the live line shows it.
+    pub fn report_step(&self, line: String) {
         if self.prints_rounds { self.print_line(line) } else { self.show_message(line) }
     }
 }

@@ -47,17 +47,21 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)? {
         state.fill_outbox(round);
     }
-    let release = state.get_release().map(|release| storage.read_release(release)).transpose()?.flatten();
+    let store = PolicyStore::new(&config);
+    let policy = store.read_status().ok();
+    // A power loss can drop the history's record of a withdrawal or rollback, whose predecessor must not return.
+    let latest_release = policy.as_ref().and_then(|policy| policy.latest.as_ref()).map(|record| record.release.release);
+    let release = state.get_release().filter(|release| Some(release.release) >= latest_release);
+    let release = release.map(|release| storage.read_release(release)).transpose()?.flatten();
     if release.is_none() {
         state.forget_release();
     }
-    let store = PolicyStore::new(&config);
     let report = RefCell::new(Report {
         // Assumed until the first view.
         is_run_active: true,
         share_costs: config.share_costs,
         highest_seen: state.get_highest_seen(),
-        policy: store.read_status().ok(),
+        policy,
         ..Report::default()
     });
     let (view_sender, views) = watch::channel(None);

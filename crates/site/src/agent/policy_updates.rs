@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pessimist_ledger::Release;
 use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
@@ -25,6 +26,27 @@ const REFRESH_INTERVAL: Duration = Duration::from_hours(24);
 /// The time for which a starting agent waits to hear of a run or a newer release.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// When to derive the policy next.
+struct Schedule {
+    /// The current release has no stored result yet.
+    is_release_new: bool,
+    refresh_at: Instant,
+    /// The log's fingerprint when the last derivation failed.
+    failed_fingerprint: Option<u64>,
+}
+
+impl Schedule {
+    /// An active run postpones a refresh to its end, and a newer release that is being downloaded replaces it.
+    fn is_due(&mut self, view: Option<&SiteView>, release: Release) -> bool {
+        let is_run_active = view.is_some_and(|view| view.active_run.is_some());
+        if is_run_active {
+            (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
+        }
+        let is_superseded = view.and_then(get_current_release).is_some_and(|newest| newest.release > release.release);
+        self.is_release_new || (!is_run_active && !is_superseded && Instant::now() >= self.refresh_at)
+    }
+}
+
 pub(super) struct PolicyUpdater<'a> {
     pub(super) source: Arc<LogSource>,
     pub(super) store: PolicyStore,
@@ -41,60 +63,63 @@ impl PolicyUpdater<'_> {
         let mut warnings = WarningLimiter::default();
         let latest = self.store.read_status().ok().and_then(|status| status.latest);
         let stored_release = releases.borrow().as_ref().map(|contents| contents.release);
-        let mut is_release_new = latest.map(|record| record.release) != stored_release;
-        let mut refresh_at = Instant::now();
-        // The log's fingerprint when the last derivation failed.
-        let mut failed_fingerprint = None;
+        let mut schedule = Schedule {
+            is_release_new: latest.map(|record| record.release) != stored_release,
+            refresh_at: Instant::now(),
+            failed_fingerprint: None,
+        };
         tokio::time::timeout(FIRST_VIEW_TIMEOUT, views.changed()).await.ok();
         loop {
-            is_release_new |= releases.has_changed()?;
+            schedule.is_release_new |= releases.has_changed()?;
             let (contents, view) = (releases.borrow_and_update().clone(), views.borrow_and_update().clone());
-            let is_run_active = view.as_ref().is_some_and(|view| view.active_run.is_some());
-            if is_run_active {
-                (refresh_at, failed_fingerprint) = (Instant::now(), None);
-            }
-            if let Some(contents) = contents {
-                let release = contents.release;
-                let announced = view.as_ref().and_then(get_current_release);
-                let is_superseded = announced.is_some_and(|announced| announced.release > release.release);
-                let is_refresh_due = !is_run_active && !is_superseded && Instant::now() >= refresh_at;
-                let start = Instant::now();
-                let mut fingerprint = failed_fingerprint;
-                if is_release_new || is_refresh_due {
-                    let source = self.source.clone();
-                    fingerprint = Some(tokio::task::spawn_blocking(move || source.compute_fingerprint()).await?);
-                    refresh_at = compute_next_import_time(start);
-                }
-                if is_release_new || fingerprint != failed_fingerprint {
-                    let source = self.source.clone();
-                    let derivation = tokio::select! {
-                        biased;
-                        // A withdrawal does not wait for the derivation of the policy that it ends.
-                        _ = releases.changed() => {
-                            is_release_new = true;
-                            continue;
-                        }
-                        result = run_in_background(move || Ok(contents.derive_policy(&source))) => {
-                            result.unwrap_or_else(Derivation::UnusableLog)
-                        }
-                    };
-                    failed_fingerprint = fingerprint.filter(|_| matches!(derivation, Derivation::UnusableLog(_)));
-                    refresh_at =
-                        failed_fingerprint.map_or(start + REFRESH_INTERVAL, |_| compute_next_import_time(start));
-                    let store = self.store.clone();
-                    let error = run_blocking(move || derivation.store_result(release, &store)).await.err();
-                    is_release_new = error.is_some();
-                    let problem = error.map(|error| format!("cannot install release {}: {error:#}", release.release));
-                    problem.iter().for_each(|problem| warnings.log_warning(problem));
-                    self.report.borrow_mut().installation_problem = problem;
-                }
+            if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
+                let release = contents.release.release;
+                let error = self.update_policy(contents, &mut schedule, &mut releases).await.err();
+                let problem = error.map(|error| format!("cannot install release {release}: {error:#}"));
+                problem.iter().for_each(|problem| warnings.log_warning(problem));
+                self.report.borrow_mut().installation_problem = problem;
             }
             tokio::select! {
                 () = tokio::time::sleep(POLL_INTERVAL) => {}
                 result = views.changed() => result?,
-                _ = releases.changed() => is_release_new = true,
+                _ = releases.changed() => schedule.is_release_new = true,
             }
         }
+    }
+
+    async fn update_policy(
+        &self,
+        contents: ReleaseContents,
+        schedule: &mut Schedule,
+        releases: &mut watch::Receiver<Option<ReleaseContents>>,
+    ) -> anyhow::Result<()> {
+        let (release, start, source) = (contents.release, Instant::now(), self.source.clone());
+        let fingerprint = Some(tokio::task::spawn_blocking(move || source.compute_fingerprint()).await?);
+        if !schedule.is_release_new && fingerprint == schedule.failed_fingerprint {
+            schedule.refresh_at = compute_next_import_time(start);
+            return Ok(());
+        }
+        let source = self.source.clone();
+        let derivation = tokio::select! {
+            biased;
+            // A withdrawal does not wait for the derivation of the policy that it ends.
+            _ = releases.changed() => {
+                releases.mark_changed();
+                return Ok(());
+            }
+            result = run_in_background(move || Ok(contents.derive_policy(&source))) => {
+                result.unwrap_or_else(Derivation::UnusableLog)
+            }
+        };
+        let has_failed = matches!(derivation, Derivation::UnusableLog(_));
+        let store = self.store.clone();
+        let result = run_blocking(move || derivation.store_result(release, &store)).await;
+        *schedule = Schedule {
+            is_release_new: result.is_err(),
+            refresh_at: if has_failed { compute_next_import_time(start) } else { start + REFRESH_INTERVAL },
+            failed_fingerprint: fingerprint.filter(|_| has_failed),
+        };
+        result
     }
 
     /// Reports the policy files, which the engineer's commands also change, and records what heartbeats carry.
