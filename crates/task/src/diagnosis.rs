@@ -6,10 +6,14 @@ use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::{ColumnReport, ImportErrorKind, ImportReport, WarningKind};
 
+/// Leaves room for values that are stored about once a step, but not at fixed times.
+pub(crate) fn is_finer_than_step(interval_seconds: f64, step_seconds: f64) -> bool {
+    interval_seconds < 0.85 * step_seconds
+}
+
 pub(crate) fn check_reward_interval(rows: &mut AlignedRows, settings: &Settings) {
     let step = settings.task.step_seconds;
-    let max_interval = step - settings.tolerance_microseconds as f64 / 1e6;
-    if let Some(interval) = rows.reward_interval_seconds.filter(|&interval| interval < max_interval)
+    if let Some(interval) = rows.reward_interval_seconds.filter(|&interval| is_finer_than_step(interval, step))
         && settings.format.reward_aggregation.is_none()
     {
         rows.report.add_error(ImportErrorKind::InvalidSettings, Some(&settings.task.columns.reward), || {

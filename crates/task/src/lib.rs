@@ -8,6 +8,7 @@
 mod align;
 mod derive;
 mod diagnosis;
+mod draft;
 mod error;
 mod files;
 mod format;
@@ -24,6 +25,7 @@ mod transitions;
 mod units;
 mod write;
 
+pub use draft::{Draft, DraftFile, DraftOptions, draft_files};
 pub use error::{ImportError, ImportErrorKind};
 pub use files::{list_log_files, strip_log_extensions};
 pub use format::LogFormat;

@@ -114,6 +114,10 @@ pub(crate) fn is_known_unit(symbol: &str) -> bool {
     find_unit(symbol).is_some()
 }
 
+pub(crate) fn find_quantity(symbol: &str) -> Option<&'static str> {
+    find_unit(symbol).map(|unit| unit.1)
+}
+
 pub(crate) fn is_same_unit(first: &str, second: &str) -> bool {
     find_conversion(first, second) == Ok(Conversion::IDENTITY)
 }

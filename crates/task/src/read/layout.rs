@@ -126,11 +126,11 @@ impl Layout {
         for value in &values {
             let tag = value.tag_index.map(|index| &settings.tags[index].tag);
             let own_timestamp = || header.find_suffixed_column(tag?, &TREND_TIME_SUFFIXES);
-            let Some(timestamp) = header.select_neighbor(&timestamps, value.column).or_else(own_timestamp) else {
+            let Some(timestamp) = select_neighbor(&names, &timestamps, value.column).or_else(own_timestamp) else {
                 lacks_timestamp = true;
                 continue;
             };
-            let [date, quality] = [&dates, &qualities].map(|columns| header.select_neighbor(columns, value.column));
+            let [date, quality] = [&dates, &qualities].map(|columns| select_neighbor(&names, columns, value.column));
             let value = ValueColumn { unit: value.unit.filter(|&unit| Some(unit) != series), ..*value };
             match groups.iter_mut().find(|group| (group.timestamp, group.quality) == (timestamp, quality)) {
                 Some(group) => group.values.push(value),
@@ -254,19 +254,21 @@ impl<'a> Header<'a> {
     fn add_missing_column(&mut self, tag: &str, setting: &str) {
         self.problems.push(describe_missing_column(tag, setting));
     }
+}
 
-    /// Returns the one of `columns`, which have one name, that belongs to `value_column`. They follow their values if
-    /// more columns precede the first of them than follow the last.
-    fn select_neighbor(&self, columns: &[usize], value_column: usize) -> Option<usize> {
-        let last_column = self.names.iter().rposition(|name| !name.exact.is_empty())?;
-        let follows_value = *columns.first()? > last_column.saturating_sub(*columns.last()?);
-        let index = columns.partition_point(|&column| column < value_column);
-        Some(columns[if follows_value { index.min(columns.len() - 1) } else { index.saturating_sub(1) }])
-    }
+/// Returns the one of `columns`, which have one name, that belongs to `value_column`. They follow their values if more
+/// of the `names` precede the first of them than follow the last.
+pub(crate) fn select_neighbor(names: &[String], columns: &[usize], value_column: usize) -> Option<usize> {
+    let last_column = names.iter().rposition(|name| !name.is_empty())?;
+    // A time column without a name also matches what follows a trailing delimiter.
+    let columns = &columns[..columns.partition_point(|&column| column <= last_column)];
+    let follows_value = *columns.first()? > last_column - *columns.last()?;
+    let index = columns.partition_point(|&column| column < value_column);
+    Some(columns[if follows_value { index.min(columns.len() - 1) } else { index.saturating_sub(1) }])
 }
 
 pub(crate) fn normalize_name(name: &str) -> String {
-    let is_separator = |character: char| character.is_whitespace() || "_-".contains(character);
+    let is_separator = |character: char| character.is_whitespace() || "_-\0".contains(character);
     name.nfkc().filter(|&character| !is_separator(character)).flat_map(char::to_lowercase).collect()
 }
 

@@ -25,6 +25,10 @@ impl ParquetFile {
         Ok(Self { name: name.into(), builder: call_decoder(name, || ParquetRecordBatchReaderBuilder::try_new(file))? })
     }
 
+    pub fn count_rows(&self) -> u64 {
+        self.builder.metadata().file_metadata().num_rows().unsigned_abs()
+    }
+
     pub fn list_names(&self) -> Vec<String> {
         self.builder.schema().fields().iter().map(|field| field.name().trim().to_string()).collect()
     }
@@ -37,7 +41,7 @@ impl ParquetFile {
 
     pub(super) fn select_columns(self, settings: &Settings) -> Result<Source<'static>, ImportError> {
         let label = FileLabel { name: self.name.clone(), position_noun: "row" };
-        label.check_row_count(self.builder.metadata().file_metadata().num_rows().unsigned_abs())?;
+        label.check_row_count(self.count_rows())?;
         let layout = Layout::from_header(self.list_names(), 0, settings, &settings.format);
         let layout =
             Arc::new(Layout { units: self.list_units(), ..layout.map_err(|error| error.explain_error(&label))? });

@@ -33,7 +33,8 @@ struct SensorState {
     row_count: usize,
     /// The lowest and highest value so far.
     extremes: Option<(f64, f64)>,
-    change_count: usize,
+    increase_count: usize,
+    decrease_count: usize,
     /// The steps before `start_microseconds`, with at most [`FROZEN_ROW_COUNT`] for each value.
     earlier_step_count: usize,
 }
@@ -78,7 +79,9 @@ impl FrozenDetector {
                 continue;
             }
             if sensor.value != Some(value) {
-                sensor.change_count += usize::from(sensor.value.replace(value).is_some());
+                let previous = sensor.value.replace(value).unwrap_or(value);
+                sensor.increase_count += usize::from(value > previous);
+                sensor.decrease_count += usize::from(value < previous);
                 let step_count =
                     ((timestamp - sensor.start_microseconds) as f64 / settings.step_microseconds as f64).round();
                 let step_count = sensor.row_count.min(step_count as usize);
@@ -93,11 +96,17 @@ impl FrozenDetector {
             has_changing_sensor |= !is_constant;
             if is_constant && !settings.fields[sensor.field_index].keeps_suspect_values {
                 has_constant_sensor = true;
+                let (min, max) = sensor.extremes.unwrap_or_default();
+                // Equipment at its limit, or a heating curve at its floor, rests at the extreme of its fluctuations.
+                let is_saturated = [min, max].contains(&value) && sensor.increase_count.min(sensor.decrease_count) > 0;
                 // A tank's level rests from the moment that its pump stops.
                 let mut off_times = self.setpoints.iter().filter_map(|&(_, off_time)| off_time);
-                let is_explained = can_rest(field, value, sensor.extremes.map_or(0.0, |(min, max)| max - min))
+                let is_explained = is_saturated
+                    || can_rest(field, value, max - min)
                     || off_times.any(|time| (time - sensor.start_microseconds).abs() <= 2 * settings.step_microseconds);
-                if !is_explained && is_measurement(sensor.change_count, sensor.earlier_step_count) {
+                if !is_explained
+                    && is_measurement(sensor.increase_count + sensor.decrease_count, sensor.earlier_step_count)
+                {
                     frozen = frozen.or(Some(Frozen::Sensor(sensor.field_index as u32)));
                 }
             }

@@ -142,10 +142,22 @@ impl FaultFinder<'_> {
     fn find_outages(&self) -> Option<Fault> {
         let fields = &self.settings.fields;
         let threshold = JUMP_FACTOR * self.statistics.compute_mean_change();
-        let is_outage = |run: &&Run| {
-            run.jump > threshold && !self.rows.table.is_terminal(run.start_row) && !self.is_switched_off(run)
+        // A value that wraps around, such as the hour, jumps to 0 but not back.
+        let continues_smoothly = |run: &Run| {
+            let next_row = run.get_rows().end;
+            next_row < self.rows.find_chain(run.start_row).rows.end
+                && (self.get_value(next_row) - run.value).abs() <= 0.25 * run.jump
         };
-        let runs: Vec<_> = self.statistics.zero_runs.iter().filter(is_outage).collect();
+        let is_outage = |run: &&Run| {
+            run.jump > threshold && !continues_smoothly(run) && !self.rows.table.is_terminal(run.start_row)
+        };
+        let unexplained_runs =
+            self.statistics.zero_runs.iter().filter(|run| run.jump > 0.0 && !self.is_switched_off(run));
+        let (runs, ordinary_runs): (Vec<&Run>, Vec<_>) = unexplained_runs.partition(is_outage);
+        // Where smaller drops to 0 are more common, the large ones are only their tail.
+        if ordinary_runs.iter().filter(|run| run.jump > 0.3 * threshold).count() > 2 * runs.len() {
+            return None;
+        }
         let Run { value, jump, .. } = runs.first()?;
         let reading =
             if *value == 0.0 { fields[self.field_index].conversion.invert_value(0.0) as f32 + 0.0 } else { 0.0 };

@@ -95,6 +95,8 @@ fn healthy_signals_get_no_warning() {
         []
     );
     assert_eq!(import_signals(|step, load, _| [if step < 100 { 80.0 } else { load / 12.0 }; 2].into()).warnings, []);
+    // A value that wraps around.
+    assert_eq!(import_signals(|step, _, setpoint| ((step % 96) as f32, setpoint)).warnings, []);
     // A load that the setpoint switches off.
     assert_eq!(
         import_signals(|step, load, _| if step % 200 / 5 == 9 { (0.0, 50.0) } else { (load, 80.0) }).warnings,

@@ -1,0 +1,104 @@
+//! `pessimist init`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use pessimist_task::{DraftFile, DraftOptions, Task, draft_files, strip_log_extensions};
+
+use crate::output::print_text;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Template {
+    /// Supply temperature and pump pressure, with a reward from the fuel and pump meters
+    DistrictHeating,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A historian's export: files, or directories of them
+    #[arg(value_name = "EXPORT", required_unless_present = "template")]
+    exports: Vec<PathBuf>,
+    /// The alliance's task; only the site's config is drafted
+    #[arg(long, value_name = "TASK.toml", conflicts_with = "template")]
+    task: Option<PathBuf>,
+    /// Write this task instead of drafting one from the export
+    #[arg(long)]
+    template: Option<Template>,
+    /// Where to write task.toml and site.toml. The config for DIR/sites/ID.csv is DIR/sites/ID.toml, as `local` expects
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    output: PathBuf,
+    /// The IANA zone of the plant's clock, such as Europe/Copenhagen
+    #[arg(long, value_name = "ZONE")]
+    time_zone: Option<String>,
+    /// The encoding of text without a byte-order mark, such as windows-1252 [default: utf-8]
+    #[arg(long)]
+    encoding: Option<String>,
+}
+
+fn select_config_path(arguments: &Arguments) -> anyhow::Result<PathBuf> {
+    let sites_directory = arguments.output.join("sites");
+    if let [export] = &arguments.exports[..]
+        && std::path::absolute(export)?.parent() == Some(&std::path::absolute(&sites_directory)?)
+    {
+        let name = export.file_name().unwrap_or_default().to_string_lossy();
+        return Ok(sites_directory.join(format!("{}.toml", strip_log_extensions(&name).unwrap_or(&name))));
+    }
+    Ok(arguments.output.join("site.toml"))
+}
+
+/// A config's relative paths start at its own directory.
+fn format_log_path(export: &Path, config_path: &Path) -> anyhow::Result<String> {
+    let (export, config_path) = (std::path::absolute(export)?, std::path::absolute(config_path)?);
+    let path = config_path.parent().and_then(|directory| export.strip_prefix(directory).ok()).unwrap_or(&export);
+    let path = path.to_str().with_context(|| format!("the path {} is not valid UTF-8", path.display()))?;
+    Ok(if path.is_empty() { "." } else { path }.into())
+}
+
+pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
+    let task_path = arguments.task.clone().unwrap_or(arguments.output.join("task.toml"));
+    let config_path = select_config_path(arguments)?;
+    ensure!(
+        arguments.task.is_some() || !task_path.exists(),
+        "{0} exists; pass --task {0} to draft only a site's config, or another --output",
+        task_path.display()
+    );
+    let mut task_file = arguments.template.map(|Template::DistrictHeating| DraftFile {
+        text: include_str!("../../../../examples/district-heating/task.toml").into(),
+        questions: Vec::new(),
+    });
+    let mut site_file = None;
+    if !arguments.exports.is_empty() {
+        ensure!(!config_path.exists(), "{} exists; remove it, or pass another --output", config_path.display());
+        let template = task_file.as_ref().map(|file| Task::parse_toml(&file.text));
+        let task = arguments.task.as_ref().map(Task::load_file).or(template).transpose()?;
+        let options = DraftOptions {
+            exports: arguments.exports.clone(),
+            logs: arguments.exports.iter().map(|path| format_log_path(path, &config_path)).collect::<Result<_, _>>()?,
+            time_zone: arguments.time_zone.clone(),
+            encoding: arguments.encoding.clone(),
+        };
+        let draft = draft_files(task.as_ref(), &options)?;
+        draft.skipped_files.iter().for_each(|message| eprintln!("warning: {message}"));
+        (task_file, site_file) = (task_file.or(draft.task), Some(draft.site));
+    }
+
+    fs::create_dir_all(&arguments.output).with_context(|| format!("cannot create {}", arguments.output.display()))?;
+    let mut lines = Vec::new();
+    for (path, file) in [(&task_path, &task_file), (&config_path, &site_file)] {
+        let Some(DraftFile { text, questions }) = file else { continue };
+        fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        let request = if questions.is_empty() { "" } else { " Answer its questions:" };
+        lines.push(format!("Wrote {}.{request}", path.display()));
+        lines.extend(questions.iter().map(|question| format!("- {question}")));
+    }
+    lines.push(match site_file {
+        Some(_) => format!(
+            "\nReview it, then run: pessimist check-log {} --config {}",
+            task_path.display(),
+            config_path.display()
+        ),
+        None => format!("\nAt each plant, run: pessimist init EXPORT --task {}", task_path.display()),
+    });
+    print_text(&lines.join("\n"))
+}

@@ -1,0 +1,220 @@
+//! Drafts a site's config.
+
+use super::matching::ColumnMatch;
+use super::profile::{ExportProfile, TagProfile};
+use super::{DraftFile, DraftOptions, quote_key, quote_list, quote_text};
+use crate::error::quote_cell;
+use crate::schema::Schema;
+use crate::settings::{MAX_HOLD_STEP_COUNT, UNANSWERED};
+use crate::units::{find_conversion, find_quantity};
+use crate::{Columns, Task};
+
+/// A setpoint that is stored on change can rest for a season.
+const SETPOINT_HOLD_SECONDS: f64 = 180.0 * 86_400.0;
+/// The units that a tag may have if it states none.
+const USUAL_UNITS: &str = "degC degF K bar kPa psi kW MW kWh MWh GJ m3/h l/s kg/s t/h m/s km/h % fraction";
+const MAX_CANDIDATE_COUNT: usize = 12;
+
+pub(super) fn draft_site(
+    task: Option<&Task>,
+    columns: &[ColumnMatch],
+    export: &ExportProfile,
+    options: &DraftOptions,
+) -> DraftFile {
+    let keys = task
+        .map_or_else(|| Columns { series: Some("series".into()), ..Columns::default() }, |task| task.columns.clone());
+    let mut file = DraftFile::default();
+    file.push_comment("How this plant's log differs from the task, drafted from an export.");
+    file.push_text_key("credentials_directory", "credentials");
+    file.push_text_key("data_directory", "data");
+    file.push_line(format!("logs = {}", quote_list(&options.logs)));
+    file.push_comment("No task can read other columns than these.");
+    let key_names =
+        [&keys.timestamp].into_iter().chain(&keys.series).filter(|&name| name != "timestamp" && name != "series");
+    file.push_line(format!(
+        "shared_columns = {}",
+        quote_list(key_names.chain(columns.iter().map(|column| &column.name)))
+    ));
+
+    file.push_line("\n[format]");
+    let uses_clock = task.is_some_and(|task| Schema::new(task).is_ok_and(|schema| schema.uses_clock()));
+    draft_syntax(&mut file, export, options, uses_clock);
+    let holds_values = draft_sampling(&mut file, columns, export);
+
+    file.push_line("\n[format.columns]");
+    match &export.survey.timestamp_names[..] {
+        [] => {}
+        [name] => file.push_text_key(&keys.timestamp, name),
+        names => file.push_line(format!("{} = {}", quote_key(&keys.timestamp), quote_list(names))),
+    }
+    if let Some((key, name)) = keys.series.as_ref().zip(export.survey.series_name.as_ref()) {
+        file.push_text_key(key, name);
+    }
+    let setpoint_hold = holds_values.then_some(SETPOINT_HOLD_SECONDS.min(MAX_HOLD_STEP_COUNT * export.step_seconds));
+    for column in columns {
+        draft_column(&mut file, column, columns, setpoint_hold.filter(|_| column.is_setpoint));
+    }
+
+    file.push_line("");
+    file.push_comment(
+        "The plant's own limits, in its units. They bind training and advice. These examples are the logged ranges.",
+    );
+    file.push_line("[limits]");
+    for (column, tag) in columns
+        .iter()
+        .filter(|column| column.is_setpoint)
+        .filter_map(|column| Some((column, column.tag.as_ref().ok()?)))
+    {
+        let (min, max) = tag.get_range();
+        file.push_comment(&format!(
+            "{} = {{ min = {:?}, max = {:?} }}",
+            quote_key(&column.name),
+            min as f32,
+            max as f32
+        ));
+    }
+    file
+}
+
+fn draft_syntax(file: &mut DraftFile, export: &ExportProfile, options: &DraftOptions, uses_clock: bool) {
+    match &options.time_zone {
+        Some(zone) => file.push_text_key("time_zone", zone),
+        None if export.has_local_times || uses_clock => file.push_unanswered_key(
+            "time_zone",
+            "In which zone is the plant's clock? For example \"Europe/Copenhagen\", or \"Etc/GMT-1\" for UTC+1 all year.",
+        ),
+        None => {}
+    }
+    options.encoding.iter().for_each(|encoding| file.push_text_key("encoding", encoding));
+    if let Some(date) = export.ambiguous_date {
+        file.push_unanswered_key("date_order", &format!("Is {} \"day_first\" or \"month_first\"?", quote_cell(date)));
+    }
+    if let Some(number) = export.ambiguous_number {
+        file.push_unanswered_key(
+            "decimal_mark",
+            &format!("Is the decimal mark \".\" or \",\"? {} fits both.", quote_cell(number)),
+        );
+    }
+    for (key, name) in &export.survey.column_settings {
+        file.push_text_key(key, name);
+        if *key == "quality_column" {
+            if export.good_qualities.is_empty() {
+                file.push_question(format!(
+                    "good_quality: Which of {} mark a good reading?",
+                    quote_list(&export.survey.qualities)
+                ));
+            }
+            file.push_line(format!("good_quality = {}", quote_list(&export.good_qualities)));
+        }
+    }
+}
+
+/// Returns true if values have to be held between readings.
+fn draft_sampling(file: &mut DraftFile, columns: &[ColumnMatch], export: &ExportProfile) -> bool {
+    let step = export.step_seconds;
+    let reward_tag = columns.iter().find_map(|column| column.tag.as_ref().ok().filter(|_| column.is_reward));
+    if reward_tag
+        .and_then(|tag| tag.get_interval(0.5))
+        .is_some_and(|interval| crate::diagnosis::is_finer_than_step(interval, step))
+    {
+        file.push_unanswered_key(
+            "reward_aggregation",
+            "A step has several rewards. Is each an amount (\"sum\") or a rate (\"mean\")?",
+        );
+    }
+    // The tag of an unmatched column may be any of its candidates.
+    let mut tags = Vec::new();
+    for column in columns.iter().filter(|column| column.tag.is_ok() || !column.is_optional) {
+        let candidates = column.tag.as_ref().map_or_else(Vec::as_slice, std::slice::from_ref);
+        tags.extend(candidates.iter().map(|&tag| (column.is_setpoint, tag)));
+    }
+    if tags.iter().all(|(_, tag)| tag.is_on_steps(tags[0].1, step)) {
+        return false;
+    }
+    let sensor_intervals =
+        tags.iter().filter(|(is_setpoint, _)| !is_setpoint).filter_map(|(_, tag)| tag.get_interval(0.98));
+    let step_count = (2.0 * sensor_intervals.fold(step, f64::max) / step).ceil().min(MAX_HOLD_STEP_COUNT);
+    file.push_comment("The tags are not all logged at every step, so a reading stays valid for this long.");
+    file.push_line(format!("hold_seconds = {}", step_count * step));
+    true
+}
+
+fn draft_column(file: &mut DraftFile, column: &ColumnMatch, columns: &[ColumnMatch], hold_seconds: Option<f64>) {
+    let key = quote_key(&column.name);
+    let (tag_name, unit) = match &column.tag {
+        Ok(tag) => (tag.name.as_str(), draft_unit(file, column, tag, columns)),
+        Err(candidates) => {
+            let describe_tag = |tag: &&TagProfile| format!(" {} ({});", quote_text(&tag.name), tag.describe_values());
+            let tags: String = candidates.iter().take(MAX_CANDIDATE_COUNT).map(describe_tag).collect();
+            let tags = if tags.is_empty() {
+                " No unused tag fits.".into()
+            } else {
+                format!(" Candidates:{}", tags.trim_end_matches(';'))
+            };
+            let unit =
+                column.unit.as_ref().map(|unit| format!(" Add its unit unless that is {unit}.")).unwrap_or_default();
+            let sign = if column.is_reward { " For a cost, add scale = -1." } else { "" };
+            if column.is_optional {
+                return file.push_comment(&format!("{key} = \"...\" is optional.{tags}"));
+            }
+            file.push_question(format!("{key}: Which tag is it?{unit}{sign}{tags}"));
+            (UNANSWERED, None)
+        }
+    };
+    let mut entries = vec![format!("tag = {}", quote_text(tag_name))];
+    entries.extend(unit.map(|unit| format!("unit = {}", quote_text(unit))));
+    entries.extend(hold_seconds.map(|seconds| format!("hold_seconds = {seconds}")));
+    let values = column.tag.as_ref().map(|tag| format!("  # {}", tag.describe_values())).unwrap_or_default();
+    file.push_line(format!("{key} = {{ {} }}{values}", entries.join(", ")));
+}
+
+/// Returns the usual units that put the values of the column's tag in the task's range.
+fn list_possible_units(column: &ColumnMatch) -> Vec<&'static str> {
+    let (Some(task_unit), Some((min, max)), Ok(tag)) = (&column.unit, column.range, &column.tag) else {
+        return Vec::new();
+    };
+    let is_in_range = |unit: &&str| {
+        let Ok(conversion) = find_conversion(unit, task_unit) else { return false };
+        let values = tag.values.iter().filter(|&&value| (min..=max).contains(&conversion.convert_value(value)));
+        // The rest may be shutdowns.
+        10 * values.count() >= 7 * tag.values.len()
+    };
+    USUAL_UNITS.split(' ').filter(is_in_range).collect()
+}
+
+/// Returns the unit that the export states, or the only usual one that puts the values in the task's range.
+fn draft_unit<'a>(
+    file: &mut DraftFile,
+    column: &'a ColumnMatch,
+    tag: &'a TagProfile,
+    columns: &[ColumnMatch],
+) -> Option<&'a str> {
+    let task_unit = column.unit.as_deref().filter(|_| column.range.is_some())?;
+    match tag.unit.as_deref() {
+        Some(unit) if find_conversion(unit, task_unit).is_ok() => return Some(unit),
+        None if tag.name == column.name || find_quantity(task_unit).is_none() => return None,
+        _ => {}
+    }
+    let mut units = list_possible_units(column);
+    // A plant uses one scale for all its temperatures, so a supply of 80 to 95 also settles the outdoor temperature.
+    let is_temperature = |column: &ColumnMatch| column.unit.as_deref().and_then(find_quantity) == Some("temperature");
+    for other in columns.iter().filter(|other| is_temperature(column) && is_temperature(other) && other.tag.is_ok()) {
+        units.retain(|unit| list_possible_units(other).contains(unit));
+    }
+    match units[..] {
+        [unit] if tag.unit.is_none() => Some(unit),
+        _ => {
+            let (name, values) = (quote_text(&tag.name), tag.describe_values());
+            let choices = if units.is_empty() {
+                "No usual unit fits the task's range".into()
+            } else {
+                format!("One of {}", quote_list(units))
+            };
+            file.push_question(format!(
+                "{}: Which unit does {name} have, with values of {values}? {choices}.",
+                quote_key(&column.name)
+            ));
+            Some(UNANSWERED)
+        }
+    }
+}

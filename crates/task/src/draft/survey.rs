@@ -1,0 +1,241 @@
+//! Reads exports once, and keeps an evenly spaced sample of each tag's cells as text.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{BufReader, Read};
+use std::path::PathBuf;
+
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
+
+use super::header::{ExportHeader, get_cell};
+use crate::files::LogFiles;
+use crate::read::container::{Content, visit_documents};
+use crate::read::csv::MAX_HEADER_LINE;
+use crate::read::parquet::ParquetFile;
+use crate::read::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding, has_invalid_bytes};
+use crate::{ImportError, ImportErrorKind};
+
+const MAX_SAMPLE_COUNT: usize = 1024;
+/// With the above, this bounds the memory at about 400 MB.
+const MAX_TAG_COUNT: usize = 2000;
+const MAX_QUALITY_COUNT: usize = 100;
+/// No timestamp or number is longer.
+const MAX_CELL_BYTES: usize = 100;
+
+pub(super) struct Reading {
+    pub time: String,
+    pub value: String,
+}
+
+/// A reading and the one that follows it in the file, in the same series.
+pub(super) struct Sample {
+    pub reading: Reading,
+    pub next: Option<Reading>,
+    pub quality: String,
+}
+
+#[derive(Default)]
+pub(super) struct TagSample {
+    pub name: String,
+    /// Its cell in a row or column of units.
+    pub unit: String,
+    pub samples: Vec<Sample>,
+    reading_count: usize,
+    /// One in `2^halving_count` readings is sampled.
+    halving_count: u32,
+    /// The series of the newest sample, until that has its successor.
+    open_series: Option<String>,
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub timestamp_names: Vec<String>,
+    pub series_name: Option<String>,
+    /// The values of keys such as `tag_column` under `[format]`.
+    pub column_settings: BTreeMap<&'static str, String>,
+    pub qualities: Vec<String>,
+    pub tags: Vec<TagSample>,
+    tag_indexes: HashMap<String, usize>,
+    /// Whether a file is delimited by another character than the comma.
+    pub has_other_delimiter: bool,
+    pub skipped_files: Vec<String>,
+}
+
+impl Survey {
+    pub fn from_files(paths: &[PathBuf], encoding: TextEncoding) -> Result<Self, ImportError> {
+        let files = LogFiles::from_paths(paths)?;
+        let (mut survey, mut errors) = (Self { skipped_files: files.skipped, ..Self::default() }, Vec::new());
+        for path in &files.paths {
+            visit_documents(path, &mut |name, content| {
+                let result = match content {
+                    Ok(Content::Text(input)) => survey.read_text(input, &name.path, encoding, None),
+                    Ok(Content::Sheet(input)) => survey.read_text(input, &name.path, encoding, Some(b',')),
+                    Ok(Content::Parquet(file)) => {
+                        ParquetFile::open_file(file, &name.path).and_then(|file| survey.read_parquet(file, &name.path))
+                    }
+                    Err(cause) => Err(ImportError::from_unreadable_file(&name.path, cause)),
+                };
+                errors.extend(result.err());
+            });
+        }
+        if errors.iter().any(|error| survey.tags.is_empty() || !error.is_skippable) {
+            return Err(ImportError::combine_errors(errors));
+        }
+        survey.skipped_files.extend(errors.iter().map(ToString::to_string));
+        Ok(survey)
+    }
+
+    fn read_text(
+        &mut self,
+        input: impl Read,
+        name: &str,
+        encoding: TextEncoding,
+        delimiter: Option<u8>,
+    ) -> Result<(), ImportError> {
+        let create_error = |cause| ImportError::from_unreadable_file(name, cause);
+        let mut lines = LineReader::new(BufReader::new(input), encoding).map_err(create_error)?;
+        let (mut first_lines, mut byte_count) = (Vec::new(), 0);
+        while lines.line < 2 * MAX_HEADER_LINE
+            && byte_count <= MAX_LINE_BYTES
+            && lines.read_line().map_err(create_error)?
+        {
+            byte_count += lines.text.len();
+            first_lines.push(lines.text.clone());
+        }
+        let mut record = Record::new(delimiter.unwrap_or_else(|| detect_delimiter(&first_lines)));
+        self.has_other_delimiter |= record.delimiter != b',';
+        let split_line = |line: &String| if record.split_text(line) { record.list_names() } else { Vec::new() };
+        let rows: Vec<_> = first_lines.iter().map(split_line).collect();
+        let header = self.find_header(&rows, name)?;
+        for row in &rows[header.row_index + 1..] {
+            self.add_row(&header, |column| get_cell(row, column), name)?;
+        }
+        while lines.read_line().map_err(create_error)? {
+            if record.split_text(&lines.text) {
+                self.add_row(&header, |column| record.get_cell(column).trim(), name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_parquet(&mut self, file: ParquetFile, name: &str) -> Result<(), ImportError> {
+        let (names, units, options) = (file.list_names(), file.list_units(), FormatOptions::new());
+        // Formatting a number costs far more than reading it, so a large file contributes the start of each batch.
+        let max_row_count = (1 << 28) / file.count_rows().max(1) + 64;
+        let mut header = None;
+        for columns in file.read_columns((0..names.len()).collect())? {
+            let columns = columns?;
+            let formatters: Vec<_> =
+                columns.iter().map(|column| ArrayFormatter::try_new(column, &options).ok()).collect();
+            let format_row = |row| -> Vec<String> {
+                let format_cell = |formatter: &ArrayFormatter| formatter.value(row).try_to_string().ok();
+                formatters
+                    .iter()
+                    .map(|formatter| formatter.as_ref().and_then(format_cell).unwrap_or_default())
+                    .collect()
+            };
+            for row in (0..columns.first().map_or(0, |column| column.len()).min(max_row_count as usize)).map(format_row)
+            {
+                let header = match &mut header {
+                    Some(header) => header,
+                    None => header.insert(self.find_header(&[names.clone(), units.clone(), row.clone()], name)?),
+                };
+                self.add_row(header, |column| &row[column], name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_header(&mut self, rows: &[Vec<String>], name: &str) -> Result<ExportHeader, ImportError> {
+        let Some(header) = ExportHeader::from_rows(rows) else {
+            let is_utf_16 = rows.iter().flatten().any(|cell| cell.contains('\0'));
+            let hint = if is_utf_16 { "; if it is UTF-16 text, pass --encoding utf-16le" } else { "" };
+            return Err(ImportError::from_unreadable_file(
+                name,
+                format!("it has no header with a time column, followed by rows{hint}"),
+            ));
+        };
+        let get_name = |column: Option<usize>| Some(header.names[column?].clone());
+        self.timestamp_names.extend(get_name(header.timestamp).filter(|name| !self.timestamp_names.contains(name)));
+        self.series_name = self.series_name.take().or(get_name(header.series));
+        let first_values = header.values.first();
+        for (key, column) in [
+            ("date_column", header.date),
+            ("tag_column", header.tag),
+            ("value_column", header.tag.and(first_values).map(|columns| columns.value)),
+            ("quality_column", first_values.and_then(|columns| columns.quality)),
+        ] {
+            self.column_settings.extend(get_name(column).map(|name| (key, name)));
+        }
+        self.tags.iter_mut().for_each(|tag| tag.open_series = None);
+        Ok(header)
+    }
+
+    fn add_row<'a>(
+        &mut self,
+        header: &ExportHeader,
+        get_text: impl Fn(usize) -> &'a str,
+        file_name: &str,
+    ) -> Result<(), ImportError> {
+        let get_optional = |column: Option<usize>| column.map_or("", &get_text);
+        let (series, date) = (get_optional(header.series), get_optional(header.date));
+        for columns in &header.values {
+            let (time, value, quality) =
+                (get_text(columns.timestamp), get_text(columns.value), get_optional(columns.quality));
+            let is_too_long = [date, time, value, quality].iter().any(|cell| cell.len() > MAX_CELL_BYTES);
+            if value.is_empty() || is_too_long || !time.bytes().any(|byte| byte.is_ascii_digit()) {
+                continue;
+            }
+            if self.qualities.len() < MAX_QUALITY_COUNT && !self.qualities.iter().any(|known| known == quality) {
+                self.qualities.push(quality.into());
+            }
+            let name = header.tag.map_or(columns.name.as_str(), |column| get_text(column));
+            let unit = header.unit.map_or(get_cell(&header.units, columns.value), |column| get_text(column));
+            let tag = self.find_tag(name, unit, file_name)?;
+            let create_reading = || Reading { time: format!("{date} {time}").trim().into(), value: value.into() };
+            if tag.open_series.take_if(|open_series| open_series == series).is_some() {
+                tag.samples.last_mut().expect("a sample is open").next = Some(create_reading());
+            }
+            if tag.reading_count.trailing_zeros() >= tag.halving_count {
+                if tag.samples.len() == MAX_SAMPLE_COUNT {
+                    tag.samples = std::mem::take(&mut tag.samples).into_iter().step_by(2).collect();
+                    tag.halving_count += 1;
+                }
+                tag.samples.push(Sample { reading: create_reading(), next: None, quality: quality.into() });
+                tag.open_series = Some(series.into());
+            }
+            tag.reading_count += 1;
+        }
+        Ok(())
+    }
+
+    fn find_tag(&mut self, name: &str, unit: &str, file_name: &str) -> Result<&mut TagSample, ImportError> {
+        if let Some(&index) = self.tag_indexes.get(name) {
+            return Ok(&mut self.tags[index]);
+        }
+        if has_invalid_bytes(name) || has_invalid_bytes(unit) {
+            let message = format!(
+                "{file_name}: the name or unit of {} has bytes that are not valid in the file's encoding; pass \
+                 --encoding, for example windows-1252, which becomes format.encoding",
+                crate::error::quote_cell(name)
+            );
+            return Err(ImportError::new(ImportErrorKind::InvalidEncoding, message));
+        }
+        if self.tags.len() == MAX_TAG_COUNT {
+            let message = format!(
+                "{file_name}: the export has over {MAX_TAG_COUNT} tags; export only those of the plant's control"
+            );
+            return Err(ImportError::new(ImportErrorKind::TooLarge, message));
+        }
+        self.tag_indexes.insert(name.into(), self.tags.len());
+        self.tags.push(TagSample { name: name.into(), unit: unit.into(), ..TagSample::default() });
+        Ok(self.tags.last_mut().expect("a tag was pushed"))
+    }
+}
+
+/// Returns the delimiter that most lines have. The comma comes last, since it may also be a decimal mark.
+fn detect_delimiter(lines: &[String]) -> u8 {
+    let line_count = lines.iter().filter(|line| !line.trim().is_empty()).count();
+    let count_lines = |&delimiter: &u8| lines.iter().filter(|line| line.contains(char::from(delimiter))).count();
+    let others = DELIMITERS.into_iter().filter(|&delimiter| delimiter != b',');
+    others.max_by_key(count_lines).filter(|delimiter| 2 * count_lines(delimiter) > line_count).unwrap_or(b',')
+}
