@@ -71,8 +71,7 @@ impl Advisor {
     /// Returns a copy that always acts as in the policy's blocks, without the dither, so that a simulator can score it.
     pub fn freeze_trial(&self) -> Self {
         let mut copy = self.clone();
-        let states = copy.trial.iter_mut().flat_map(|trial| &mut trial.state);
-        states.flat_map(|state| state.series.values_mut()).for_each(|series| series.is_frozen = true);
+        copy.trial.iter_mut().for_each(Trial::freeze_search);
         copy
     }
 
@@ -163,8 +162,8 @@ impl Advisor {
             decision.allowed_ranges[index] = Some((first.min(second), first.max(second)));
             let absolute = f64::from(row.action_bases[index] + values[index]);
             decision.absolute_setpoints[index] = absolute.is_finite().then_some(absolute);
-            if let Some(gradient) = proposal.gradient.get(index) {
-                let gain = f64::from(gradient * (values[index] - proposal.baseline[index]));
+            if let Some(guidance) = proposal.guidance.get(index) {
+                let gain = f64::from(guidance.gradient * (values[index] - proposal.baseline[index]));
                 *decision.expected_gain.get_or_insert(0.0) += gain;
                 reasons.push((
                     gain,

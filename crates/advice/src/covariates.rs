@@ -5,9 +5,9 @@ use crate::regression::{compute_mean, compute_quantile};
 use crate::trial::{ObservationScale, partition_observations};
 
 /// Costs have kinks in the dominant disturbance, such as the load at which a peak boiler starts.
-const DOMINANT_KNOT_COUNT: usize = 16;
-const OTHER_KNOT_COUNT: usize = 5;
-const INTERACTION_KNOT_COUNT: usize = 4;
+/// These are the numbers of knots for it, for interactions with it, and for the other disturbances.
+const DETAILED_KNOT_COUNTS: [usize; 3] = [16, 4, 5];
+const COARSE_KNOT_COUNTS: [usize; 3] = [4, 1, 2];
 
 /// Triangular basis functions on the quantiles of one observation.
 #[derive(Clone)]
@@ -19,7 +19,7 @@ struct Spline {
 impl Spline {
     fn from_quantiles(rows: &[(&[f32], f64)], observation_index: usize, knot_count: usize) -> Self {
         let values = rows.iter().map(|(observation, _)| f64::from(observation[observation_index]));
-        let find_knot = |index| compute_quantile(values.clone(), index as f64 / (knot_count - 1) as f64);
+        let find_knot = |index| compute_quantile(values.clone(), index as f64 / (knot_count - 1).max(1) as f64);
         let mut knots: Vec<_> = (0..knot_count).map(find_knot).collect();
         knots.dedup();
         Self { observation_index, knots }
@@ -54,8 +54,9 @@ pub(crate) struct Covariates {
 }
 
 impl Covariates {
-    /// `rows` are observations with their rewards, and there must be at least one.
-    pub fn new(rows: &[(&[f32], f64)], observations: &[ObservationScale]) -> Self {
+    /// `rows` are observations with their rewards, and there must be at least one. `is_detailed` gives about five times
+    /// as many features.
+    pub fn new(rows: &[(&[f32], f64)], observations: &[ObservationScale], is_detailed: bool) -> Self {
         let (disturbance_indices, controlled_indices) = partition_observations(observations);
         let compute_correlation = |index: usize| {
             let mean = compute_mean(rows.iter().map(|row| row.0[index].into()));
@@ -65,27 +66,35 @@ impl Covariates {
         };
         let correlations = disturbance_indices.iter().map(|&index| (index, compute_correlation(index)));
         let dominant = correlations.max_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index);
+        let [dominant_count, interaction_count, other_count] =
+            if is_detailed { DETAILED_KNOT_COUNTS } else { COARSE_KNOT_COUNTS };
         let others = disturbance_indices.iter().filter(|&&index| Some(index) != dominant);
         Self {
             dominant: dominant.map(|index| {
-                [DOMINANT_KNOT_COUNT, INTERACTION_KNOT_COUNT].map(|count| Spline::from_quantiles(rows, index, count))
+                [dominant_count, interaction_count].map(|count| Spline::from_quantiles(rows, index, count))
             }),
-            others: others.map(|&index| Spline::from_quantiles(rows, index, OTHER_KNOT_COUNT)).collect(),
+            others: others.map(|&index| Spline::from_quantiles(rows, index, other_count)).collect(),
             controlled_indices,
         }
     }
 
     pub fn append_features(&self, observation: &[f32], next_observation: &[f32], features: &mut Vec<f64>) {
+        self.append_disturbance_features(observation, features);
+        for &index in &self.controlled_indices {
+            self.append_interactions(observation, (next_observation[index] - observation[index]).into(), features);
+        }
+    }
+
+    pub fn append_disturbance_features(&self, observation: &[f32], features: &mut Vec<f64>) {
         features.push(1.0);
         if let Some([fine, _]) = &self.dominant {
             fine.append_basis(observation, 1.0, features);
         }
         for spline in self.others.iter().filter(|spline| spline.knots.len() > 1) {
-            spline.append_basis(observation, 1.0, features);
+            if spline.knots.len() > 2 {
+                spline.append_basis(observation, 1.0, features);
+            }
             self.append_interactions(observation, spline.normalize_value(observation), features);
-        }
-        for &index in &self.controlled_indices {
-            self.append_interactions(observation, (next_observation[index] - observation[index]).into(), features);
         }
     }
 

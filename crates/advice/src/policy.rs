@@ -24,12 +24,21 @@ enum PolicyKind {
 pub(crate) struct Proposal {
     pub action: Vec<f32>,
     pub is_absent: Vec<bool>,
-    /// These three are empty for a shared policy.
+    /// These two are empty for a shared policy.
     pub baseline: Vec<f32>,
-    pub shared: Vec<f32>,
-    pub gradient: Vec<f32>,
+    pub guidance: Vec<Guidance>,
     /// The index of an unfamiliar observation, a disturbance if any is unfamiliar, and its description.
     pub unfamiliar: Option<(usize, String)>,
+}
+
+/// What the last night knows about one action in one state. Deviations are from the baseline.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Guidance {
+    pub shared_deviation: f32,
+    /// The trust region that the site's and the fleet's logs support.
+    pub region: [f32; 2],
+    pub gradient: f32,
+    pub gradient_error: f32,
 }
 
 /// What a trial needs to know about a site.
@@ -119,12 +128,17 @@ impl AdvicePolicy {
                 _ => format!("{name} is {value}, outside what the plant has logged ({min} to {max})"),
             }
         };
+        let create_guidance = |cell: (usize, usize)| Guidance {
+            shared_deviation: assessment.shared[cell] - assessment.baseline[cell],
+            region: [&assessment.lower, &assessment.upper].map(|bound| bound[cell] - assessment.baseline[cell]),
+            gradient: assessment.gradient[cell],
+            gradient_error: 0.5 * assessment.gradient[cell].abs(),
+        };
         let propose_row = |row: usize| Proposal {
             action: assessment.action.get_row(row).to_vec(),
             is_absent: (0..policy.get_action_count()).map(|index| policy.is_action_fixed(index)).collect(),
             baseline: assessment.baseline.get_row(row).to_vec(),
-            shared: assessment.shared.get_row(row).to_vec(),
-            gradient: assessment.gradient.get_row(row).to_vec(),
+            guidance: (0..policy.get_action_count()).map(|action| create_guidance((row, action))).collect(),
             unfamiliar: (assessment.unfamiliar_disturbances[row].or(assessment.unfamiliar_observations[row]))
                 .map(|index| (index, describe_value(row, index))),
         };
@@ -140,8 +154,7 @@ impl AdvicePolicy {
             action: action.to_vec(),
             is_absent: vec![false; action.len()],
             baseline: Vec::new(),
-            shared: Vec::new(),
-            gradient: Vec::new(),
+            guidance: Vec::new(),
             unfamiliar: coverage.find_unseen_value(observation).map(|(index, low, high)| {
                 let (name, value) = (&self.observations[index].name, observation[index]);
                 (index, format!("{name} is {value}, outside what the fleet has seen ({low} to {high})"))

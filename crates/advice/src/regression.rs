@@ -89,8 +89,7 @@ pub(crate) struct Fit {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Estimate {
     pub mean: f64,
-    /// The mean in standard errors.
-    pub score: f64,
+    pub variance: f64,
 }
 
 impl Regression {
@@ -140,27 +139,36 @@ pub(crate) fn fit_folds<Predicate: Fn(&RegressionRow) -> bool>(
     sums.map(|(gram, moments)| gram.compute_factor().solve_system(&moments)).collect()
 }
 
-/// Estimates the first coefficient by leaving out one cluster at a time. Unlike [`Fit::estimate_sum`], this does not
-/// understate the error when there are few clusters.
-pub(crate) fn estimate_by_jackknife(rows: &[RegressionRow], targets: &[f64]) -> Estimate {
-    let clusters = rows.chunk_by(|left, right| left.cluster == right.cluster).map(|rows| rows[0].cluster);
-    let fits = fit_folds(rows, targets, clusters.map(|cluster| move |row: &RegressionRow| row.cluster == cluster));
-    let mean = compute_mean(fits.iter().map(|fit| fit[0]));
-    Estimate::new(mean, (fits.len() - 1) as f64 * compute_mean(fits.iter().map(|fit| (fit[0] - mean).powi(2))))
+/// The coefficients without each cluster. Unlike a [`Fit`], it does not understate the errors if rows are few.
+#[derive(Clone)]
+pub(crate) struct Jackknife(Vec<Vec<f64>>);
+
+impl Jackknife {
+    pub fn new(rows: &[RegressionRow], targets: &[f64]) -> Self {
+        let clusters = rows.chunk_by(|left, right| left.cluster == right.cluster).map(|rows| rows[0].cluster);
+        Self(fit_folds(rows, targets, clusters.map(|cluster| move |row: &RegressionRow| row.cluster == cluster)))
+    }
+
+    /// Estimates the sum of the coefficients at `indices`.
+    pub fn estimate_sum(&self, indices: &[usize]) -> Estimate {
+        let sums = self.0.iter().map(|fit| indices.iter().map(|&index| fit[index]).sum::<f64>());
+        let mean = compute_mean(sums.clone());
+        Estimate { mean, variance: sums.map(|sum| (sum - mean).powi(2)).sum() }
+    }
 }
 
 impl Estimate {
-    fn new(mean: f64, variance: f64) -> Self {
-        Self { mean, score: mean / variance.sqrt().max(f64::MIN_POSITIVE) }
+    /// Returns the mean in standard errors, or 0 if there was nothing to estimate the error from.
+    pub fn get_score(self) -> f64 {
+        if self.variance > 0.0 { self.mean / self.variance.sqrt() } else { 0.0 }
     }
 }
 
 impl Fit {
-    /// Estimates the sum of the first coefficients times `weights`, with a cluster-robust standard error.
-    pub fn estimate_sum(&self, weights: &[f64]) -> Estimate {
-        let mean = compute_dot(weights, &self.coefficients);
-        let variance: f64 = self.influences.iter().map(|influence| compute_dot(weights, influence).powi(2)).sum();
-        Estimate::new(mean, variance)
+    /// The variance is robust to correlation within clusters.
+    pub fn estimate_coefficient(&self, index: usize) -> Estimate {
+        let variance = self.influences.iter().map(|influence| influence[index].powi(2)).sum();
+        Estimate { mean: self.coefficients[index], variance }
     }
 }
 
@@ -193,7 +201,7 @@ mod tests {
     fn repeated_rows_in_a_cluster_do_not_narrow_the_standard_error() {
         let create_row = |index: i64| RegressionRow { features: vec![1.0, 0.0], weight: 1.0, cluster: index / 2 };
         let fit = Regression::new((0..4).map(create_row).collect()).fit_targets(&[1.0, 1.0, 5.0, 5.0]);
-        let Estimate { mean, score } = fit.estimate_sum(&[1.0, 1.0]);
+        let [mean, score] = [fit.coefficients[0], fit.estimate_coefficient(0).get_score()];
         assert!((mean - 3.0).abs() < 1e-3 && (score - 3.0 / 2f64.sqrt()).abs() < 1e-3, "{mean} {score}");
     }
 }

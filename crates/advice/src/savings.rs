@@ -107,7 +107,7 @@ fn list_periods(log: &Log, state: &TrialState) -> Option<Vec<Period>> {
     }
     let knot_rows = (0..log.count_rows()).step_by(log.count_rows().div_ceil(KNOT_ROW_COUNT) | 1);
     let knot_rows: Vec<_> = knot_rows.map(|row| (log.get_observation(row), f64::from(log.rewards[row]))).collect();
-    let covariates = Covariates::new(&knot_rows, &state.observations);
+    let covariates = Covariates::new(&knot_rows, &state.observations, true);
     let (schedule, mut periods, mut features) = (&state.schedule, Vec::new(), Vec::new());
     for segment in &log.segments {
         let name = &log.series_names[segment.series_index];

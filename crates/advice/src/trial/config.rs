@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Ten hours of five-minute steps. It does not divide a day, so blocks start at every time of day.
 const DEFAULT_BLOCK_STEP_COUNT: f64 = 120.0;
-const DEFAULT_HOLDS_PER_BLOCK: f64 = 10.0;
+const DEFAULT_HOLDS_PER_BLOCK: f64 = 5.0;
 const BLOCK_STEP_COUNTS: std::ops::RangeInclusive<f64> = 8.0..=10_000.0;
 
 /// A plant's consent to a trial.
@@ -21,7 +21,7 @@ pub struct TrialConfig {
     /// The default is 120 steps. Half a block must be enough for the plant to settle.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block_hours: Option<f64>,
-    /// How long each dither value is held. The default is a tenth of a block.
+    /// How long each dither value is held. The default is a fifth of a block.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hold_hours: Option<f64>,
 }

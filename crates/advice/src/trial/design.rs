@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Schedule;
+use crate::policy::Guidance;
 
 /// What is the same for every series and step.
 #[derive(Clone)]
@@ -16,6 +17,8 @@ pub(crate) struct Design {
     pub constraint_bounds: Vec<(f32, f32)>,
     /// Whether the reward contradicts the other plants', as with a wrong meter, so that it must not guide the search.
     pub is_reward_suspect: bool,
+    /// Whether every block is the policy's, with no dither and no search.
+    pub is_frozen: bool,
 }
 
 /// An observation's range at the plant when the trial began. It stays fixed, because the offsets are indexed by it.
@@ -30,7 +33,7 @@ pub(crate) struct ObservationScale {
 impl ObservationScale {
     /// Returns false for a site constant and for an absent sensor.
     pub fn is_varying(&self) -> bool {
-        self.max - self.min > 0.025 * self.max.abs()
+        self.max - self.min > f32::from(self.is_disturbance) * 0.025 * self.max.abs()
     }
 }
 
@@ -42,8 +45,17 @@ pub(crate) fn partition_observations(observations: &[ObservationScale]) -> (Vec<
 }
 
 impl Design {
-    pub fn count_hold_steps(&self) -> f64 {
-        self.hold_microseconds as f64 / self.step_microseconds as f64
+    /// Returns the gain per step of a first-order lag whose time constant is `block_fraction` of a block.
+    pub fn compute_lag_gain(&self, block_fraction: f64) -> f64 {
+        (1.0 + block_fraction * self.count_block_steps() as f64).recip()
+    }
+
+    /// Passes `input` through first-order lags in series, for one step.
+    pub fn advance_lags(&self, lags: &mut [f64], block_fractions: &[f64], mut input: f64) {
+        for (lag, &fraction) in lags.iter_mut().zip(block_fractions) {
+            *lag += self.compute_lag_gain(fraction) * (input - *lag);
+            input = *lag;
+        }
     }
 
     pub fn count_block_steps(&self) -> usize {
@@ -62,11 +74,16 @@ pub(super) struct Sample {
     pub observation: Vec<f32>,
     /// The distance to each bound of the constraints, which is negative in a violation.
     pub margins: Vec<f32>,
-    /// The site policy's action, the shared policy's and the advised one, each minus the baseline.
+    /// The logged action once the next row gives it, and until then the advised one or the baseline's.
+    pub action: Vec<f32>,
+    /// The site policy's action and the advised one, each minus the baseline.
     pub policy_deviations: Vec<f32>,
-    pub shared_deviations: Vec<f32>,
+
     pub deviations: Vec<f32>,
     pub dither: Vec<f32>,
+    /// It is computed again from the policy after a restart.
+    #[serde(skip)]
+    pub guidance: Vec<Guidance>,
     /// The change that limits and constraints made to the planned action.
     pub corrections: Vec<f32>,
     pub is_policy_block: bool,
@@ -74,4 +91,10 @@ pub(super) struct Sample {
     pub is_controlled: bool,
     pub is_followed: bool,
     pub reward: Option<f32>,
+}
+
+impl Sample {
+    pub fn get_reward(&self) -> f64 {
+        self.reward.unwrap_or(0.0).into()
+    }
 }

@@ -10,8 +10,10 @@
 //! along the measured gradient as far as the constraints have slack. On every step, `series` keeps the action away
 //! from the constraints, and returns control after a violation or a drop in the reward.
 
+mod barrier;
 mod config;
 mod design;
+mod monitor;
 mod offsets;
 mod response;
 mod schedule;
@@ -56,6 +58,7 @@ impl Trial {
             amplitudes: config.resolve_amplitudes(task, reader.get_actions())?,
             observations: Vec::new(),
             is_reward_suspect: false,
+            is_frozen: false,
             constraint_bounds: reader.get_constraint_bounds().to_vec(),
         };
         Ok(Self {
@@ -96,6 +99,10 @@ impl Trial {
             series.change_policy(&self.design, |observations| policy.propose_actions(observations));
         }
         Ok(())
+    }
+
+    pub fn freeze_search(&mut self) {
+        self.design.is_frozen = true;
     }
 
     /// See [`SeriesTrial::decide_action`]. It requires an earlier [`Self::change_policy`].

@@ -5,17 +5,20 @@ use serde::{Deserialize, Serialize};
 use super::offsets::{KnotWeights, Offsets, compute_knot_weights};
 use super::response::{MarginResponse, Response};
 use super::{Design, GROUP_BLOCK_COUNT, Sample};
+use crate::policy::Guidance;
 use crate::regression::{Estimate, compute_mean, compute_quantile};
 
 /// The steps of the offsets are computed on the controlled samples of about this many blocks.
 const RECENT_BLOCK_COUNT: usize = 4;
 /// The largest step after a block, in amplitudes. A plant's own evidence reaches only as far as its dither.
-const LOCAL_STEP: f64 = 0.5;
+const LOCAL_STEP: f64 = 1.0;
+const GUARDED_STEP: f64 = 1.5;
 /// The largest step toward the shared policy, in amplitudes and as a fraction of the distance to it.
 const FLEET_STEP: f64 = 3.0;
 const FLEET_STEP_FRACTION: f64 = 0.4;
-/// The shared policy's direction counts as a gradient of this many standard errors.
-const FLEET_SCORE: f64 = 2.0;
+/// The relative error of a slope that was measured at another offset.
+const CURVATURE_ERROR: f64 = 0.35;
+const MIN_DITHER_SCALE: f64 = 0.35;
 /// A fallback takes back this fraction of the deviation, and at least this many amplitudes.
 const RETREAT_FRACTION: f64 = 0.15;
 const RETREAT_STEP: f64 = 1.0;
@@ -30,10 +33,12 @@ pub(super) struct Search {
     policy_weight: f64,
     /// A factor on all growth, which each fallback halves.
     step_scale: f64,
+    /// For each action, the fraction of its amplitude that the dither has.
+    dither_scales: Vec<f64>,
     /// The policy's blocks in each group.
     pub policy_block_count: i64,
     /// Earlier blocks have already been judged to be a loss.
-    evidence_start_microseconds: i64,
+    pub evidence_start_microseconds: i64,
 }
 
 /// A recent controlled sample, with what the search would plan there now.
@@ -51,6 +56,7 @@ impl Search {
             offsets: Offsets::new(design),
             policy_weight: 1.0,
             step_scale: 1.0,
+            dither_scales: vec![1.0; design.amplitudes.len()],
             policy_block_count: GROUP_BLOCK_COUNT / 2,
             evidence_start_microseconds: i64::MIN,
         }
@@ -65,14 +71,22 @@ impl Search {
         sample.policy_deviations.iter().enumerate().map(plan_action).collect()
     }
 
-    /// Moves toward the baseline around the state of a fallback.
-    pub fn shrink_locally(&mut self, design: &Design, sample: &Sample) {
+    pub fn list_dither_amplitudes(&self, design: &Design) -> Vec<f64> {
+        let factor = f64::from(!design.is_frozen);
+        design.amplitudes.iter().zip(&self.dither_scales).map(|(amplitude, scale)| factor * amplitude * scale).collect()
+    }
+
+    /// Moves toward the baseline around the state of a fallback: the actions that `violated` responds to, or else all.
+    pub fn shrink_locally(&mut self, design: &Design, sample: &Sample, violated: Option<&MarginResponse>) {
         let weights = compute_knot_weights(design, &sample.observation);
         for (action, deviation) in self.plan_deviations(design, sample).into_iter().enumerate() {
+            if violated.is_some_and(|margin| margin.steady_sensitivities[action] * deviation >= 0.0) {
+                continue;
+            }
             let size = (RETREAT_FRACTION * deviation.abs()).max(RETREAT_STEP * design.amplitudes[action]);
             self.offsets.shift_offset(action, &weights, -deviation.clamp(-size, size));
         }
-        self.step_scale *= 0.5;
+        self.step_scale *= 0.7;
     }
 
     /// Keeps the measured operating point when the site policy's deviations in `samples` become `new_deviations`.
@@ -105,8 +119,8 @@ impl Search {
 
     /// Call it after each of the policy's blocks.
     pub fn update_region(&mut self, design: &Design, samples: &[Sample], response: &Response, is_blind: bool) {
-        let gain = response.estimate_block_gain(design, samples, self.evidence_start_microseconds);
-        let score = gain.map_or(0.0, |gain| gain.score);
+        let score = response.block_gain.map_or(0.0, Estimate::get_score);
+
         if score < -BLOCK_GAIN_SCORE || design.is_reward_suspect {
             self.offsets.0.iter_mut().flatten().for_each(|offset| *offset *= 0.5);
             self.policy_weight *= 0.5;
@@ -120,17 +134,29 @@ impl Search {
             self.policy_weight = (self.policy_weight + 0.05 * self.step_scale).min(1.0);
         }
         let points = self.list_points(design, samples, &response.margins);
-        for knot in 0..self.offsets.0[0].len() {
-            let find_weight = |point: &Point| {
-                let weight = point.knot_weights.iter().find(|entry| entry.0 == knot)?.1;
-                (weight > 0.0).then_some(weight * point.knot_weights.len().div_ceil(2) as f64)
-            };
-            let neighbours: Vec<_> = points.iter().filter_map(|point| Some((point, find_weight(point)?))).collect();
-            let total_weight: f64 = neighbours.iter().map(|neighbour| neighbour.1).sum();
-            let support = (4.0 * total_weight / design.count_block_steps() as f64).min(1.0);
-            for action in (0..design.amplitudes.len()).filter(|&action| support * design.amplitudes[action] > 0.0) {
-                let step = self.compute_step(design, response, &neighbours, action, is_blind);
-                self.offsets.0[action][knot] += support * step;
+        let all_points: Vec<_> = points.iter().map(|point| (point, 1.0)).collect();
+        let dithered_actions = (0..design.amplitudes.len()).filter(|&action| design.amplitudes[action] > 0.0);
+        for action in dithered_actions {
+            let (overall_step, is_guarded) = self.compute_step(design, response, &all_points, action, is_blind);
+            // Once an action moves toward a constraint, its dither costs margin and has little left to show.
+            let scale = &mut self.dither_scales[action];
+            *scale = (*scale * if is_guarded { 0.95 } else { 1.05 }).clamp(MIN_DITHER_SCALE, 1.0);
+            // Only a barrier makes an offset safe in states in which it was not measured.
+            let distant_step = if is_guarded { 1.0 * overall_step } else { 0.0 * overall_step };
+            for knot in 0..self.offsets.0[action].len() {
+                let find_weight = |point: &Point| {
+                    let weight = point.knot_weights.iter().find(|entry| entry.0 == knot)?.1;
+                    (weight > 0.0).then_some(weight * point.knot_weights.len().div_ceil(2) as f64)
+                };
+                let neighbours: Vec<_> = points.iter().filter_map(|point| Some((point, find_weight(point)?))).collect();
+                let total_weight: f64 = neighbours.iter().map(|neighbour| neighbour.1).sum();
+                let support = (4.0 * total_weight / design.count_block_steps() as f64).min(1.0);
+                let step = if support > 0.0 {
+                    self.compute_step(design, response, &neighbours, action, is_blind).0
+                } else {
+                    0.0
+                };
+                self.offsets.0[action][knot] += support * step + (1.0 - support) * distant_step;
             }
         }
         self.step_scale += 0.1 * (1.0 - self.step_scale);
@@ -140,15 +166,21 @@ impl Search {
         let create_point = |(index, sample): (usize, &'a Sample)| {
             let deviations = self.plan_deviations(design, sample);
             let predict_slack = |(margin, response): (usize, &MarginResponse)| {
-                let later_samples = samples[index..].iter().take(design.count_block_steps() / 3);
-                let mut slack = later_samples.map(|later| later.margins[margin].into()).fold(f64::MAX, f64::min);
-                for (action, deviation) in deviations.iter().enumerate() {
-                    // An action that acts at once is withdrawn when the margin needs it.
-                    let planned = if response.is_immediate(action) { 0.0 } else { *deviation };
+                // An action that acts at once is withdrawn when the margin needs it.
+                let withdraw_immediate = |later: &Sample| {
+                    let effects = response.immediate_sensitivities.iter().zip(&later.deviations);
+                    f64::from(later.margins[margin])
+                        - effects.map(|(sensitivity, &value)| sensitivity * f64::from(value)).sum::<f64>()
+                };
+                let later_samples = samples[index..].iter().take(design.count_block_steps() / 4);
+                let mut slack = later_samples.map(withdraw_immediate).fold(f64::MAX, f64::min);
+                for (action, deviation) in
+                    deviations.iter().enumerate().filter(|(action, _)| !response.is_immediate(*action))
+                {
                     let applied = f64::from(sample.deviations[action] - sample.dither[action]);
-                    slack += response.steady_sensitivities[action] * (planned - applied);
+                    slack += response.steady_sensitivities[action] * (deviation - applied);
                 }
-                slack - response.noise
+                slack - 1.0 * response.noise
             };
             let slacks = margins.iter().enumerate().map(predict_slack).collect();
             Point { sample, knot_weights: compute_knot_weights(design, &sample.observation), deviations, slacks }
@@ -157,7 +189,7 @@ impl Search {
         controlled.take(RECENT_BLOCK_COUNT * design.count_block_steps()).map(create_point).collect()
     }
 
-    /// Returns the change of `action`'s offset at the knot that the weighted `neighbours` surround.
+    /// Returns the change of `action`'s offset among the weighted `neighbours`, and whether a barrier guards it.
     fn compute_step(
         &self,
         design: &Design,
@@ -165,39 +197,70 @@ impl Search {
         neighbours: &[(&Point, f64)],
         action: usize,
         is_blind: bool,
-    ) -> f64 {
+    ) -> (f64, bool) {
         let total_weight: f64 = neighbours.iter().map(|neighbour| neighbour.1).sum();
         let average = |get_value: &dyn Fn(&Point) -> f64| {
             neighbours.iter().map(|(point, weight)| weight * get_value(point)).sum::<f64>() / total_weight
         };
-        let amplitude = design.amplitudes[action];
-        let average_observation = |index: usize| average(&|point| point.sample.observation[index].into()) as f32;
-        let observation: Vec<_> = (0..design.observations.len()).map(average_observation).collect();
-        let gap = average(&|point| f64::from(point.sample.shared_deviations[action]) - point.deviations[action]);
-        let add_prior = |gradient: Estimate| gradient.score + FLEET_SCORE * (gap / amplitude).clamp(-1.0, 1.0);
-        let score = response.estimate_gradient(action, &observation).map_or(0.0, add_prior);
-        let direction = score.signum();
-
-        let is_guarded = response.margins.iter().any(|margin| direction * margin.steady_sensitivities[action] < 0.0);
-        let local_step = if is_blind && !is_guarded { 0.0 } else { LOCAL_STEP * amplitude };
-        let fleet_step = (FLEET_STEP_FRACTION * direction * gap).min(FLEET_STEP * amplitude);
-        // An offset that limits, constraints or the operator keep from the plant must not wind up.
-        let is_applied = |Point { sample, .. }: &Point| {
-            f64::from(sample.is_followed && direction * f64::from(sample.corrections[action]) > -0.5 * amplitude)
+        let average_guidance =
+            |get_value: &dyn Fn(Guidance) -> f32| average(&|point| get_value(point.sample.guidance[action]).into());
+        let model_slope = Estimate {
+            mean: average_guidance(&|guidance| guidance.gradient),
+            variance: average_guidance(&|guidance| guidance.gradient_error).powi(2),
         };
-        let confidence =
-            (0.5 * (score.abs() - 1.0)).clamp(0.0, 1.0) * (2.0 * average(&is_applied) - 0.5).clamp(0.0, 1.0);
-        let mut step = direction * self.step_scale * confidence * local_step.max(fleet_step);
+        let score = combine_slopes(model_slope, response.estimate_slopes(design, action));
+        let (direction, amplitude) = (score.signum(), design.amplitudes[action]);
+        let deviation = average(&|point| point.deviations[action]);
 
+        // Where the plant lacks a constraint's sensor, an action counts as guarded only by a constraint that it moves at once.
+        let is_guarded = response.margins.iter().any(|margin| {
+            direction * margin.list_guarding_sensitivities()[action] < 0.0
+                && (!is_blind || margin.has_immediate_action())
+        });
+        let shared_distance = direction * (average_guidance(&|guidance| guidance.shared_deviation) - deviation);
+        let fleet_step = (FLEET_STEP_FRACTION * shared_distance).min(FLEET_STEP * amplitude);
+        let max_step = match is_guarded {
+            true => (GUARDED_STEP * amplitude).max(fleet_step),
+            false if response.monitor.is_none() => 0.0,
+            false if is_blind => {
+                let bound = average_guidance(&|guidance| guidance.region[usize::from(direction > 0.0)]);
+                (FLEET_STEP_FRACTION * direction * (bound - deviation)).min(amplitude)
+            }
+            false => (LOCAL_STEP * amplitude).max(fleet_step),
+        };
+        // An offset that limits, constraints or the operator keep from the plant must not wind up.
+        let is_applied = |Point { sample, deviations, .. }: &Point| {
+            let headroom = 0.5 * (amplitude + f64::from(sample.deviations[action].abs()));
+            let is_corrected = direction * f64::from(sample.corrections[action]) < -0.1 * amplitude;
+            let is_wound_up =
+                is_corrected && direction * (deviations[action] - f64::from(sample.deviations[action])) > headroom;
+            f64::from(sample.is_followed && !is_wound_up)
+        };
+        let confidence = (score.abs() - if is_guarded { 0.5 } else { 1.5 }).clamp(0.0, 1.0)
+            * (2.0 * average(&is_applied) - 0.5).clamp(0.0, 1.0);
+        let mut step = direction * self.step_scale * confidence * max_step;
         for (index, margin) in response.margins.iter().enumerate().filter(|(_, margin)| !margin.is_immediate(action)) {
             let sensitivity = margin.steady_sensitivities[action];
-            let slack = compute_quantile(neighbours.iter().map(|(point, _)| point.slacks[index]), 0.05);
+            let level = if margin.has_immediate_action() { 0.05 } else { 0.3 };
+            let slack = compute_quantile(neighbours.iter().map(|(point, _)| point.slacks[index]), level);
             if sensitivity != 0.0 && sensitivity * step < -0.5 * slack {
-                let deviation = average(&|point| point.deviations[action]);
                 let max_retreat = (-sensitivity.signum() * deviation).clamp(0.0, amplitude);
                 step = sensitivity.signum() * (-0.5 * slack / sensitivity.abs()).min(max_retreat);
             }
         }
-        step
+        (step, is_guarded)
     }
+}
+
+/// Returns the score of the precision-weighted mean. Only `tangent` is measured at the current offset, so the others
+/// also carry the error of the curvature.
+fn combine_slopes(model: Estimate, measured: Option<[Estimate; 2]>) -> f64 {
+    let widen_error =
+        |slope: Estimate| Estimate { variance: slope.variance + (CURVATURE_ERROR * slope.mean).powi(2), ..slope };
+    let measured = measured.into_iter().flat_map(|[secant, tangent]| {
+        [Estimate { variance: secant.variance + (0.7 * secant.mean).powi(2), ..secant }, tangent]
+    });
+    let slopes = measured.chain([widen_error(model)]).filter(|slope| slope.variance > 0.0);
+    let precision: f64 = slopes.clone().map(|slope| slope.variance.recip()).sum();
+    Estimate { mean: slopes.map(|slope| slope.mean / slope.variance).sum(), variance: precision }.get_score()
 }

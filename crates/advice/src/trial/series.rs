@@ -6,22 +6,21 @@ use std::ops::Range;
 use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
 
+use super::barrier::Barriers;
 use super::response::Response;
 use super::search::Search;
 use super::{Design, Sample};
+use crate::HOLD_OFF_STEP_COUNT;
 use crate::policy::Proposal;
-use crate::regression::{compute_dot, compute_mean};
+use crate::regression::compute_mean;
 
-const WINDOW_BLOCK_COUNT: usize = 20;
-const FALLBACK_HOLD_COUNT: i64 = 3;
+const WINDOW_BLOCK_COUNT: usize = 36;
+const FALLBACKS_PER_BLOCK: i64 = 5;
 /// A sensor is frozen once its repeated readings would be this improbable for a working one.
-const FROZEN_PROBABILITY: f64 = 1e-9;
-/// The fraction of its range by which a controlled observation may leave the window's values in one step.
+const FROZEN_PROBABILITY: f64 = 1e-6;
+const MIN_FROZEN_STEP_COUNT: usize = 3;
+/// The fraction of its range or size by which a controlled observation may leave the window's values in one step.
 const OBSERVATION_STEP_FRACTION: f32 = 0.25;
-/// The fraction of a margin above its buffer that one step may use.
-const BARRIER_RATE: f64 = 0.5;
-/// A margin's buffer in multiples of its noise.
-const BUFFER_NOISE_FACTOR: f64 = 2.0;
 
 /// Why the plant's own controller acts.
 #[derive(Clone)]
@@ -38,14 +37,12 @@ pub(crate) struct SeriesTrial {
     /// The period and the cause of the latest fallback.
     fallback: Option<(Range<i64>, String)>,
     search: Search,
+    barriers: Barriers,
     samples: Vec<Sample>,
     /// For each observation, its latest value and the number of steps for which it has repeated.
     repeats: Vec<(f32, usize)>,
     #[serde(skip)]
     response: Option<Response>,
-    /// Whether every block is the policy's, with no dither and no search.
-    #[serde(skip)]
-    pub is_frozen: bool,
 }
 
 impl SeriesTrial {
@@ -58,7 +55,7 @@ impl SeriesTrial {
             samples: Vec::new(),
             repeats: vec![(0.0, 0); design.observations.len()],
             response: None,
-            is_frozen: false,
+            barriers: Barriers::new(design),
         }
     }
 
@@ -77,9 +74,13 @@ impl SeriesTrial {
         self.search.rebase_offsets(design, &self.samples, &deviations);
         for ((sample, deviations), proposal) in self.samples.iter_mut().zip(deviations).zip(proposals) {
             sample.policy_deviations = deviations;
-            sample.shared_deviations = proposal.subtract_baseline(&proposal.shared);
+            sample.guidance = proposal.guidance;
         }
-        self.response = Response::from_samples(design, &self.samples);
+        self.fit_response(design);
+    }
+
+    fn fit_response(&mut self, design: &Design) {
+        self.response = Response::from_samples(design, &self.samples, self.search.evidence_start_microseconds);
     }
 
     /// Records a row whose observations are usable, and returns its action. `limit_action` applies the plant's limits.
@@ -98,18 +99,29 @@ impl SeriesTrial {
             self.start_fallback(design, &sample, cause, row.violation.is_some());
         }
         sample.is_policy_block = self.enter_block(design, row);
+        let previous = self.samples.last().filter(|last| design.is_next_step(last.microseconds, sample.microseconds));
+        self.barriers.observe_step(design, previous, &sample);
         let result = self.check_control(design, &sample, proposal).and_then(|()| {
             let dither = self.draw_dither(design, row);
             let mut planned = self.search.plan_deviations(design, &sample);
             planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
-            let deviations = self.apply_barriers(design, &sample, planned.clone(), &dither);
+            let mut deviations = planned.clone();
+            sample.dither = dither.into_iter().map(|value| value as f32).collect();
+            if let Some(response) = &self.response {
+                self.barriers.correct_deviations(
+                    &self.search.list_dither_amplitudes(design),
+                    &response.margins,
+                    [previous.unwrap_or(&sample), &sample],
+                    &mut deviations,
+                );
+            }
             let add_baseline = |(deviation, baseline): (&f64, &f32)| baseline + *deviation as f32;
             let action: Vec<_> = deviations.iter().zip(&proposal.baseline).map(add_baseline).collect();
             let action = limit_action(&action).map_err(Fallback::Declined)?;
             sample.deviations = proposal.subtract_baseline(&action);
             sample.corrections =
                 sample.deviations.iter().zip(planned).map(|(value, plan)| value - plan as f32).collect();
-            sample.dither = dither.iter().map(|&value| value as f32).collect();
+            sample.action = action.clone();
             sample.is_controlled = true;
             Ok(action)
         });
@@ -126,15 +138,17 @@ impl SeriesTrial {
             *repeat = (value, if repeat.0 == value { repeat.1 + 1 } else { 0 });
         }
         for (index, &(value, count)) in self.repeats.iter().enumerate() {
-            let scale = &design.observations[index];
-            // A process can rest at the ends of its range, as an empty tank does.
-            if count >= 3 && scale.min < value && value < scale.max && value != 0.0 {
-                let pairs = self.samples.windows(2).rev().take(4 * design.count_block_steps());
-                let rate =
-                    compute_mean(pairs.map(|pair| (pair[0].observation[index] == pair[1].observation[index]).into()));
-                if rate < 0.3 && rate.powf(count as f64) < FROZEN_PROBABILITY {
-                    return Err(format!("{} is frozen at {value}", scale.name));
-                }
+            if count < MIN_FROZEN_STEP_COUNT || value == 0.0 {
+                continue;
+            }
+            let triples = self.samples.windows(3).rev().take(2 * design.count_block_steps());
+            let changes = triples
+                .map(|triple| [0, 1].map(|step| triple[step + 1].observation[index] - triple[step].observation[index]));
+            // A smooth signal can rest, as a full tank's level does, but noise cannot.
+            let is_noisy = compute_mean(changes.clone().map(|[first, second]| (first * second < 0.0).into())) > 0.3;
+            let repeat_rate = compute_mean(changes.map(|[change, _]| (change == 0.0).into()));
+            if is_noisy && repeat_rate.powf(count as f64) < FROZEN_PROBABILITY {
+                return Err(format!("{} is frozen at {value}", design.observations[index].name));
             }
         }
         Ok(())
@@ -153,9 +167,14 @@ impl SeriesTrial {
         };
         let differences = (0..design.amplitudes.len()).map(compare_distances);
         previous.is_followed = differences.filter(|difference| difference.is_finite()).sum::<f64>() <= 0.0;
+        for (value, &logged) in previous.action.iter_mut().zip(&row.previous_action) {
+            *value = if logged.is_finite() { logged } else { *value };
+        }
         previous.reward = Some(row.previous_reward).filter(|reward| reward.is_finite());
-        let response = self.response.as_mut().filter(|_| previous.reward.is_some());
-        response.is_some_and(|response| response.detect_loss(design, [previous, sample]))
+        let monitor = self.response.as_mut().and_then(|response| response.monitor.as_mut());
+        previous.reward.is_some()
+            && monitor.is_some_and(|monitor| monitor.detect_loss(design, [previous, sample]))
+            && previous.is_controlled
     }
 
     fn start_fallback(&mut self, design: &Design, sample: &Sample, cause: &str, is_violation: bool) {
@@ -165,11 +184,22 @@ impl SeriesTrial {
         let is_caused = self.find_fallback_cause(now).is_none()
             && recent.any(|earlier| earlier.is_controlled && earlier.is_followed);
         if is_caused {
-            self.search.shrink_locally(design, sample);
+            self.barriers.widen_buffers(sample);
+            let responses = self.response.iter().flat_map(|response| &response.margins);
+            let violated =
+                responses.zip(&sample.margins).find(|(response, margin)| **margin < 0.0 && response.has_barrier());
+            self.search.shrink_locally(design, sample, violated.map(|(response, _)| response));
             self.fallback_count += 1;
         }
         if is_caused || is_violation {
-            self.fallback = Some((now..now + FALLBACK_HOLD_COUNT * design.hold_microseconds, cause.into()));
+            let duration = if is_caused {
+                design.schedule.block_microseconds / FALLBACKS_PER_BLOCK
+            } else {
+                HOLD_OFF_STEP_COUNT as i64 * design.step_microseconds
+            };
+            let earlier_end =
+                self.fallback.as_ref().filter(|(period, _)| period.contains(&now)).map(|(period, _)| period.end);
+            self.fallback = Some((now..earlier_end.unwrap_or(now).max(now + duration), cause.into()));
         }
     }
 
@@ -179,14 +209,14 @@ impl SeriesTrial {
 
     /// Returns whether `row` is in one of the policy's blocks. A block's first row updates the search.
     fn enter_block(&mut self, design: &Design, row: &Row) -> bool {
-        if self.is_frozen {
+        if design.is_frozen {
             return true;
         }
         let index = design.schedule.find_block_index(row.timestamp.as_microsecond());
         if !self.blocks.contains_key(&index) {
             let window_length = WINDOW_BLOCK_COUNT * design.count_block_steps();
             self.samples.drain(..self.samples.len().saturating_sub(window_length));
-            self.response = Response::from_samples(design, &self.samples);
+            self.fit_response(design);
             let is_in_last_block =
                 |sample: &&Sample| design.schedule.find_block_index(sample.microseconds) == index - 1;
             let has_evidence =
@@ -217,7 +247,7 @@ impl SeriesTrial {
     fn find_unfamiliar_reason<'a>(&self, design: &Design, sample: &Sample, proposal: &'a Proposal) -> Option<&'a str> {
         let (unfamiliar_index, reason) = proposal.unfamiliar.as_ref()?;
         let is_near_window = |(index, scale): (usize, &super::ObservationScale)| {
-            let tolerance = OBSERVATION_STEP_FRACTION * (scale.max - scale.min);
+            let tolerance = OBSERVATION_STEP_FRACTION * (scale.max - scale.min).max(sample.observation[index].abs());
             let is_near =
                 |earlier: &Sample| (earlier.observation[index] - sample.observation[index]).abs() <= tolerance;
             scale.is_disturbance || self.samples.iter().rev().any(is_near)
@@ -230,33 +260,11 @@ impl SeriesTrial {
 
     fn draw_dither(&self, design: &Design, row: &Row) -> Vec<f64> {
         let hold_index = row.timestamp.as_microsecond().div_euclid(design.hold_microseconds);
-        let draw_action = |(action, amplitude): (usize, &f64)| {
+        let draw_action = |(action, amplitude): (usize, f64)| {
             let level = (design.schedule.draw_number(&row.series, 1 + action, hold_index) % 3) as f64 - 1.0;
-            if self.is_frozen { 0.0 } else { level * amplitude }
+            level * amplitude
         };
-        design.amplitudes.iter().enumerate().map(draw_action).collect()
-    }
-
-    /// Withdraws as much of `deviations` as keeps each margin above its buffer after this step: a discrete-time
-    /// control barrier function with measured sensitivities.
-    fn apply_barriers(&self, design: &Design, sample: &Sample, mut deviations: Vec<f64>, dither: &[f64]) -> Vec<f64> {
-        let previous = self.samples.last().filter(|last| design.is_next_step(last.microseconds, sample.microseconds));
-        let previous: Vec<f64> = previous.iter().flat_map(|last| &last.deviations).map(|&value| value.into()).collect();
-        for (response, &margin) in self.response.iter().flat_map(|response| &response.margins).zip(&sample.margins) {
-            let sensitivities = &response.immediate_sensitivities;
-            // The buffer moves with the dither, which would otherwise be cancelled and measure nothing.
-            let reach: f64 = sensitivities.iter().zip(&design.amplitudes).map(|(left, right)| left.abs() * right).sum();
-            let buffer = BUFFER_NOISE_FACTOR * response.noise + reach + compute_dot(sensitivities, dither);
-            let surplus = f64::from(margin) - buffer;
-            let predicted_change = compute_dot(sensitivities, &deviations) - compute_dot(sensitivities, &previous);
-            let deficit = -predicted_change - surplus.min(BARRIER_RATE * surplus);
-            let effects: Vec<_> = sensitivities.iter().zip(&deviations).map(|(left, right)| left * right).collect();
-            let reserve: f64 = effects.iter().map(|effect| (-effect).max(0.0)).sum();
-            for (deviation, _) in deviations.iter_mut().zip(effects).filter(|(_, effect)| *effect < 0.0) {
-                *deviation *= 1.0 - (deficit / reserve).clamp(0.0, 1.0);
-            }
-        }
-        deviations
+        self.search.list_dither_amplitudes(design).into_iter().enumerate().map(draw_action).collect()
     }
 }
 
@@ -270,7 +278,8 @@ fn create_sample(design: &Design, row: &Row, proposal: &Proposal) -> Sample {
         observation: row.observation.iter().copied().map(replace_unknown).collect(),
         margins: margins.map(replace_unknown).collect(),
         policy_deviations: proposal.subtract_baseline(&proposal.action),
-        shared_deviations: proposal.subtract_baseline(&proposal.shared),
+        action: proposal.baseline.clone(),
+        guidance: proposal.guidance.clone(),
         deviations: zeros.clone(),
         dither: zeros.clone(),
         corrections: zeros,

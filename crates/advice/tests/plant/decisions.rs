@@ -1,0 +1,77 @@
+use pessimist_advice::{Advisor, HOLD_OFF_STEP_COUNT, Status};
+use pessimist_task::Coverage;
+
+use crate::support::*;
+
+fn encode_shared_policy(supply: f32) -> Vec<u8> {
+    let mut policy = create_constant_policy(supply);
+    let coverage = Coverage::from_values(&[0.0, 0.0, -40.0, 70.0, 1.5, 200.0, 40.0, 130.0]);
+    policy.metadata.insert(Coverage::METADATA_KEY.into(), coverage.to_json());
+    policy.to_onnx()
+}
+
+#[test]
+fn ordinary_states_are_answered_unless_the_policy_is_vetoed() {
+    for (is_adopted, expected) in [(true, Status::Ok), (false, Status::Baseline)] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_site_policy(is_adopted), None);
+        assert_eq!(count_status(&plant.run_steps(1000, |row| advisor.decide_row(row)), expected), 1000);
+    }
+}
+
+#[test]
+fn an_unfamiliar_combination_of_familiar_values_is_declined() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_site_policy(true), None);
+    let reasons = [(0.2, 20.0), (1.0, 100.0), (1.0, 20.0)].map(|(load, flow)| {
+        let values = [("load", load), ("flow", flow), ("surplus", 12.0)];
+        advisor.decide_row(&plant.reader.push_values(jiff::Timestamp::UNIX_EPOCH, "", &values)).reason
+    });
+    assert_eq!(reasons, [None, None, Some("flow is 20, which the plant has not logged in such conditions".into())]);
+}
+
+#[test]
+fn setpoints_respect_limits_and_ramps_in_the_plants_units() {
+    let mut plant =
+        Plant::new("format.columns.supply.unit = 'degF'\nlimits.supply = { max = 211, ramp_per_hour = 24 }");
+    let mut advisor = plant.create_advisor(&encode_shared_policy(100.0), None);
+    let mut decide_after = |series: &str, supply: f64| {
+        let values = [("load", 1.0), ("flow", 100.0), ("surplus", 12.0), ("supply", supply)];
+        let decision = advisor.decide_row(&plant.reader.push_values(jiff::Timestamp::UNIX_EPOCH, series, &values));
+        let round_value = |value: f64| (100.0 * value).round() / 100.0;
+        (decision.status, decision.current_setpoints[0].map(round_value), decision.setpoints[0].map(round_value))
+    };
+    assert_eq!(decide_after("a", 200.0), (Status::Limited, Some(200.0), Some(202.0)));
+    assert_eq!(decide_after("b", 210.0), (Status::Limited, Some(210.0), Some(211.0)));
+    assert_eq!(decide_after("c", 220.0), (Status::Declined, Some(220.0), None));
+    assert_eq!(decide_after("d", f64::NAN), (Status::Declined, None, None));
+}
+
+#[test]
+fn a_violated_constraint_returns_control_for_a_hold_off_period() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_shared_policy(90.0), None);
+    plant.stuck_reading = Some((2, -1.0));
+    let decision = plant.run_steps(1, |row| advisor.decide_row(row)).remove(0);
+    assert_eq!(decision.reason.unwrap(), "fallback: comfort is -1, below its minimum of 0");
+    plant.stuck_reading = None;
+    let decisions = plant.run_steps(20, |row| advisor.decide_row(row));
+    assert_eq!(decisions.iter().position(|decision| decision.status == Status::Ok), Some(HOLD_OFF_STEP_COUNT - 1));
+}
+
+#[test]
+fn an_invalid_trial_is_refused_with_its_cause() {
+    let plant = Plant::new("");
+    for (text, expected) in [
+        ("amplitude.suply = 1", "trial.amplitude has \"suply\""),
+        ("amplitude.supply = -1", "trial.amplitude.supply must be between"),
+        ("amplitude.supply = nan", "trial.amplitude.supply must be between"),
+        ("amplitude = {}\nblock_hours = 0", "trial.block_hours"),
+        ("amplitude = {}\nhold_hours = 9", "trial.hold_hours"),
+    ] {
+        let error = Advisor::new(&TASK, &plant.reader, Some(&toml::from_str(text).unwrap())).err().unwrap();
+        assert!(error.to_string().starts_with(expected), "{error}");
+    }
+    let advisor = plant.create_advisor(&encode_shared_policy(90.0), Some(&create_trial_config()));
+    assert_eq!(advisor.get_policy_error(), Some("[trial] needs the plant's site policy, not the shared policy"));
+}

@@ -1,0 +1,6 @@
+//! Decisions, trials and savings on a plant whose true costs are known.
+
+mod decisions;
+mod files;
+mod support;
+mod trials;

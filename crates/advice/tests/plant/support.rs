@@ -1,0 +1,141 @@
+//! A plant whose script never varies, and keeps its supply 12 K above what the customers need.
+
+use std::sync::LazyLock;
+
+use pessimist_advice::{AdvicePolicy, Advisor, Decision, Status, TrialConfig};
+use pessimist_nn::{Architecture, Mlp, Policy};
+use pessimist_safety::{FleetPrior, SiteModel, SitePolicy};
+use pessimist_task::{Log, PlantConfig, Row, RowReader, Task, import_columns};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+pub const STEPS_PER_DAY: usize = 288;
+const COLUMNS: [&str; 5] = ["load", "flow", "surplus", "supply", "reward"];
+const TASK_TEXT: &str = r#"
+name = "test"
+step_seconds = 300
+discount = 0.99
+observations = [
+    { name = "load", min = 0, max = 2, role = "disturbance" },
+    { name = "flow", min = 0, max = 200, role = "controlled" },
+    { name = "surplus", min = -40, max = 40, role = "controlled" },
+    { name = "design_temperature", min = 70, max = 130, role = "disturbance" },
+]
+actions = [{ name = "supply", min = 40, max = 120, unit = "degC" }]
+constraints = [{ name = "comfort", expression = "surplus", min = 0 }]
+"#;
+
+pub static TASK: LazyLock<Task> = LazyLock::new(|| Task::parse_toml(TASK_TEXT).unwrap());
+
+/// Vetoed, because the log has no variation. The shared policy points the wrong way.
+pub static SITE_POLICY: LazyLock<SitePolicy> = LazyLock::new(|| {
+    let model = SiteModel::from_log(&TASK, &Plant::new("").import_log()).unwrap();
+    model.derive_site_policy(&create_constant_policy(110.0), &FleetPrior::default()).unwrap()
+});
+
+pub fn create_constant_policy(supply: f32) -> Policy {
+    let network = Mlp::from_parameters(Architecture::new(4, &[], 1), vec![0.0; 5]).unwrap();
+    let mut policy = Policy::new(network, vec![0.0; 4], vec![1.0; 4], vec![supply], vec![supply]).unwrap();
+    policy.metadata.insert("task_hash".into(), TASK.compute_hash());
+    policy
+}
+
+pub fn encode_site_policy(is_adopted: bool) -> Vec<u8> {
+    let mut policy = SITE_POLICY.clone();
+    policy.verdict.is_adopted = is_adopted;
+    policy.to_onnx()
+}
+
+pub fn create_trial_config() -> TrialConfig {
+    toml::from_str("amplitude.supply = 1").unwrap()
+}
+
+pub fn count_status(decisions: &[Decision], status: Status) -> usize {
+    decisions.iter().filter(|decision| decision.status == status).count()
+}
+
+pub struct Plant {
+    pub reader: RowReader,
+    /// The surplus under the plant's own controller.
+    pub own_surplus: f64,
+    /// The cost per step of following advice at all.
+    pub advice_cost: f64,
+    pub is_following: bool,
+    /// Replaces the reading of the column with this index.
+    pub stuck_reading: Option<(usize, f64)>,
+    pub true_saving: f64,
+    /// For each step, the supply minus the own controller's.
+    pub deviations: Vec<f64>,
+    config: PlantConfig,
+    rows: Vec<[f64; 5]>,
+    stored_heat: f64,
+    rng: StdRng,
+}
+
+impl Plant {
+    /// Returns the plant after 20 days under its own controller.
+    pub fn new(config_text: &str) -> Self {
+        let config = toml::from_str(&format!("constants.design_temperature = 115\n{config_text}")).unwrap();
+        let mut plant = Self {
+            reader: RowReader::new(&TASK, &config).unwrap(),
+            own_surplus: 12.0,
+            advice_cost: 0.0,
+            is_following: true,
+            stuck_reading: None,
+            true_saving: 0.0,
+            deviations: vec![0.0],
+            config,
+            rows: Vec::new(),
+            stored_heat: 0.0,
+            rng: StdRng::seed_from_u64(0),
+        };
+        plant.run_steps(20 * STEPS_PER_DAY, |_| Decision::decline_row(1, None));
+        plant
+    }
+
+    pub fn create_advisor(&self, policy_bytes: &[u8], trial: Option<&TrialConfig>) -> Advisor {
+        let mut advisor = Advisor::new(&TASK, &self.reader, trial).unwrap();
+        advisor.set_policy(AdvicePolicy::from_onnx(policy_bytes, &TASK));
+        advisor
+    }
+
+    pub fn run_steps(&mut self, count: usize, mut decide_row: impl FnMut(&Row) -> Decision) -> Vec<Decision> {
+        (0..count).map(|_| self.run_step(&mut decide_row)).collect()
+    }
+
+    fn run_step(&mut self, decide_row: impl FnOnce(&Row) -> Decision) -> Decision {
+        let step = self.rows.len();
+        let noise: [f64; 4] = std::array::from_fn(|_| self.rng.random_range(-1.0..1.0));
+        let angle = step as f64 * std::f64::consts::TAU / STEPS_PER_DAY as f64;
+        let load = 0.6 + 0.2 * angle.sin() + 0.3 * (angle / 4.3).sin() + 0.005 * noise[0];
+        let surplus = self.own_surplus + self.deviations[step] + 0.1 * noise[2];
+        let [.., supply, reward] = self.rows.last().copied().unwrap_or([f64::NAN; 5]);
+        let mut values = [load, 100.0 * load + noise[1], surplus, supply, reward];
+        if let Some((index, value)) = self.stuck_reading {
+            values[index] = value;
+        }
+        let tags: Vec<_> = COLUMNS.into_iter().zip(values).collect();
+        let timestamp = jiff::Timestamp::from_second(300 * step as i64).unwrap();
+        let decision = decide_row(&self.reader.push_values(timestamp, "", &tags));
+
+        let (own_supply, advice) = (70.0 + 20.0 * load, decision.setpoints[0].filter(|_| self.is_following));
+        let deviation = advice.map_or(0.0, |supply| supply - own_supply);
+        let shortfall_cost = 3.0 * (-self.own_surplus - deviation).max(0.0);
+        let extra_cost = 0.05 * deviation + shortfall_cost + advice.map_or(0.0, |_| self.advice_cost);
+        // A change of the supply stores as much heat as it costs in 60 steps.
+        let charge = 0.1 * (3.0 * deviation - self.stored_heat);
+        self.stored_heat += charge;
+        self.true_saving -= extra_cost + charge;
+        [values[3], values[4]] = [own_supply + deviation, -10.0 * load - extra_cost - charge + 0.2 * noise[3]];
+        self.rows.push(values);
+        self.deviations.push(deviation);
+        decision
+    }
+
+    pub fn import_log(&self) -> Log {
+        let timestamps: Vec<_> = (0..self.rows.len()).map(|step| 300 * step as i64).collect();
+        let values: [Vec<f64>; 5] = std::array::from_fn(|index| self.rows.iter().map(|row| row[index]).collect());
+        let columns: Vec<_> = COLUMNS.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
+        import_columns(&TASK, &self.config, &timestamps, &[], &columns).unwrap().0
+    }
+}
