@@ -50,8 +50,7 @@ def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
         cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
 
         # The import error quotes the canary at the site.
-        rows = create_canary_rows()
-        rows[0]["timestamp"] = f"{CANARY_WORD} {CANARY_ROWS[0]['level']}"
+        rows = [row | {"timestamp": f"{CANARY_WORD} {row['level']}"} for row in create_canary_rows()]
         write_log(directory / "logs/log.csv", rows)
         cluster.start_run(1)
         cluster.wait_for_health("north", "problem")
