@@ -42,14 +42,14 @@ pub(super) async fn run_log_checks(
             task_text = client.get_next_task().await.ok().or(task_text);
             task_due_at = Instant::now() + TASK_INTERVAL;
         }
-        let Some(task_text) = task_text.clone() else { continue };
+        let (is_import_due, has_problem) = (Instant::now() >= import_due_at, report.borrow().log_problem.is_some());
+        let Some(task_text) = task_text.clone().filter(|_| is_import_due || has_problem) else { continue };
         let fingerprint_source = source.clone();
         let fingerprint = tokio::task::spawn_blocking(move || fingerprint_source.compute_fingerprint()).await?;
         let inputs = Some((task_text.clone(), fingerprint));
         let has_settled = std::mem::replace(&mut previous_inputs, inputs.clone()) == inputs;
         // A correction is confirmed as soon as the files stop changing.
-        let is_due = Instant::now() >= import_due_at || (has_settled && report.borrow().log_problem.is_some());
-        if inputs == checked_inputs || !is_due {
+        if inputs == checked_inputs || !(is_import_due || has_settled) {
             continue;
         }
         let (source, start) = (source.clone(), Instant::now());
