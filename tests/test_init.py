@@ -146,10 +146,10 @@ def test_four_historians_reach_a_first_night_by_answering_the_drafts_questions(r
 @pytest.mark.parametrize(
     ("site", "meter", "setpoint"),
     [
-        ("panel", "gaszaehler_mwh", "vl_soll"),
-        ("trend", "gaszaehler_mwh", "vl_soll"),
+        ("panel", "gaszaehler", "vl_soll"),
+        ("trend", "gaszaehler", "vl_soll"),
         ("pi", "qq_301_pv", "tic_101_sp"),
-        ("ignition", "gas_meter_mwh", "supply_temp_sp"),
+        ("ignition", "gas_meter", "supply_temp_sp"),
     ],
 )
 def test_a_task_is_drafted_from_an_export(run_command, tmp_path, site, meter, setpoint):

@@ -1,11 +1,11 @@
 //! Times the import of a 3-million-row log with 16 observations and 3 actions.
 //!
 //! `import_benchmark write FILE` creates the log as Parquet or CSV, and `import_benchmark read FILE` imports it. They
-//! are separate processes so that the peak memory is the import's alone.
+//! are separate processes so that the peak memory is the import's alone. `draft` does the work of `pessimist init`.
 
 use std::path::Path;
 
-use pessimist_task::{LogBuilder, PlantConfig, Task, import_log, write_csv, write_parquet};
+use pessimist_task::{DraftOptions, LogBuilder, PlantConfig, Task, draft_files, import_log, write_csv, write_parquet};
 
 const SERIES_COUNT: usize = 15;
 const ROWS_PER_SERIES: usize = 200_000;
@@ -39,7 +39,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
             println!("{} transitions in {seconds:.2} s; log {megabytes} MB, peak {peak}", report.transition_count);
         }
-        _ => return Err("usage: import_benchmark write|read FILE".into()),
+        [mode, path] if mode == "draft" => {
+            let start = std::time::Instant::now();
+            draft_files(None, &DraftOptions { exports: vec![path.into()], ..DraftOptions::default() })?;
+            println!("drafted in {:.2} s", start.elapsed().as_secs_f64());
+        }
+        _ => return Err("usage: import_benchmark write|read|draft FILE".into()),
     }
     Ok(())
 }

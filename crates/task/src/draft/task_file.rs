@@ -6,8 +6,8 @@ use super::{DraftFile, quote_text};
 
 /// Returns a name that expressions can use and that `columns` do not have.
 fn create_name(tag: &TagProfile, columns: &[ColumnMatch]) -> String {
-    let base =
-        split_words(tag.name.rsplit(['/', '\\', '|']).find(|part| part.len() > 2).unwrap_or(&tag.name)).join("_");
+    let name = crate::units::strip_unit(&tag.name).filter(|_| tag.unit.is_some()).unwrap_or(&tag.name);
+    let base = split_words(name.rsplit(['/', '\\', '|']).find(|part| part.len() > 2).unwrap_or(name)).join("_");
     let base = if base.starts_with(char::is_alphabetic) { base } else { format!("tag_{base}") };
     let mut names = (1..).map(|number| if number == 1 { base.clone() } else { format!("{base}_{number}") });
     let is_free = |name: &String| {
@@ -66,7 +66,7 @@ pub(super) fn draft_task<'a>(export: &'a ExportProfile) -> (DraftFile, Vec<Colum
         let (table, (min, max)) = match (tag.is_meter, is_setpoint) {
             (true, _) => ("inputs", (0.0, 1e15)),
             (_, true) => ("actions", if is_on_off { (0.0, 1.0) } else { widen_range(tag, 0.1) }),
-            _ => ("observations", widen_range(tag, 1.0)),
+            _ => ("observations", widen_range(tag, 3.0)),
         };
         file.push_line("");
         file.push_comment(&format!("{}: {}", quote_text(&tag.name), tag.describe_values()));
