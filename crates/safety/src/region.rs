@@ -33,6 +33,7 @@ pub struct TrustRegion {
     pub support: [Matrix; 2],
     /// The gain per unit of offset, as a fraction of today's cost.
     pub gradients: Matrix,
+    pub gradient_errors: Matrix,
     /// For each action, the weight of the site's own gradient against the peers'.
     pub own_weights: Vec<f32>,
     pub peers: Vec<Vec<PeerPrediction>>,
@@ -68,7 +69,8 @@ impl TrustRegion {
         let mut region = Self {
             bounds: [zeros.clone(), zeros.clone()],
             support: [zeros.clone(), zeros.clone()],
-            gradients: zeros,
+            gradients: zeros.clone(),
+            gradient_errors: zeros,
             own_weights: (0..action_count).map(|action| compute_own_weight(site, action, &peers[action])).collect(),
             has_evidence: (0..action_count).any(|action| site.actions[action].is_usable || !peers[action].is_empty()),
             contradicts_fleet: (0..action_count).any(|action| contradicts_peers(site, action, &peers[action])),
@@ -121,7 +123,8 @@ impl TrustRegion {
 
         self.bounds[side][cell] = SIGNS[side] * width;
         self.bounds[1 - side][cell] = SIGNS[side] * tuning.min(width);
-        (self.support[0][cell], self.support[1][cell], self.gradients[cell]) = (support[0], support[1], gradient);
+        [self.support[0][cell], self.support[1][cell]] = support;
+        (self.gradients[cell], self.gradient_errors[cell]) = (gradient, error);
     }
 
     /// Shrinks the region until no guarded sensor is predicted to leave the range that the site or its peers have
@@ -174,9 +177,10 @@ fn compute_ramp(value: f32, [start, end]: [f32; 2]) -> f32 {
     ((value - start) / (end - start)).clamp(0.0, 1.0)
 }
 
-/// Returns the center of the peers' gradients in a cluster, and their spread.
+/// Returns the median of the peers' gradients in a cluster, and their spread towards 0.
 fn pool_gradients(peers: &[PeerPrediction], cluster: usize) -> (f32, f32) {
-    compute_robust_moments(&peers.iter().map(|peer| peer.gradients[cluster]).collect::<Vec<_>>())
+    let (median, spreads) = compute_robust_moments(&peers.iter().map(|peer| peer.gradients[cluster]).collect::<Vec<_>>());
+    (median, spreads[usize::from(median < 0.0)])
 }
 
 fn compute_own_weight(site: &Evaluator, action: usize, peers: &[PeerPrediction]) -> f32 {
@@ -185,7 +189,12 @@ fn compute_own_weight(site: &Evaluator, action: usize, peers: &[PeerPrediction])
     }
     let own_variance = site.average_clusters(|cluster| site.clusters[cluster].actions[action].gradient_error.powi(2));
     let fleet_variance = site.average_clusters(|cluster| pool_gradients(peers, cluster).1.powi(2));
-    1.0 - own_variance / (own_variance + fleet_variance).max(f32::MIN_POSITIVE)
+    // Returns diminish, so the peers' gradient holds only for a site that has not gone further than they have.
+    let lagging_fraction = site.average_clusters(|cluster| {
+        let level = compute_quantile(peers.iter().map(|peer| peer.baselines[cluster]), 0.5);
+        f32::from((level - site.clusters[cluster].actions[action].baseline) * pool_gradients(peers, cluster).0 > 0.0)
+    });
+    1.0 - compute_ramp(lagging_fraction, [0.5, 0.9]) * own_variance / (own_variance + fleet_variance).max(f32::MIN_POSITIVE)
 }
 
 fn contradicts_peers(site: &Evaluator, action: usize, peers: &[PeerPrediction]) -> bool {

@@ -32,10 +32,10 @@ pub fn compute_quantile(values: impl IntoIterator<Item = f32>, level: f32) -> f3
     *values.select_nth_unstable_by((level * last_index as f32).round() as usize, f32::total_cmp).1
 }
 
-/// Returns the median, and the standard deviation of a normal distribution with the same central 80%.
-pub fn compute_robust_moments(values: &[f32]) -> (f32, f32) {
+/// Returns the median, and for each side the standard deviation of a normal distribution with the same 10% tail.
+pub fn compute_robust_moments(values: &[f32]) -> (f32, [f32; 2]) {
     let [low, median, high] = [0.1, 0.5, 0.9].map(|level| compute_quantile(values.iter().copied(), level));
-    (median, (high - low) / 2.56)
+    (median, [median - low, high - median].map(|distance| distance / 1.28))
 }
 
 /// Returns the standard error of an estimate from its leave-one-period-out `replicates`.
@@ -97,4 +97,12 @@ pub fn solve_normal_equations(
 pub fn fit_least_squares(features: &Matrix, targets: &Matrix, ridge: f64) -> Matrix {
     let gram = compute_cross_products(features, features);
     solve_normal_equations(gram, &compute_cross_products(features, targets), |_| ridge)
+}
+
+/// Returns the part of `targets` that no linear function of `features` explains.
+pub fn compute_residuals(features: &Matrix, targets: &Matrix) -> Matrix {
+    let predictions = multiply_matrices(features, &fit_least_squares(features, targets, 1e-8));
+    let mut residuals = targets.clone();
+    add_scaled(residuals.as_mut_slice(), -1.0, predictions.as_slice());
+    residuals
 }

@@ -7,7 +7,7 @@ use super::Evaluator;
 use super::record::{Record, implement_record};
 use crate::Error;
 use crate::model::invert_scale;
-use crate::statistics::{compute_dot_product, compute_quantile, copy_column, fit_least_squares};
+use crate::statistics::{add_scaled, compute_covariance, compute_dot_product, compute_quantile, copy_column, fit_least_squares};
 
 const FORMAT_VERSION: f32 = 1.0;
 const MAX_PEER_COUNT: usize = 24;
@@ -18,6 +18,8 @@ const MIN_PEER_FRACTION: f32 = 1.0 / 3.0;
 const SIZE_RATIO: f32 = 1.6;
 /// A peer's curves are not extrapolated beyond this many of its standard deviations.
 const MAX_DEVIATIONS: f32 = 3.0;
+/// A constant must explain this multiple of the variance that a random one would.
+const MIN_CONSTANT_EVIDENCE: f64 = 5.0;
 
 /// Evidence from other plants. The default has none.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -30,6 +32,8 @@ pub struct FleetPrior {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FleetSensor {
     is_size_dependent: bool,
+    /// Whether it is constant at every peer, as a design parameter is.
+    is_constant: bool,
     pub has_range: bool,
     pub range: [f32; 2],
     pub responses: Vec<f32>,
@@ -38,6 +42,7 @@ pub(crate) struct FleetSensor {
 /// An anonymous site.
 #[derive(Clone, Debug, PartialEq)]
 struct Peer {
+    /// Of the sensors that the curves use. For a constant observation, its raw value.
     means: Vec<f32>,
     /// 0 for a sensor that the curves do not use.
     scales: Vec<f32>,
@@ -62,7 +67,7 @@ pub(crate) struct PeerPrediction {
 }
 
 implement_record!(FleetPrior: sensors, peers);
-implement_record!(FleetSensor: is_size_dependent, has_range, range, responses);
+implement_record!(FleetSensor: is_size_dependent, is_constant, has_range, range, responses);
 implement_record!(Peer: means, scales, actions);
 implement_record!(PeerAction: is_usable, support, baseline, gradient);
 
@@ -118,20 +123,37 @@ impl FleetPrior {
 
     /// Evaluates the peers' curves for `action` in the clusters of `site`. Returns nothing for too few peers.
     pub(crate) fn predict_peers(&self, site: &Evaluator, action: usize) -> Vec<PeerPrediction> {
-        let predict_peer = |peer: &Peer| {
-            let (terms, curves) = (self.expand_clusters(site, peer), &peer.actions[action]);
-            let evaluate_curve = |curve| terms.iterate_rows().map(|row| compute_dot_product(row, curve)).collect();
-            let (baselines, gradients) = (evaluate_curve(&curves.baseline), evaluate_curve(&curves.gradient));
-            PeerPrediction { support: curves.support, baselines, gradients }
+        let peers: Vec<&Peer> = self.peers.iter().filter(|peer| peer.actions[action].is_usable).collect();
+        if peers.len() < MIN_PEER_COUNT {
+            return Vec::new();
+        }
+        let terms: Vec<Matrix> = peers.iter().map(|peer| self.expand_clusters(site, peer)).collect();
+        let differences = self.compare_constants(site, &peers);
+        let predict_curves = |get_curve: fn(&PeerAction) -> &[f32]| {
+            let values = Matrix::from_fn(peers.len(), site.clusters.len(), |peer, cluster| {
+                compute_dot_product(terms[peer].get_row(cluster), get_curve(&peers[peer].actions[action]))
+            });
+            adjust_for_constants(values, &differences)
         };
-        let peers: Vec<_> = self.peers.iter().filter(|peer| peer.actions[action].is_usable).map(predict_peer).collect();
-        if peers.len() < MIN_PEER_COUNT { Vec::new() } else { peers }
+        let (baselines, gradients) = (predict_curves(|curves| &curves.baseline), predict_curves(|curves| &curves.gradient));
+        let collect_prediction = |(index, peer): (usize, &&Peer)| PeerPrediction {
+            support: peer.actions[action].support,
+            baselines: baselines.get_row(index).to_vec(),
+            gradients: gradients.get_row(index).to_vec(),
+        };
+        peers.iter().enumerate().map(collect_prediction).collect()
+    }
+
+    /// Returns, for each constant observation, each peer's value minus that of `site`.
+    fn compare_constants(&self, site: &Evaluator, peers: &[&Peer]) -> Vec<Vec<f32>> {
+        let constants = (0..self.sensors.len()).filter(|&sensor| self.sensors[sensor].is_constant && site.sensors[sensor].scale == 0.0);
+        constants.map(|sensor| peers.iter().map(|peer| peer.means[sensor] - site.sensors[sensor].mean).collect()).collect()
     }
 
     fn fit_peer(&self, site: &Evaluator) -> Peer {
         let convert_moments = |(index, sensor): (usize, &super::SensorSummary)| {
             let factor = invert_scale(self.get_unit(site, index)) * f32::from(sensor.is_context);
-            (sensor.mean * factor, sensor.scale * factor)
+            if sensor.scale == 0.0 { (sensor.mean, 0.0) } else { (sensor.mean * factor, sensor.scale * factor) }
         };
         let (means, scales) = site.sensors.iter().enumerate().map(convert_moments).unzip();
         let mut peer = Peer { means, scales, actions: Vec::new() };
@@ -173,6 +195,25 @@ impl FleetPrior {
     }
 }
 
+/// Moves `values`, `[peers, clusters]`, to what the peers would have with the site's constants. It repeatedly removes
+/// the linear trend in the constant that explains most of the variance, while that is more than chance would give.
+fn adjust_for_constants(mut values: Matrix, differences: &[Vec<f32>]) -> Matrix {
+    let min_fraction = MIN_CONSTANT_EVIDENCE / values.get_row_count() as f64;
+    for _ in differences {
+        let columns: Vec<Vec<f32>> = (0..values.get_column_count()).map(|cluster| copy_column(&values, cluster)).collect();
+        let variance: f64 = columns.iter().map(|column| compute_covariance(column, column)).sum();
+        let trends = differences.iter().map(|difference| {
+            let scale = compute_covariance(difference, difference);
+            let slopes: Vec<f32> = columns.iter().map(|column| (compute_covariance(column, difference) / scale) as f32).collect();
+            (f64::from(compute_dot_product(&slopes, &slopes)) * scale / variance, slopes, difference)
+        });
+        let strongest = trends.filter(|trend| trend.0 > min_fraction).max_by(|left, right| left.0.total_cmp(&right.0));
+        let Some((_, slopes, difference)) = strongest else { break };
+        values.iterate_rows_mut().zip(difference).for_each(|(row, difference)| add_scaled(row, -difference, &slopes));
+    }
+    values
+}
+
 /// Returns 1, the values and their squares.
 fn expand_state(state: &[f32]) -> Vec<f32> {
     [1.0].into_iter().chain(state.iter().copied()).chain(state.iter().map(|value| value * value)).collect()
@@ -200,6 +241,7 @@ fn pool_sensor(sites: &[&Evaluator], sensor: usize) -> FleetSensor {
     };
     FleetSensor {
         is_size_dependent,
+        is_constant: sites.is_empty(),
         has_range: sites.len() >= MIN_PEER_COUNT && !is_size_dependent,
         range: [0, 1].map(pool_bound),
         responses: (0..action_count).map(pool_response).collect(),

@@ -5,21 +5,14 @@
 
 use pessimist_nn::{Matrix, Mlp, Policy};
 
+use super::feedback::Feedback;
 use super::network::{Regression, predict_rows};
 use super::sample::{Sample, invert_scale};
 use crate::Error;
-use crate::statistics::{
-    add_scaled, compute_correlation, compute_covariance, compute_mean, compute_quantile, compute_standard_deviation,
-    copy_column, select_columns,
-};
+use crate::statistics::{add_scaled, compute_mean, compute_quantile, compute_standard_deviation, select_columns};
 
 const WIDTH: usize = 48;
 const STEP_COUNT: usize = 4000;
-const MAX_FEEDBACK_COUNT: usize = 4;
-/// The t-statistic that a feedback term needs.
-const FEEDBACK_SIGNIFICANCE: f32 = 8.0;
-/// The part of an action that a feedback term must explain, in standard deviations of the action.
-const MIN_FEEDBACK_EFFECT: f32 = 0.06;
 
 pub struct Baseline {
     /// One policy with a single output for each action.
@@ -35,7 +28,7 @@ impl Baseline {
     pub fn from_sample(sample: &Sample, is_own_row: &[bool]) -> Result<Self, Error> {
         let linked_rows = sample.list_linked_rows();
         let own_rows: Vec<usize> = linked_rows.iter().copied().filter(|&row| is_own_row[row]).collect();
-        let sensor_residuals = compute_sensor_residuals(sample, &own_rows);
+        let sensor_fits = predict_sensors(sample, &own_rows);
         let mut offsets = Matrix::create_zeros(sample.log.count_rows(), sample.log.action_count);
         let (mut policies, mut own_row_count) = (Vec::new(), linked_rows.len());
         for action in 0..sample.log.action_count {
@@ -46,11 +39,14 @@ impl Baseline {
             let rows = if scale > 0.0 { own_rows.clone() } else { Vec::new() };
             let mut fit = ActionFit { sample, targets, rows, columns, autocorrelation: 0.0 };
             let (mut network, mut residuals) = fit.fit_network();
-            let has_feedback = fit.select_feedback(&residuals, &sensor_residuals);
+            let action_fits: Vec<f32> = (0..values.len()).map(|row| fit.targets[(row, 0)] - residuals[row]).collect();
+            let feedback = Feedback::select_terms(sample, is_own_row, fit.targets.as_slice(), &action_fits, &sensor_fits);
+            fit.columns.extend(&feedback.observations);
+            fit.autocorrelation = feedback.autocorrelation;
             if scale > 0.0 && own_rows.len() < linked_rows.len() {
                 fit.add_consistent_rows(&residuals, &linked_rows, is_own_row);
             }
-            if has_feedback || fit.rows.len() > own_rows.len() {
+            if !feedback.observations.is_empty() || fit.rows.len() > own_rows.len() {
                 (network, residuals) = fit.fit_network();
             }
             if scale > 0.0 {
@@ -90,47 +86,6 @@ impl ActionFit<'_> {
         (network, residuals)
     }
 
-    /// Adds the controlled observations that explain the residual's innovations. Its level would not do, since sensors
-    /// follow a persistent offset.
-    fn select_feedback(&mut self, residuals: &[f32], sensor_residuals: &[(usize, Vec<f32>)]) -> bool {
-        let rows: Vec<usize> = self.rows.iter().copied().step_by(1 + self.rows.len() / 60_000).collect();
-        let shift_values = |values: &[f32], lag: usize| -> Vec<f32> {
-            rows.iter().map(|row| values[(row + lag).min(values.len() - 1)]).collect()
-        };
-        let subtract_previous = |values: &[f32], lag: usize, factor: f32| {
-            let mut differences = shift_values(values, lag);
-            add_scaled(&mut differences, -factor, &shift_values(values, 0));
-            differences
-        };
-        let noise_correlation = (rows.len() as f32).sqrt().recip();
-        let (mut residuals, column_count) = (residuals.to_vec(), self.columns.len());
-        for _ in 0..MAX_FEEDBACK_COUNT {
-            let autocorrelation = compute_correlation(&shift_values(&residuals, 0), &shift_values(&residuals, 1));
-            let innovations = subtract_previous(&residuals, 1, autocorrelation);
-            let candidates = sensor_residuals.iter().filter_map(|(column, sensor)| {
-                let changes = subtract_previous(sensor, 1, autocorrelation);
-                let correlation = compute_correlation(&changes, &innovations);
-                let gain = (compute_covariance(&changes, &innovations) / compute_covariance(&changes, &changes)) as f32;
-                let later_changes = subtract_previous(&sensor[1..], (self.sample.horizon / 16.0).ceil() as usize, 1.0);
-                // Controllers use negative feedback, so a positive loop gain indicates an echo.
-                let loop_gain = gain.signum() * compute_correlation(&later_changes, &innovations);
-                let is_feedback = !self.columns.contains(column)
-                    && correlation.abs() > FEEDBACK_SIGNIFICANCE * noise_correlation
-                    && gain.abs() * compute_standard_deviation(sensor) > MIN_FEEDBACK_EFFECT
-                    && loop_gain < 3.0 * noise_correlation;
-                is_feedback.then_some((correlation.abs(), gain, *column, sensor))
-            });
-            let Some((_, gain, column, sensor)) = candidates.max_by(|left, right| left.0.total_cmp(&right.0)) else {
-                break;
-            };
-            add_scaled(&mut residuals, -gain, sensor);
-            self.columns.push(column);
-            self.autocorrelation =
-                compute_correlation(&shift_values(&residuals, 0), &shift_values(&residuals, 1)).min(0.9);
-        }
-        self.columns.len() > column_count
-    }
-
     /// Adds the rows of unknown origin whose actions the own controller could have produced.
     fn add_consistent_rows(&mut self, residuals: &[f32], linked_rows: &[usize], is_own_row: &[bool]) {
         let magnitudes = Matrix::from_fn(residuals.len(), 1, |row, _| residuals[row].abs());
@@ -158,16 +113,12 @@ fn mask_states(sample: &Sample, columns: &[usize]) -> Matrix {
     states
 }
 
-/// Returns the index of each controlled observation, with the part of it that the disturbances do not explain.
-fn compute_sensor_residuals(sample: &Sample, rows: &[usize]) -> Vec<(usize, Vec<f32>)> {
+/// Predicts the controlled observations from the disturbances. The result has no column unless there are both.
+fn predict_sensors(sample: &Sample, rows: &[usize]) -> Matrix {
     if sample.disturbances.is_empty() || sample.controlled.is_empty() {
-        return Vec::new();
+        return Matrix::default();
     }
-    let inputs = &mask_states(sample, &sample.disturbances);
-    let mut targets = select_columns(&sample.states, &sample.controlled);
-    let regression =
-        Regression { inputs, targets: &targets, rows, width: WIDTH, step_count: 1000, autocorrelation: 0.0 };
-    let predictions = predict_rows(&regression.fit_network(), inputs);
-    add_scaled(targets.as_mut_slice(), -1.0, predictions.as_slice());
-    sample.controlled.iter().enumerate().map(|(index, &column)| (column, copy_column(&targets, index))).collect()
+    let (inputs, targets) = (&sample.copy_contexts(), &select_columns(&sample.states, &sample.controlled));
+    let regression = Regression { inputs, targets, rows, width: WIDTH, step_count: 1000, autocorrelation: 0.0 };
+    predict_rows(&regression.fit_network(), inputs)
 }

@@ -4,20 +4,27 @@
 //! explains the rest by the offsets. No controlled observation is a regressor, so a sensor that echoes an action cannot
 //! absorb its effect. Standard errors come from leaving out whole periods.
 
+use nalgebra::DMatrix;
 use pessimist_nn::Matrix;
 
+use super::clusters::{CLUSTER_COUNT, compute_memberships};
 use super::features::{Basis, LAG_COUNT, LagFilter};
 use super::network::{Regression, predict_rows};
 use super::sample::{Sample, invert_scale, standardize_rows};
 use crate::statistics::{
-    add_scaled, compute_cross_products, compute_jackknife_error, compute_mean, compute_quantile,
-    compute_standard_deviation, copy_column, select_columns, select_rows, solve_normal_equations,
+    add_scaled, compute_cross_products, compute_dot_product, compute_jackknife_error, compute_mean, compute_quantile,
+    compute_standard_deviation, copy_column, multiply_matrices, select_columns, select_rows, solve_normal_equations,
 };
 
 const PERIOD_COUNT: usize = 16;
 /// This fraction of the previous block is subtracted from each block. The effects are then identified mostly by
 /// changes of the offsets, and less by slow unlogged causes that operators react to.
-const DIFFERENCING: f32 = 0.7;
+const DIFFERENCING: f32 = 0.0;
+const SMOOTHING: f32 = 0.8;
+const STORE: f32 = 1.0;
+const STEPS: f32 = 5000.0;
+/// Added to each cluster's variance, as a fraction of the mean, before blocks are weighted by its inverse.
+const VARIANCE_FLOOR: f32 = 0.1;
 const MAIN_RIDGE: f64 = 1e-4;
 const INTERACTION_RIDGE: f64 = 1e-2;
 /// The index of the reward among the outcomes. The observations and then the constraints follow.
@@ -64,14 +71,38 @@ impl Effects {
             let is_interaction = filter.get_function_index(feature % filter.count_features()) != Some(0);
             if feature < feature_count && is_interaction { INTERACTION_RIDGE } else { MAIN_RIDGE }
         };
-        let solve_effects = |gram, cross_products| {
-            let solution = solve_normal_equations(gram, &cross_products, get_ridge);
-            Matrix::from_slice(feature_count, outcome_count, &solution.as_slice()[..feature_count * outcome_count])
+        let solve_effects = |gram: DMatrix<f64>, cross_products: DMatrix<f64>| {
+            // The sensors' changes are the last regressors, and only for the reward.
+            let count = gram.nrows() - sample.controlled.len();
+            let sensor_gram = gram.view((0, 0), (count, count)).into();
+            let sensors = solve_normal_equations(sensor_gram, &cross_products.rows(0, count).into(), get_ridge);
+            let reward = solve_normal_equations(gram, &cross_products.columns(REWARD, 1).into(), get_ridge);
+            let select_solution = |outcome| if outcome == REWARD { &reward } else { &sensors };
+            Matrix::from_fn(feature_count, outcome_count, |feature, outcome| select_solution(outcome)[(feature, outcome)])
         };
         effects.replicates =
             periods.iter().map(|period| solve_effects(&gram - &period.0, &cross_products - &period.1)).collect();
         effects.coefficients = solve_effects(gram, cross_products);
         effects
+    }
+
+    /// Returns `[rows, outcomes]`: the logged outcomes minus the effects of `offsets`.
+    pub fn estimate_baseline_outcomes(&self, sample: &Sample, offsets: &Matrix) -> Matrix {
+        let (mut outcomes, functions) = (collect_outcomes(sample), self.basis.evaluate_functions(&sample.states));
+        let mut current = vec![0.0; self.coefficients.get_row_count()];
+        for segment in &sample.log.segments {
+            for rows in segment.get_rows().collect::<Vec<_>>().chunks(1024) {
+                let mut features = Matrix::create_zeros(rows.len(), current.len());
+                for (&row, features) in rows.iter().zip(features.iterate_rows_mut()) {
+                    self.update_features(&mut current, functions.get_row(row), offsets.get_row(row), row == segment.start_row);
+                    features.copy_from_slice(&current);
+                }
+                for (&row, effects) in rows.iter().zip(multiply_matrices(&features, &self.coefficients).iterate_rows()) {
+                    add_scaled(outcomes.get_row_mut(row), -1.0, effects);
+                }
+            }
+        }
+        outcomes
     }
 
     /// Advances the features of all actions by one step.
@@ -137,7 +168,7 @@ impl Effects {
         standardize_rows(outcomes, &means, &scales);
         let rows = &sample.list_linked_rows();
         let network =
-            Regression { inputs: &inputs, targets: outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
+            Regression { inputs: &inputs, targets: outcomes, rows, width: 64, step_count: STEPS as usize, autocorrelation: 0.0 }
                 .fit_network();
         inputs.iterate_rows_mut().for_each(|row| row[..offset_count].fill(0.0));
         for (row, predictions) in outcomes.iterate_rows_mut().zip(predict_rows(&network, &inputs).iterate_rows()) {
@@ -147,15 +178,21 @@ impl Effects {
         }
     }
 
-    /// Returns the differenced block means of the features and of `residuals`. The basis functions follow the features.
+    /// Returns the differenced block means of the features and of `residuals`. The features are followed by the basis functions
+    /// and by each controlled observation's change. Those absorb the cost of filling a store, such as a pipe's heat,
+    /// which has no part in the steady state.
     fn average_blocks(&self, sample: &Sample, offsets: &Matrix, residuals: &Matrix) -> (Matrix, Matrix) {
         let (blocks, functions) = (sample.list_blocks(), self.basis.evaluate_functions(&sample.states));
         let feature_count = self.coefficients.get_row_count();
         let mut current = vec![0.0; feature_count + functions.get_column_count()];
-        let mut features = Matrix::create_zeros(blocks.len(), current.len());
+        let mut features = Matrix::create_zeros(blocks.len(), current.len() + sample.controlled.len());
         let mut targets = Matrix::create_zeros(blocks.len(), residuals.get_column_count());
         let is_first = |index: usize| sample.log.find_segment(blocks[index].start).start_row == blocks[index].start;
         for (index, block) in blocks.iter().enumerate() {
+            let previous_row = block.start - usize::from(!is_first(index));
+            for (column, sensor) in (current.len()..).zip(&sample.controlled) {
+                features[(index, column)] = STORE * (residuals[(block.end - 1, 1 + sensor)] - residuals[(previous_row, 1 + sensor)]);
+            }
             for row in block.clone() {
                 let is_start = row == block.start && is_first(index);
                 self.update_features(&mut current, functions.get_row(row), offsets.get_row(row), is_start);
@@ -164,15 +201,41 @@ impl Effects {
                 add_scaled(targets.get_row_mut(index), (block.len() as f32).recip(), residuals.get_row(row));
             }
         }
+        let smoothing = SMOOTHING * (1.0 - self.filters.iter().map(|filter| filter.persistence).fold(0.0, f32::max));
         let difference_rows = |matrix: Matrix| {
             let mut differences = Matrix::create_zeros(blocks.len(), matrix.get_column_count());
             for (index, row) in differences.iterate_rows_mut().enumerate() {
                 add_scaled(row, 1.0, matrix.get_row(index));
                 add_scaled(row, -DIFFERENCING, matrix.get_row(if is_first(index) { index } else { index - 1 }));
             }
+            for index in (0..blocks.len()).filter(|&index| !is_first(index)) {
+                let previous = differences.get_row(index - 1).to_vec();
+                add_scaled(differences.get_row_mut(index), smoothing, &previous);
+            }
             differences
         };
-        (difference_rows(features), difference_rows(targets))
+        let (mut features, mut targets) = (difference_rows(features), difference_rows(targets));
+        let centers: Vec<usize> = blocks.iter().map(|block| block.start.midpoint(block.end)).collect();
+        let weights = self.compute_weights(&select_rows(&sample.states, &centers), &copy_column(&targets, REWARD));
+        for matrix in [&mut features, &mut targets] {
+            for (row, weight) in matrix.iterate_rows_mut().zip(&weights) {
+                row.iter_mut().for_each(|value| *value *= weight);
+            }
+        }
+        (features, targets)
+    }
+
+    /// Returns weights inversely proportional to the standard deviation of `residuals` in similar `states`.
+    fn compute_weights(&self, states: &Matrix, residuals: &[f32]) -> Vec<f32> {
+        let memberships = compute_memberships(&self.basis.clusters, states);
+        let inverse_scale = invert_scale(compute_standard_deviation(residuals));
+        let (mut variances, mut counts) = ([1.0; CLUSTER_COUNT], [1.0; CLUSTER_COUNT]);
+        for (row, residual) in memberships.iterate_rows().zip(residuals) {
+            add_scaled(&mut variances, (residual * inverse_scale).powi(2), row);
+            add_scaled(&mut counts, 1.0, row);
+        }
+        variances.iter_mut().zip(counts).for_each(|(variance, count)| *variance /= count);
+        memberships.iterate_rows().map(|row| (compute_dot_product(row, &variances) + VARIANCE_FLOOR).powf(-0.5)).collect()
     }
 }
 

@@ -12,37 +12,54 @@ const INTERVAL_QUANTILE: f32 = 1.75;
 /// The standard deviation of the model's bias, as a fraction of the gain.
 const MODEL_ERROR: f32 = 0.15;
 /// Returns diminish, so this fraction of the linear gain beyond the logged offsets is not expected.
-pub const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
+const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
 /// The standard deviation of that fraction.
 const EXTRAPOLATION_ERROR: f32 = 0.2;
+
+/// The baseline imitates the plant's controller to about this fraction of the offsets' standard deviation.
+const BASELINE_ERROR: f32 = 0.1;
 
 /// A gain as a fraction of today's cost.
 #[derive(Clone, Copy, Debug)]
 pub struct Gain {
     mean: f32,
-    /// Independent between actions.
-    sampling_error: f32,
+    /// Downwards and upwards. Independent between actions.
+    sampling_errors: [f32; 2],
     /// Common to the actions.
     systematic_error: f32,
 }
 
 impl Gain {
-    pub fn sum_actions(gains: &[Self]) -> Self {
+    pub fn sum_actions(gains: &[Self], baseline_error: f32) -> Self {
+        let sum_errors = |side: usize| gains.iter().fold(baseline_error, |sum, gain| gain.sampling_errors[side].hypot(sum));
         Self {
             mean: gains.iter().map(|gain| gain.mean).sum(),
-            sampling_error: gains.iter().fold(0.0, |sum, gain| gain.sampling_error.hypot(sum)),
+            sampling_errors: [0, 1].map(sum_errors),
             systematic_error: gains.iter().map(|gain| gain.systematic_error).sum(),
         }
     }
 
     pub fn is_probable(&self) -> bool {
-        self.mean > self.sampling_error.hypot(self.systematic_error)
+        self.mean > self.sampling_errors[0].hypot(self.systematic_error)
     }
 
     pub fn to_estimate(self, reward_scale: f32) -> GainEstimate {
-        let margin = INTERVAL_QUANTILE * self.sampling_error.hypot(self.systematic_error);
-        let [mean, lower, upper] = [0.0, -margin, margin].map(|shift| f64::from((self.mean + shift) * reward_scale));
+        let [below, above] = self.sampling_errors.map(|error| INTERVAL_QUANTILE * error.hypot(self.systematic_error));
+        let [mean, lower, upper] = [0.0, -below, above].map(|shift| f64::from((self.mean + shift) * reward_scale));
         GainEstimate { mean, lower, upper }
+    }
+}
+
+impl SiteModel {
+    /// Returns the standard deviation of the gain from replacing the plant's controller by the baseline.
+    pub(super) fn estimate_baseline_error(&self, region: &TrustRegion) -> f32 {
+        let estimate_error = |action: usize| {
+            self.evaluator.average_clusters(|cluster| {
+                let local = &self.evaluator.clusters[cluster].actions[action];
+                local.offset_scale * region.gradients[(cluster, action)].hypot(local.gradient_error)
+            })
+        };
+        BASELINE_ERROR * (0..self.baselines.len()).map(estimate_error).fold(0.0, f32::hypot)
     }
 }
 
@@ -61,7 +78,7 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
         let offsets = copy_column(&trajectory.offsets, action);
         let peer_gains: Vec<f32> =
             region.peers[action].iter().map(|peer| compute_dot_product(&peer.gradients, &offsets)).collect();
-        let (fleet_gain, fleet_error) = compute_robust_moments(&peer_gains);
+        let (fleet_gain, fleet_errors) = compute_robust_moments(&peer_gains);
         let extrapolated_gain = compute_dot_product(
             &copy_column(&region.gradients, action),
             &copy_column(&trajectory.extrapolations, action),
@@ -71,7 +88,7 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
             - EXTRAPOLATION_DISCOUNT * extrapolated_gain.abs();
         Gain {
             mean,
-            sampling_error: (own_weight * own_error).hypot((1.0 - own_weight) * fleet_error),
+            sampling_errors: fleet_errors.map(|error| (own_weight * own_error).hypot((1.0 - own_weight) * error)),
             systematic_error: (MODEL_ERROR * mean).hypot(EXTRAPOLATION_ERROR * extrapolated_gain),
         }
     };

@@ -82,6 +82,8 @@ pub struct LagFilter {
     function_count: usize,
     /// 0 for an action without usable variation.
     pub inverse_scale: f32,
+    /// The offsets' autocorrelation at half the horizon.
+    pub persistence: f32,
     /// Squares are not extrapolated beyond this standardized offset.
     square_limit: f32,
     rates: [f32; LAG_COUNT],
@@ -93,10 +95,12 @@ impl LagFilter {
     pub fn new(sample: &Sample, basis: &Basis, offsets: &[f32], is_usable: bool) -> Self {
         let inverse_scale = if is_usable { invert_scale(compute_standard_deviation(offsets)) } else { 0.0 };
         let square_limit = 1.3 * inverse_scale * compute_quantile(offsets.iter().map(|offset| offset.abs()), 0.995);
-        let autocorrelation = compute_correlation(&offsets[1..], &offsets[..offsets.len() - 1]);
+        let correlate_lag = |lag: usize| compute_correlation(&offsets[lag..], &offsets[..offsets.len() - lag]);
+        let autocorrelation = correlate_lag(1);
+        let persistence = f32::from(is_usable) * correlate_lag(offsets.len().min(sample.horizon as usize / 2));
         let rates = LAG_FRACTIONS.map(|fraction| (1.0 + fraction * sample.horizon).recip());
         let start_rates = rates.map(|rate| rate / (1.0 - (1.0 - rate) * autocorrelation));
-        Self { function_count: basis.count_functions(), inverse_scale, square_limit, rates, start_rates }
+        Self { function_count: basis.count_functions(), inverse_scale, persistence, square_limit, rates, start_rates }
     }
 
     pub fn count_features(&self) -> usize {

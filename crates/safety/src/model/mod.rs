@@ -6,6 +6,7 @@ mod effects;
 mod estimate;
 mod familiarity;
 mod features;
+mod feedback;
 mod network;
 mod replay;
 mod sample;
@@ -13,7 +14,7 @@ mod summary;
 mod variation;
 
 use pessimist_learn::SiteProfile;
-use pessimist_nn::{ActionSpace, Policy};
+use pessimist_nn::{ActionSpace, Matrix, Policy};
 use pessimist_task::{Log, Segment, Task};
 
 use self::baseline::Baseline;
@@ -95,11 +96,12 @@ impl SiteModel {
                 (variation.is_usable, effects.filters[action].inverse_scale) = (false, 0.0);
             }
         }
-        let mut evaluator = summary::summarize_site(&sample, &baseline, &effects, &variations);
+        let outcomes = effects.estimate_baseline_outcomes(&sample, &baseline.offsets);
+        let mut evaluator = summary::summarize_site(&sample, &baseline, &effects, &outcomes, &variations);
         evaluator.profile = SiteProfile::from_log(log).to_values();
         evaluator.is_usable = log_defect.is_none();
         Ok(Self {
-            replay: Replay::new(&sample, &baseline.offsets, &effects),
+            replay: Replay::new(&sample, &outcomes, &effects),
             baselines: baseline.policies,
             effects,
             state_tests: familiarity::fit_state_tests(&sample),
@@ -139,7 +141,7 @@ impl SiteModel {
             site_policy = self.bound_policy(policy, &region);
             gains = estimate_gains(self, &site_policy, &region);
         }
-        let estimate = Gain::sum_actions(&gains).to_estimate(self.reward_scale);
+        let estimate = Gain::sum_actions(&gains, self.estimate_baseline_error(&region)).to_estimate(self.reward_scale);
         let is_adopted = estimate.lower > f64::from(MIN_GAIN * self.reward_scale);
         let reason = match (is_adopted, region.has_evidence) {
             (true, _) => "the lower bound of the estimated gain is positive",
@@ -153,11 +155,13 @@ impl SiteModel {
 
     fn bound_policy(&self, policy: &Policy, region: &TrustRegion) -> SitePolicy {
         let mut shared = policy.clone();
+        let scale_table = |table: &Matrix| table.as_slice().iter().map(|value| value * self.reward_scale).collect();
         let parameters = Parameters {
             state_tests: familiarity::widen_state_tests(&self.state_tests, &region.list_sensor_shifts()),
             clusters: self.effects.basis.clusters.clone(),
             offset_bounds: region.bounds.each_ref().map(|bounds| bounds.as_slice().to_vec()),
-            gradients: region.gradients.as_slice().iter().map(|gradient| gradient * self.reward_scale).collect(),
+gradients: scale_table(&region.gradients),
+gradient_errors: scale_table(&region.gradient_errors),
             action_space: self.action_space.clone(),
             is_disturbance: self.is_disturbance.clone(),
         };

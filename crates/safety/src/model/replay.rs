@@ -36,7 +36,8 @@ pub struct Trajectory {
 }
 
 impl Replay {
-    pub fn new(sample: &Sample, offsets: &Matrix, effects: &Effects) -> Self {
+    /// `outcomes` are those of [`Effects::estimate_baseline_outcomes`].
+    pub fn new(sample: &Sample, outcomes: &Matrix, effects: &Effects) -> Self {
         let length = (WINDOW_HORIZON_COUNT * sample.horizon) as usize;
         let split_rows = |rows: Range<usize>| {
             let count = (rows.len() / length).max(1);
@@ -53,21 +54,13 @@ impl Replay {
             windows.push(start..rows.len());
         }
         let functions = effects.basis.evaluate_functions(&select_rows(&sample.states, &rows));
-        let mut observations = Matrix::from_fn(rows.len(), sample.means.len(), |row, column| {
-            sample.log.get_observation(rows[row])[column]
+        let observations = Matrix::from_fn(rows.len(), sample.means.len(), |index, column| {
+            let row = rows[index];
+            match sample.controlled.contains(&column) && sample.log.find_segment(row).start_row < row {
+                true => outcomes[(row - 1, 1 + column)],
+                false => sample.log.get_observation(row)[column],
+            }
         });
-        let mut current = vec![0.0; effects.coefficients.get_row_count()];
-        for window in &windows {
-            let mut features = Matrix::create_zeros(window.len(), current.len());
-            for (step, row) in window.clone().enumerate() {
-                effects.update_features(&mut current, functions.get_row(row), offsets.get_row(rows[row]), step == 0);
-                features.get_row_mut(step).copy_from_slice(&current);
-            }
-            let responses = multiply_matrices(&features, &effects.coefficients);
-            for (row, response) in window.clone().skip(1).zip(responses.iterate_rows()) {
-                add_scaled(observations.get_row_mut(row), -1.0, &response[1..]);
-            }
-        }
         let limits = sample.task.observations.iter().map(|variable| (variable.min, variable.max)).collect();
         Self { windows, observations, functions, limits, response_rate: (1.0 + sample.horizon / 16.0).recip() }
     }

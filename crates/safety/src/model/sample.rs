@@ -6,6 +6,7 @@ use pessimist_learn::infer_roles;
 use pessimist_nn::{ActionSpace, Matrix, are_all_finite};
 use pessimist_task::{Log, Role, Segment, Task};
 
+use super::feedback::find_delayed_responses;
 use crate::statistics::{compute_mean, compute_standard_deviation, copy_column, select_columns};
 use crate::{Error, check_shape};
 
@@ -53,7 +54,13 @@ impl Sample {
         let varying = (0..shape.0).filter(|&index| scales[index] > 0.0);
         let (disturbances, controlled) = varying.partition(|&index| roles[index] == Role::Disturbance);
         let horizon = (1.0 / (1.0 - task.discount)).clamp(12.0, 200.0) as f32;
-        Ok(Self { task: task.clone(), log, means, scales, states, disturbances, controlled, horizon })
+        let mut sample = Self { task: task.clone(), log, means, scales, states, disturbances, controlled, horizon };
+        let is_inferred = |&index: &usize| task.observations[index].role.is_none();
+        let inferred: Vec<usize> = sample.disturbances.iter().copied().filter(is_inferred).collect();
+        let responses = find_delayed_responses(&sample, &inferred);
+        sample.disturbances.retain(|index| !responses.contains(index));
+        sample.controlled.extend(responses);
+        Ok(sample)
     }
 
     /// Returns the observations that the trust region and the effects depend on.

@@ -11,7 +11,7 @@ use super::variation::Variation;
 use crate::fleet::{ActionSummary, Evaluator, SensorSummary};
 use crate::region::SIGNS;
 use crate::statistics::{
-    compute_dot_product, compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows,
+    compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows,
 };
 
 /// A cluster with fewer rows is left empty, so that no uploaded mean is close to a logged row.
@@ -24,7 +24,7 @@ const SUPPORT_HORIZON_COUNT: f32 = 0.5;
 const RANGE_TAIL: f32 = 0.005;
 const CLUSTER_TAIL: f32 = 0.03;
 
-pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, variations: &[Variation]) -> Evaluator {
+pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, baseline_outcomes: &Matrix, variations: &[Variation]) -> Evaluator {
     let Sample { task, log, .. } = sample;
     let mut evaluator = Evaluator::create_empty(task);
     let rows = sample.spread_rows(MAX_ROW_COUNT);
@@ -43,7 +43,6 @@ pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, v
     let memberships = compute_memberships(&effects.basis.clusters, &states);
     let functions = effects.basis.evaluate_functions(&states);
     let offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 64.0), &rows);
-    let held_offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 2.0), &rows);
     let largest: Vec<f32> = memberships.iterate_rows().map(|row| row.iter().copied().fold(0.0, f32::max)).collect();
     let support_row_count = SUPPORT_HORIZON_COUNT * sample.horizon * rows.len() as f32 / log.count_rows() as f32;
     let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
@@ -72,12 +71,11 @@ pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, v
             for (action, response) in local.responses.iter_mut().enumerate() {
                 *response = effects.estimate_effect(&mean_functions, action, 1 + sensor, LAG_COUNT).0;
             }
-            let compute_shift = |row: usize| compute_dot_product(&local.responses, held_offsets.get_row(row));
-            let values: Vec<f32> =
-                members.iter().map(|&row| outcomes[(row, 1 + sensor)] - compute_shift(row)).collect();
-            if sensor < log.observation_count {
-                local.mean = average_members(&|row| log.get_observation(rows[row])[sensor] - compute_shift(row));
-            }
+            let values: Vec<f32> = members.iter().map(|&row| baseline_outcomes[(rows[row], 1 + sensor)]).collect();
+            local.mean = match sensor < log.observation_count && !sample.controlled.contains(&sensor) {
+                true => average_members(&|row| log.get_observation(rows[row])[sensor]),
+                false => compute_mean(values.iter().copied()),
+            };
             local.range = find_range(&values, CLUSTER_TAIL);
         }
     }

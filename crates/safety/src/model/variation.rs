@@ -9,10 +9,7 @@ use serde::Serialize;
 use super::baseline::Baseline;
 use super::sample::Sample;
 use crate::Error;
-use crate::statistics::{
-    add_scaled, compute_mean, compute_quantile, compute_standard_deviation, copy_column, fit_least_squares,
-    multiply_matrices, select_columns,
-};
+use crate::statistics::{compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns};
 
 /// An offset counts from this many standard deviations of the action, which is above the baseline's error.
 const MIN_OFFSET_DEVIATIONS: f32 = 0.05;
@@ -56,7 +53,7 @@ pub fn measure_variation(task: &Task, log: &Log) -> Result<Vec<Variation>, Error
 pub fn summarize_offsets(sample: &Sample, offsets: &Matrix) -> Vec<Variation> {
     // A block's median ignores the baseline's brief errors at the edges of a timer.
     let blocks = sample.list_blocks();
-    let mut medians = Matrix::from_fn(blocks.len(), sample.log.action_count, |block, action| {
+    let medians = Matrix::from_fn(blocks.len(), sample.log.action_count, |block, action| {
         compute_quantile(blocks[block].clone().map(|row| offsets[(row, action)]), 0.5)
     });
     // A controller that follows a filtered disturbance is deterministic too.
@@ -65,8 +62,7 @@ pub fn summarize_offsets(sample: &Sample, offsets: &Matrix) -> Vec<Variation> {
     let features = Matrix::from_fn(blocks.len(), 3 * sample.disturbances.len(), |block, column| {
         compute_mean(blocks[block].clone().map(|row| history[column % 3][(row, column / 3)]))
     });
-    let explained = multiply_matrices(&features, &fit_least_squares(&features, &medians, 1e-6));
-    add_scaled(medians.as_mut_slice(), -1.0, explained.as_slice());
+    let medians = compute_residuals(&features, &medians);
 
     let summarize_action = |(action, variable): (usize, &pessimist_task::Variable)| {
         let values = copy_column(&medians, action);

@@ -54,6 +54,7 @@ pub(crate) struct Parameters {
     pub offset_bounds: [Vec<f32>; 2],
     /// Row-major `[clusters, actions]`.
     pub gradients: Vec<f32>,
+    pub gradient_errors: Vec<f32>,
     pub action_space: ActionSpace,
     pub is_disturbance: Vec<bool>,
 }
@@ -103,6 +104,8 @@ pub struct Assessment {
     pub action: Matrix,
     /// The steady-state change of the reward per step, per unit of the action.
     pub gradient: Matrix,
+    /// The standard error of `gradient`.
+    pub gradient_error: Matrix,
     /// For each row, the index of an observation that is non-finite, out of range, or unusual given the others.
     pub unfamiliar_observations: Vec<Option<usize>>,
     /// The same among the disturbances only.
@@ -202,6 +205,7 @@ impl SitePolicy {
             shared,
             action,
             gradient: interpolate_table(gradients),
+ gradient_error: interpolate_table(&self.parameters.gradient_errors),
             unfamiliar_observations: (0..row_count).map(|row| find_unfamiliar(row, &|_| true)).collect(),
             unfamiliar_disturbances: (0..row_count)
                 .map(|row| find_unfamiliar(row, &|column| self.is_disturbance(column)))

@@ -59,7 +59,7 @@ impl SitePolicy {
     }
 
     fn has_consistent_shapes(&self) -> bool {
-        let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space: space, is_disturbance } =
+        let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space: space, is_disturbance, .. } =
             &self.parameters;
         let (count, action_count) = (self.get_observation_count(), self.get_action_count());
         let have_length = |length: usize, vectors: &[&Vec<f32>]| vectors.iter().all(|vector| vector.len() == length);
@@ -68,6 +68,7 @@ impl SitePolicy {
             && have_length(2 * count * count, &[&tests.map.weights])
             && have_length(count * clusters.bias.len(), &[&clusters.weights])
             && have_length(clusters.bias.len() * action_count, &[&offset_bounds[0], &offset_bounds[1], gradients])
+            && have_length(gradients.len(), &[&self.parameters.gradient_errors])
             && have_length(action_count, &[&space.min, &space.max, &space.steps])
             && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
             && !clusters.bias.is_empty()
