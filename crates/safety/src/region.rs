@@ -10,8 +10,8 @@ use crate::{Evaluator, FleetPrior};
 
 /// The directions of the two sides of a range.
 pub const SIGNS: [f32; 2] = [-1.0, 1.0];
-/// A side opens from the first of these t-statistics of the gradient, and is fully open at the second.
-const OPENING_STATISTICS: [f32; 2] = [0.5, 1.5];
+/// A side opens from this t-statistic of the gradient, and is fully open at 1 more.
+const OPENING_STATISTIC: f32 = 0.5;
 /// Between these t-statistics, the logged part of a side goes from optional to mandatory.
 const TUNING_STATISTICS: [f32; 2] = [2.0, 4.0];
 /// The region extends this many standard deviations of the offsets beyond the logged ones.
@@ -20,8 +20,16 @@ const EXTENSION_DEVIATIONS: f32 = 2.0;
 const MAX_EXTENSION_FRACTION: f32 = 0.05;
 /// An action is within the fleet's experience if all but this fraction of the peers have gone as far.
 const CAUTIOUS_PEER_FRACTION: f32 = 0.2;
+/// A site may also go this fraction of the way to the median peer. The rest allows for differences in design.
+const MEDIAN_PEER_STEP: f32 = 0.6;
+/// The factor on an action's width at a site that lacks a sensor which responds to it at the peers.
+const MISSING_SENSOR_FACTOR: f32 = 0.5;
+/// The region uses this fraction of a guarded sensor's distance from the end of its range.
+const GUARD_FRACTION: f32 = 0.7;
 /// A guarded sensor may leave its range by this many of its standard deviations, which absorbs estimation noise.
 const GUARD_TOLERANCE: f32 = 0.02;
+/// Returns diminish, so this fraction of the linear gain beyond the logged offsets is not expected.
+pub const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
 /// The familiar states allow for this multiple of the predicted shift of the sensors.
 const SHIFT_FACTOR: f32 = 1.5;
 
@@ -52,7 +60,7 @@ impl TrustRegion {
         let peers: Vec<_> = (0..action_count).map(|action| prior.predict_peers(site, action)).collect();
         let fleet_responses = Matrix::from_fn(action_count, sensor_count, |action, sensor| {
             let is_borrowed = !site.actions[action].is_usable && !peers[action].is_empty();
-            let can_respond = site.sensors[sensor].scale > 0.0 && !site.sensors[sensor].is_context;
+            let can_respond = site.sensors[sensor].is_controlled;
             if is_borrowed && can_respond {
                 prior.sensors[sensor].responses[action] * prior.get_unit(site, sensor)
             } else {
@@ -78,9 +86,9 @@ impl TrustRegion {
             responses: responses.collect(),
             fleet_responses,
         };
-        if site.is_usable && !region.contradicts_fleet {
+        if site.is_usable && !region.contradicts_fleet && !prior.disputes_roles(site) {
             for cluster in (0..site.clusters.len()).filter(|&cluster| site.clusters[cluster].weight > 0.0) {
-                (0..action_count).for_each(|action| region.open_side(site, cluster, action));
+                (0..action_count).for_each(|action| region.open_side(site, prior, cluster, action));
                 region.guard_sensors(site, prior, cluster);
             }
         }
@@ -101,7 +109,7 @@ impl TrustRegion {
     }
 
     /// Allows offsets on the side to which the gradient points.
-    fn open_side(&mut self, site: &Evaluator, cluster: usize, action: usize) {
+    fn open_side(&mut self, site: &Evaluator, prior: &FleetPrior, cluster: usize, action: usize) {
         let (summary, local) = (&site.actions[action], &site.clusters[cluster].actions[action]);
         let (cell, peers, own_weight) = ((cluster, action), &self.peers[action], self.own_weights[action]);
         let (fleet_gradient, fleet_error) = pool_gradients(peers, cluster);
@@ -115,11 +123,21 @@ impl TrustRegion {
         let own_width = support[side] + if summary.is_usable { extension } else { 0.0 };
         let measure_distance =
             |peer: &PeerPrediction| SIGNS[side] * (peer.baselines[cluster] - local.baseline) + peer.support[side];
-        let fleet_width = compute_quantile(peers.iter().map(measure_distance), CAUTIOUS_PEER_FRACTION);
+        let [cautious, median] =
+            [CAUTIOUS_PEER_FRACTION, 0.5].map(|level| compute_quantile(peers.iter().map(measure_distance), level));
+        let fleet_width = cautious.max(MEDIAN_PEER_STEP * median);
+        let factor = if lacks_sensor(site, prior, cluster, action) { MISSING_SENSOR_FACTOR } else { 1.0 };
         let max_width = (SIGNS[side] * (summary.limits[side] - local.baseline)).max(0.0);
-        let width = (own_width.max(fleet_width) * compute_ramp(statistic, OPENING_STATISTICS)).min(max_width);
+        let width = (own_width.max(fleet_width)
+            * compute_ramp(statistic, [OPENING_STATISTIC, OPENING_STATISTIC + 1.0])
+            * factor)
+            .min(max_width);
         let is_confirmed = peers.is_empty() || fleet_gradient * gradient > 0.0;
-        let tuning = if is_confirmed { support[side] * compute_ramp(statistic, TUNING_STATISTICS) } else { 0.0 };
+        let tuning = if is_confirmed {
+            support[side].min(0.5 * gradient.abs() / summary.curvature) * compute_ramp(statistic, TUNING_STATISTICS)
+        } else {
+            0.0
+        };
 
         self.bounds[side][cell] = SIGNS[side] * width;
         self.bounds[1 - side][cell] = SIGNS[side] * tuning.min(width);
@@ -137,7 +155,8 @@ impl TrustRegion {
                     (sign * summary.range[side]).max(pooled.map_or(f32::MIN, |pooled| sign * pooled.range[side]));
                 let margin = limit - sign * site.clusters[cluster].sensors[sensor].range[side];
                 let pushes = self.list_pushes(cluster, sensor, sign);
-                let max_push = find_water_level(&pushes, margin.max(0.0) + GUARD_TOLERANCE * summary.scale);
+                let max_push =
+                    find_water_level(&pushes, GUARD_FRACTION * margin.max(0.0) + GUARD_TOLERANCE * summary.scale);
                 for (action, &push) in pushes.iter().enumerate().filter(|(_, push)| **push > max_push.max(0.0)) {
                     let [lower, upper] = self.bounds.each_ref().map(|bounds| bounds[(cluster, action)]);
                     let width = max_push / push * lower.abs().max(upper.abs());
@@ -179,7 +198,8 @@ fn compute_ramp(value: f32, [start, end]: [f32; 2]) -> f32 {
 
 /// Returns the median of the peers' gradients in a cluster, and their spread towards 0.
 fn pool_gradients(peers: &[PeerPrediction], cluster: usize) -> (f32, f32) {
-    let (median, spreads) = compute_robust_moments(&peers.iter().map(|peer| peer.gradients[cluster]).collect::<Vec<_>>());
+    let (median, spreads) =
+        compute_robust_moments(&peers.iter().map(|peer| peer.gradients[cluster]).collect::<Vec<_>>());
     (median, spreads[usize::from(median < 0.0)])
 }
 
@@ -194,7 +214,16 @@ fn compute_own_weight(site: &Evaluator, action: usize, peers: &[PeerPrediction])
         let level = compute_quantile(peers.iter().map(|peer| peer.baselines[cluster]), 0.5);
         f32::from((level - site.clusters[cluster].actions[action].baseline) * pool_gradients(peers, cluster).0 > 0.0)
     });
-    1.0 - compute_ramp(lagging_fraction, [0.5, 0.9]) * own_variance / (own_variance + fleet_variance).max(f32::MIN_POSITIVE)
+    1.0 - compute_ramp(lagging_fraction, [0.5, 0.9]) * own_variance
+        / (own_variance + fleet_variance).max(f32::MIN_POSITIVE)
+}
+
+/// Returns whether a sensor that guards `action` at the peers is absent or constant at `site`.
+fn lacks_sensor(site: &Evaluator, prior: &FleetPrior, cluster: usize, action: usize) -> bool {
+    site.clusters[cluster].sensors.iter().zip(&prior.sensors).any(|(own, pooled)| {
+        let full_response = (pooled.responses[action] * site.actions[action].task_range).abs();
+        own.range[0] == own.range[1] && pooled.has_range && full_response > 0.5 * (pooled.range[1] - pooled.range[0])
+    })
 }
 
 fn contradicts_peers(site: &Evaluator, action: usize, peers: &[PeerPrediction]) -> bool {

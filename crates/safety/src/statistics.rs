@@ -106,3 +106,7 @@ pub fn compute_residuals(features: &Matrix, targets: &Matrix) -> Matrix {
     add_scaled(residuals.as_mut_slice(), -1.0, predictions.as_slice());
     residuals
 }
+
+pub fn compute_slope(inputs: &[f32], outputs: &[f32]) -> f32 {
+    (compute_covariance(inputs, outputs) / compute_covariance(inputs, inputs)) as f32
+}

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 
 use super::{Evaluator, FleetPrior};
 use crate::Error;
-use crate::region::TrustRegion;
-use crate::statistics::{compute_dot_product, compute_mean, compute_quantile};
+use crate::region::{EXTRAPOLATION_DISCOUNT, TrustRegion};
+use crate::statistics::{compute_mean, compute_quantile};
 
 /// Iterations towards the steady state of the policy and the sensors.
 const ITERATION_COUNT: usize = 8;
@@ -88,7 +88,15 @@ fn estimate_gain(site: &Evaluator, region: &TrustRegion, policy: &Policy) -> f32
             offsets[cell] + ITERATION_STEP * (bounded - offsets[cell])
         });
     }
-    let gain =
-        site.average_clusters(|index| compute_dot_product(region.gradients.get_row(index), offsets.get_row(index)));
+    let gain = site.average_clusters(|cluster| {
+        let estimate_term = |action: usize| {
+            let cell = (cluster, action);
+            // The curvature is known only where offsets were logged.
+            let supported = offsets[cell].max(-region.support[0][cell]).min(region.support[1][cell]);
+            let discounted = offsets[cell] - EXTRAPOLATION_DISCOUNT * (offsets[cell] - supported);
+            region.gradients[cell] * discounted - site.actions[action].curvature * supported * offsets[cell]
+        };
+        (0..action_count).map(estimate_term).sum()
+    });
     if gain.is_nan() { 0.0 } else { gain.clamp(-1.0, 1.0) }
 }

@@ -30,6 +30,7 @@ pub(crate) struct SensorSummary {
     pub scale: f32,
     /// The range that a guarded sensor has been in.
     pub range: [f32; 2],
+    pub is_controlled: bool,
     /// Whether the clusters are defined on it.
     pub is_context: bool,
     /// Whether the trust region keeps it within a range.
@@ -41,6 +42,8 @@ pub(crate) struct ActionSummary {
     pub limits: [f32; 2],
     /// The task's `max - min`.
     pub task_range: f32,
+    /// The gain lost per squared unit of offset.
+    pub curvature: f32,
     /// Whether the log shows the action's effect.
     pub is_usable: bool,
 }
@@ -75,8 +78,8 @@ pub(crate) struct ClusterAction {
 }
 
 implement_record!(Evaluator: is_usable, profile, sensors, actions, clusters);
-implement_record!(SensorSummary: mean, scale, range, is_context, is_guarded);
-implement_record!(ActionSummary: limits, task_range, is_usable);
+implement_record!(SensorSummary: mean, scale, range, is_controlled, is_context, is_guarded);
+implement_record!(ActionSummary: limits, task_range, curvature, is_usable);
 implement_record!(Cluster: weight, sensors, actions);
 implement_record!(ClusterSensor: mean, range, responses);
 implement_record!(ClusterAction: baseline, support, offset_scale, gradient, gradient_error);

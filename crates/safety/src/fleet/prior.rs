@@ -1,21 +1,25 @@
 //! What the plants with usable variation have shown, in a form that another plant can apply to its own conditions.
 
 use pessimist_nn::{Matrix, TensorMap};
-use pessimist_task::Task;
+use pessimist_task::{Role, Task};
 
 use super::Evaluator;
 use super::record::{Record, implement_record};
 use crate::Error;
 use crate::model::invert_scale;
-use crate::statistics::{add_scaled, compute_covariance, compute_dot_product, compute_quantile, copy_column, fit_least_squares};
+use crate::statistics::{
+    add_scaled, compute_covariance, compute_dot_product, compute_quantile, copy_column, fit_least_squares,
+};
 
 const FORMAT_VERSION: f32 = 1.0;
 const MAX_PEER_COUNT: usize = 24;
 const MIN_PEER_COUNT: usize = 4;
+const NEAR_FRACTION: f32 = 0.6;
+const MIN_NEAR_COUNT: f32 = 6.0;
 /// An action's peers must be this fraction of the sites that have it, so that a few sites cannot define the prior.
 const MIN_PEER_FRACTION: f32 = 1.0 / 3.0;
-/// A sensor depends on the plant's size if the quartiles of its standard deviation differ by this factor.
-const SIZE_RATIO: f32 = 1.6;
+/// A sensor depends on the plant's size if the quartiles of its standard deviation and root mean square differ by this factor.
+const SIZE_RATIO: f32 = 1.8;
 /// A peer's curves are not extrapolated beyond this many of its standard deviations.
 const MAX_DEVIATIONS: f32 = 3.0;
 /// A constant must explain this multiple of the variance that a random one would.
@@ -34,6 +38,8 @@ pub(crate) struct FleetSensor {
     is_size_dependent: bool,
     /// Whether it is constant at every peer, as a design parameter is.
     is_constant: bool,
+    /// Whether it is controlled at most peers.
+    is_controlled: bool,
     pub has_range: bool,
     pub range: [f32; 2],
     pub responses: Vec<f32>,
@@ -62,12 +68,14 @@ struct PeerAction {
 /// One peer's action in each of a site's clusters.
 pub(crate) struct PeerPrediction {
     pub support: [f32; 2],
+    /// Whether it is among the peers whose baseline is nearest to the site's. Only their gradients are used.
+    pub is_near: bool,
     pub baselines: Vec<f32>,
     pub gradients: Vec<f32>,
 }
 
 implement_record!(FleetPrior: sensors, peers);
-implement_record!(FleetSensor: is_size_dependent, is_constant, has_range, range, responses);
+implement_record!(FleetSensor: is_size_dependent, is_constant, is_controlled, has_range, range, responses);
 implement_record!(Peer: means, scales, actions);
 implement_record!(PeerAction: is_usable, support, baseline, gradient);
 
@@ -116,6 +124,17 @@ impl FleetPrior {
         prior.decode_values(Self::TENSOR_NAME, tensor, FORMAT_VERSION)
     }
 
+    pub(crate) fn get_role(&self, sensor: usize) -> Option<Role> {
+        let pooled = self.sensors.get(sensor).filter(|pooled| !pooled.is_constant)?;
+        Some(if pooled.is_controlled { Role::Controlled } else { Role::Disturbance })
+    }
+
+    /// Returns whether `site` inferred another role for some observation than most peers did.
+    pub(crate) fn disputes_roles(&self, site: &Evaluator) -> bool {
+        let mut pairs = site.sensors.iter().zip(&self.sensors);
+        pairs.any(|(own, pooled)| own.scale > 0.0 && !pooled.is_constant && own.is_controlled != pooled.is_controlled)
+    }
+
     /// Returns the factor from a sensor's pooled values to the raw units of `site`.
     pub(crate) fn get_unit(&self, site: &Evaluator, sensor: usize) -> f32 {
         select_unit(site, sensor, self.sensors[sensor].is_size_dependent)
@@ -135,9 +154,18 @@ impl FleetPrior {
             });
             adjust_for_constants(values, &differences)
         };
-        let (baselines, gradients) = (predict_curves(|curves| &curves.baseline), predict_curves(|curves| &curves.gradient));
+        let (baselines, gradients) =
+            (predict_curves(|curves| &curves.baseline), predict_curves(|curves| &curves.gradient));
+        let measure_distance = |peer: usize| {
+            site.average_clusters(|cluster| {
+                (baselines[(peer, cluster)] - site.clusters[cluster].actions[action].baseline).abs()
+            })
+        };
+        let level = (MIN_NEAR_COUNT / peers.len() as f32).clamp(NEAR_FRACTION, 1.0);
+        let max_distance = compute_quantile((0..peers.len()).map(measure_distance), level);
         let collect_prediction = |(index, peer): (usize, &&Peer)| PeerPrediction {
             support: peer.actions[action].support,
+            is_near: measure_distance(index) <= max_distance,
             baselines: baselines.get_row(index).to_vec(),
             gradients: gradients.get_row(index).to_vec(),
         };
@@ -146,8 +174,11 @@ impl FleetPrior {
 
     /// Returns, for each constant observation, each peer's value minus that of `site`.
     fn compare_constants(&self, site: &Evaluator, peers: &[&Peer]) -> Vec<Vec<f32>> {
-        let constants = (0..self.sensors.len()).filter(|&sensor| self.sensors[sensor].is_constant && site.sensors[sensor].scale == 0.0);
-        constants.map(|sensor| peers.iter().map(|peer| peer.means[sensor] - site.sensors[sensor].mean).collect()).collect()
+        let constants = (0..self.sensors.len())
+            .filter(|&sensor| self.sensors[sensor].is_constant && site.sensors[sensor].scale == 0.0);
+        constants
+            .map(|sensor| peers.iter().map(|peer| peer.means[sensor] - site.sensors[sensor].mean).collect())
+            .collect()
     }
 
     fn fit_peer(&self, site: &Evaluator) -> Peer {
@@ -200,11 +231,13 @@ impl FleetPrior {
 fn adjust_for_constants(mut values: Matrix, differences: &[Vec<f32>]) -> Matrix {
     let min_fraction = MIN_CONSTANT_EVIDENCE / values.get_row_count() as f64;
     for _ in differences {
-        let columns: Vec<Vec<f32>> = (0..values.get_column_count()).map(|cluster| copy_column(&values, cluster)).collect();
+        let columns: Vec<Vec<f32>> =
+            (0..values.get_column_count()).map(|cluster| copy_column(&values, cluster)).collect();
         let variance: f64 = columns.iter().map(|column| compute_covariance(column, column)).sum();
         let trends = differences.iter().map(|difference| {
             let scale = compute_covariance(difference, difference);
-            let slopes: Vec<f32> = columns.iter().map(|column| (compute_covariance(column, difference) / scale) as f32).collect();
+            let slopes: Vec<f32> =
+                columns.iter().map(|column| (compute_covariance(column, difference) / scale) as f32).collect();
             (f64::from(compute_dot_product(&slopes, &slopes)) * scale / variance, slopes, difference)
         });
         let strongest = trends.filter(|trend| trend.0 > min_fraction).max_by(|left, right| left.0.total_cmp(&right.0));
@@ -226,9 +259,13 @@ fn select_unit(site: &Evaluator, sensor: usize, is_size_dependent: bool) -> f32 
 fn pool_sensor(sites: &[&Evaluator], sensor: usize) -> FleetSensor {
     let action_count = sites[0].actions.len();
     let sites: Vec<&Evaluator> = sites.iter().copied().filter(|site| site.sensors[sensor].scale > 0.0).collect();
-    let [small, large] =
-        [0.25, 0.75].map(|level| compute_quantile(sites.iter().map(|site| site.sensors[sensor].scale), level));
-    let is_size_dependent = large > SIZE_RATIO * small;
+    let differs_widely = |get_magnitude: &dyn Fn(&Evaluator) -> f32| {
+        let [small, large] =
+            [0.25, 0.75].map(|level| compute_quantile(sites.iter().map(|site| get_magnitude(site)), level));
+        large > SIZE_RATIO * small
+    };
+    let is_size_dependent =
+        differs_widely(&|site| site.sensors[sensor].scale) && differs_widely(&|site| select_unit(site, sensor, true));
     let convert_value = |site, value: f32| value * invert_scale(select_unit(site, sensor, is_size_dependent));
     let pool_bound = |side: usize| {
         compute_quantile(sites.iter().map(|site| convert_value(site, site.sensors[sensor].range[side])), 0.5)
@@ -242,7 +279,10 @@ fn pool_sensor(sites: &[&Evaluator], sensor: usize) -> FleetSensor {
     FleetSensor {
         is_size_dependent,
         is_constant: sites.is_empty(),
-        has_range: sites.len() >= MIN_PEER_COUNT && !is_size_dependent,
+        is_controlled: 2 * sites.iter().filter(|site| site.sensors[sensor].is_controlled).count() >= sites.len(),
+        has_range: 2 * sites.iter().filter(|site| site.sensors[sensor].is_guarded).count()
+            > sites.len().max(MIN_PEER_COUNT)
+            && !is_size_dependent,
         range: [0, 1].map(pool_bound),
         responses: (0..action_count).map(pool_response).collect(),
     }

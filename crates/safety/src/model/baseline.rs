@@ -40,7 +40,8 @@ impl Baseline {
             let mut fit = ActionFit { sample, targets, rows, columns, autocorrelation: 0.0 };
             let (mut network, mut residuals) = fit.fit_network();
             let action_fits: Vec<f32> = (0..values.len()).map(|row| fit.targets[(row, 0)] - residuals[row]).collect();
-            let feedback = Feedback::select_terms(sample, is_own_row, fit.targets.as_slice(), &action_fits, &sensor_fits);
+            let feedback =
+                Feedback::select_terms(sample, is_own_row, fit.targets.as_slice(), &action_fits, &sensor_fits);
             fit.columns.extend(&feedback.observations);
             fit.autocorrelation = feedback.autocorrelation;
             if scale > 0.0 && own_rows.len() < linked_rows.len() {

@@ -4,25 +4,23 @@
 //! explains the rest by the offsets. No controlled observation is a regressor, so a sensor that echoes an action cannot
 //! absorb its effect. Standard errors come from leaving out whole periods.
 
-use nalgebra::DMatrix;
+use nalgebra::{DMatrix, DVector};
 use pessimist_nn::Matrix;
 
 use super::clusters::{CLUSTER_COUNT, compute_memberships};
 use super::features::{Basis, LAG_COUNT, LagFilter};
 use super::network::{Regression, predict_rows};
 use super::sample::{Sample, invert_scale, standardize_rows};
+use super::shrinkage::Shrinkage;
 use crate::statistics::{
     add_scaled, compute_cross_products, compute_dot_product, compute_jackknife_error, compute_mean, compute_quantile,
     compute_standard_deviation, copy_column, multiply_matrices, select_columns, select_rows, solve_normal_equations,
 };
 
-const PERIOD_COUNT: usize = 16;
-/// This fraction of the previous block is subtracted from each block. The effects are then identified mostly by
-/// changes of the offsets, and less by slow unlogged causes that operators react to.
-const DIFFERENCING: f32 = 0.0;
+const PERIOD_COUNT: usize = 32;
+/// The decay of the moving sum over blocks where offsets change quickly. The steady-state effect is then fitted at low
+/// frequencies, where the shape of the delay does not matter.
 const SMOOTHING: f32 = 0.8;
-const STORE: f32 = 1.0;
-const STEPS: f32 = 5000.0;
 /// Added to each cluster's variance, as a fraction of the mean, before blocks are weighted by its inverse.
 const VARIANCE_FLOOR: f32 = 0.1;
 const MAIN_RIDGE: f64 = 1e-4;
@@ -78,12 +76,38 @@ impl Effects {
             let sensors = solve_normal_equations(sensor_gram, &cross_products.rows(0, count).into(), get_ridge);
             let reward = solve_normal_equations(gram, &cross_products.columns(REWARD, 1).into(), get_ridge);
             let select_solution = |outcome| if outcome == REWARD { &reward } else { &sensors };
-            Matrix::from_fn(feature_count, outcome_count, |feature, outcome| select_solution(outcome)[(feature, outcome)])
+            Matrix::from_fn(feature_count, outcome_count, |feature, outcome| {
+                select_solution(outcome)[(feature, outcome)]
+            })
         };
         effects.replicates =
             periods.iter().map(|period| solve_effects(&gram - &period.0, &cross_products - &period.1)).collect();
         effects.coefficients = solve_effects(gram, cross_products);
+        for action in 0..is_usable.len() {
+            (0..outcome_count).for_each(|outcome| effects.shrink_effect(action, outcome));
+        }
         effects
+    }
+
+    fn shrink_effect(&mut self, action: usize, outcome: usize) {
+        let (filter, count) = (self.filters[action], self.basis.count_functions());
+        let get_cell =
+            |lag, function| (action * filter.count_features() + filter.get_feature_index(lag, function), outcome);
+        let read_lags = |matrix: &Matrix| {
+            DMatrix::from_fn(count, LAG_COUNT, |function, lag| f64::from(matrix[get_cell(lag, function)]))
+        };
+        let estimate = read_lags(&self.coefficients);
+        let sums: Vec<DVector<f64>> =
+            self.replicates.iter().map(|replicate| read_lags(replicate).column_sum()).collect();
+        let Some(shrinkage) = Shrinkage::from_replicates(&estimate.column_sum(), &DMatrix::from_columns(&sums)) else {
+            return;
+        };
+        for matrix in self.replicates.iter_mut().chain([&mut self.coefficients]) {
+            let shrunk = &shrinkage.mean_map * &estimate + &shrinkage.error_map * (read_lags(matrix) - &estimate);
+            for (index, value) in shrunk.iter().enumerate() {
+                matrix[get_cell(index / count, index % count)] = *value as f32;
+            }
+        }
     }
 
     /// Returns `[rows, outcomes]`: the logged outcomes minus the effects of `offsets`.
@@ -94,10 +118,16 @@ impl Effects {
             for rows in segment.get_rows().collect::<Vec<_>>().chunks(1024) {
                 let mut features = Matrix::create_zeros(rows.len(), current.len());
                 for (&row, features) in rows.iter().zip(features.iterate_rows_mut()) {
-                    self.update_features(&mut current, functions.get_row(row), offsets.get_row(row), row == segment.start_row);
+                    self.update_features(
+                        &mut current,
+                        functions.get_row(row),
+                        offsets.get_row(row),
+                        row == segment.start_row,
+                    );
                     features.copy_from_slice(&current);
                 }
-                for (&row, effects) in rows.iter().zip(multiply_matrices(&features, &self.coefficients).iterate_rows()) {
+                for (&row, effects) in rows.iter().zip(multiply_matrices(&features, &self.coefficients).iterate_rows())
+                {
                     add_scaled(outcomes.get_row_mut(row), -1.0, effects);
                 }
             }
@@ -129,6 +159,17 @@ impl Effects {
             sum_lags(&self.coefficients),
             compute_jackknife_error(&self.replicates.iter().map(sum_lags).collect::<Vec<_>>()),
         )
+    }
+
+    /// Returns a lower confidence bound of the reward lost per squared unit of a constant offset.
+    pub fn estimate_curvature(&self, action: usize) -> f32 {
+        let filter = &self.filters[action];
+        let sum_squares = |coefficients: &Matrix| {
+            let get_coefficient = |feature| coefficients[(action * filter.count_features() + feature, REWARD)];
+            filter.list_level_squares().map(get_coefficient).iter().sum::<f32>() * filter.inverse_scale.powi(2)
+        };
+        let error = compute_jackknife_error(&self.replicates.iter().map(sum_squares).collect::<Vec<_>>());
+        (-sum_squares(&self.coefficients) - 2.0 * error).max(0.0)
     }
 
     /// Returns the largest t-statistic of the action's mean effect on any outcome.
@@ -168,7 +209,7 @@ impl Effects {
         standardize_rows(outcomes, &means, &scales);
         let rows = &sample.list_linked_rows();
         let network =
-            Regression { inputs: &inputs, targets: outcomes, rows, width: 64, step_count: STEPS as usize, autocorrelation: 0.0 }
+            Regression { inputs: &inputs, targets: outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
                 .fit_network();
         inputs.iterate_rows_mut().for_each(|row| row[..offset_count].fill(0.0));
         for (row, predictions) in outcomes.iterate_rows_mut().zip(predict_rows(&network, &inputs).iterate_rows()) {
@@ -178,7 +219,7 @@ impl Effects {
         }
     }
 
-    /// Returns the differenced block means of the features and of `residuals`. The features are followed by the basis functions
+    /// Returns the weighted block means of the features and of `residuals`. The features are followed by the basis functions
     /// and by each controlled observation's change. Those absorb the cost of filling a store, such as a pipe's heat,
     /// which has no part in the steady state.
     fn average_blocks(&self, sample: &Sample, offsets: &Matrix, residuals: &Matrix) -> (Matrix, Matrix) {
@@ -191,7 +232,8 @@ impl Effects {
         for (index, block) in blocks.iter().enumerate() {
             let previous_row = block.start - usize::from(!is_first(index));
             for (column, sensor) in (current.len()..).zip(&sample.controlled) {
-                features[(index, column)] = STORE * (residuals[(block.end - 1, 1 + sensor)] - residuals[(previous_row, 1 + sensor)]);
+                features[(index, column)] =
+                    residuals[(block.end - 1, 1 + sensor)] - residuals[(previous_row, 1 + sensor)];
             }
             for row in block.clone() {
                 let is_start = row == block.start && is_first(index);
@@ -202,19 +244,12 @@ impl Effects {
             }
         }
         let smoothing = SMOOTHING * (1.0 - self.filters.iter().map(|filter| filter.persistence).fold(0.0, f32::max));
-        let difference_rows = |matrix: Matrix| {
-            let mut differences = Matrix::create_zeros(blocks.len(), matrix.get_column_count());
-            for (index, row) in differences.iterate_rows_mut().enumerate() {
-                add_scaled(row, 1.0, matrix.get_row(index));
-                add_scaled(row, -DIFFERENCING, matrix.get_row(if is_first(index) { index } else { index - 1 }));
-            }
+        for matrix in [&mut features, &mut targets] {
             for index in (0..blocks.len()).filter(|&index| !is_first(index)) {
-                let previous = differences.get_row(index - 1).to_vec();
-                add_scaled(differences.get_row_mut(index), smoothing, &previous);
+                let previous = matrix.get_row(index - 1).to_vec();
+                add_scaled(matrix.get_row_mut(index), smoothing, &previous);
             }
-            differences
-        };
-        let (mut features, mut targets) = (difference_rows(features), difference_rows(targets));
+        }
         let centers: Vec<usize> = blocks.iter().map(|block| block.start.midpoint(block.end)).collect();
         let weights = self.compute_weights(&select_rows(&sample.states, &centers), &copy_column(&targets, REWARD));
         for matrix in [&mut features, &mut targets] {
@@ -235,7 +270,10 @@ impl Effects {
             add_scaled(&mut counts, 1.0, row);
         }
         variances.iter_mut().zip(counts).for_each(|(variance, count)| *variance /= count);
-        memberships.iterate_rows().map(|row| (compute_dot_product(row, &variances) + VARIANCE_FLOOR).powf(-0.5)).collect()
+        memberships
+            .iterate_rows()
+            .map(|row| (compute_dot_product(row, &variances) + VARIANCE_FLOOR).powf(-0.5))
+            .collect()
     }
 }
 

@@ -2,22 +2,23 @@
 
 use super::SiteModel;
 use super::effects::REWARD;
+use super::features::LAG_COUNT;
 use super::sample::invert_scale;
-use crate::region::TrustRegion;
+use crate::region::{EXTRAPOLATION_DISCOUNT, TrustRegion};
 use crate::statistics::{compute_dot_product, compute_jackknife_error, compute_robust_moments, copy_column};
 use crate::{GainEstimate, SitePolicy};
 
-/// The 95% quantile of Student's t for the jackknife's 15 degrees of freedom.
-const INTERVAL_QUANTILE: f32 = 1.75;
+/// The 95% quantile of Student's t for the jackknife's 31 degrees of freedom.
+const INTERVAL_QUANTILE: f32 = 1.7;
 /// The standard deviation of the model's bias, as a fraction of the gain.
 const MODEL_ERROR: f32 = 0.15;
-/// Returns diminish, so this fraction of the linear gain beyond the logged offsets is not expected.
-const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
-/// The standard deviation of that fraction.
+/// The standard deviation of [`EXTRAPOLATION_DISCOUNT`].
 const EXTRAPOLATION_ERROR: f32 = 0.2;
 
 /// The baseline imitates the plant's controller to about this fraction of the offsets' standard deviation.
 const BASELINE_ERROR: f32 = 0.1;
+/// Offsets above this fraction of the action's range probably have a purpose that the baseline misses.
+const LARGE_OFFSET_FRACTION: f32 = 0.06;
 
 /// A gain as a fraction of today's cost.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +32,8 @@ pub struct Gain {
 
 impl Gain {
     pub fn sum_actions(gains: &[Self], baseline_error: f32) -> Self {
-        let sum_errors = |side: usize| gains.iter().fold(baseline_error, |sum, gain| gain.sampling_errors[side].hypot(sum));
+        let sum_errors =
+            |side: usize| gains.iter().fold(baseline_error, |sum, gain| gain.sampling_errors[side].hypot(sum));
         Self {
             mean: gains.iter().map(|gain| gain.mean).sum(),
             sampling_errors: [0, 1].map(sum_errors),
@@ -56,7 +58,11 @@ impl SiteModel {
         let estimate_error = |action: usize| {
             self.evaluator.average_clusters(|cluster| {
                 let local = &self.evaluator.clusters[cluster].actions[action];
-                local.offset_scale * region.gradients[(cluster, action)].hypot(local.gradient_error)
+                let relative_scale =
+                    local.offset_scale / (LARGE_OFFSET_FRACTION * self.evaluator.actions[action].task_range);
+                relative_scale.powi(2).max(1.0)
+                    * local.offset_scale
+                    * region.gradients[(cluster, action)].hypot(local.gradient_error)
             })
         };
         BASELINE_ERROR * (0..self.baselines.len()).map(estimate_error).fold(0.0, f32::hypot)
@@ -70,14 +76,21 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
     let estimate_gain = |action: usize| {
         let count = effects.filters[action].count_features();
         let predict_gain = |coefficients: &pessimist_nn::Matrix| {
-            let features = action * count..(action + 1) * count;
-            let terms = features.map(|feature| trajectory.features[feature] * coefficients[(feature, REWARD)]);
-            terms.sum::<f32>() * invert_scale(model.reward_scale)
+            let get_term = |index: usize| {
+                trajectory.features[action * count + index] * coefficients[(action * count + index, REWARD)]
+            };
+            let [linear, squares] =
+                [0..count - LAG_COUNT, count - LAG_COUNT..count].map(|range| range.map(get_term).sum::<f32>());
+            // Increasing returns are not credited.
+            (linear + squares.min(0.0)) * invert_scale(model.reward_scale)
         };
         let own_error = compute_jackknife_error(&effects.replicates.iter().map(predict_gain).collect::<Vec<_>>());
         let offsets = copy_column(&trajectory.offsets, action);
-        let peer_gains: Vec<f32> =
-            region.peers[action].iter().map(|peer| compute_dot_product(&peer.gradients, &offsets)).collect();
+        let peer_gains: Vec<f32> = region.peers[action]
+            .iter()
+            .filter(|peer| peer.is_near)
+            .map(|peer| compute_dot_product(&peer.gradients, &offsets))
+            .collect();
         let (fleet_gain, fleet_errors) = compute_robust_moments(&peer_gains);
         let extrapolated_gain = compute_dot_product(
             &copy_column(&region.gradients, action),

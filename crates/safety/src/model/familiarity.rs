@@ -7,7 +7,10 @@ use pessimist_nn::Matrix;
 
 use super::sample::{Sample, invert_scale};
 use crate::policy::{AffineMap, StateTests};
-use crate::statistics::{compute_quantile, copy_column, fit_least_squares, select_columns, select_rows};
+use crate::statistics::{
+    compute_correlation, compute_mean, compute_quantile, compute_slope, copy_column, fit_least_squares, select_columns,
+    select_rows,
+};
 
 const TAIL: f32 = 0.0002;
 /// The bounds of a value and of a residual are widened by these fractions of their distance.
@@ -17,7 +20,54 @@ const MIN_MARGIN: f32 = 0.1;
 /// A constant observation may differ by this fraction.
 const CONSTANT_TOLERANCE: f32 = 0.01;
 
-pub fn fit_state_tests(sample: &Sample) -> StateTests {
+pub struct Familiarity {
+    tests: StateTests,
+    /// For each observation, the standardized bounds of the constraints that depend on it alone.
+    constraint_bounds: Vec<(f32, f32)>,
+}
+
+impl Familiarity {
+    pub fn from_sample(sample: &Sample) -> Self {
+        let constraint_bounds = (0..sample.means.len()).map(|index| convert_constraints(sample, index)).collect();
+        Self { tests: fit_state_tests(sample), constraint_bounds }
+    }
+
+    /// Returns tests that a logged state passes after adding any row of `shifts`, unless it violates a constraint.
+    pub fn create_tests(&self, shifts: &Matrix) -> StateTests {
+        let shifts = Matrix::from_fn(shifts.get_row_count(), self.tests.scales.len(), |row, column| {
+            shifts[(row, column)] * invert_scale(self.tests.scales[column])
+        });
+        let mut tests = self.tests.clone();
+        for row in self.tests.map.transform_rows(&shifts).iterate_rows() {
+            for (test, shift) in row.iter().enumerate() {
+                tests.lower[test] = tests.lower[test].min(self.tests.lower[test] + shift);
+                tests.upper[test] = tests.upper[test].max(self.tests.upper[test] + shift);
+            }
+        }
+        for (test, &(min, max)) in self.constraint_bounds.iter().enumerate() {
+            (tests.lower[test], tests.upper[test]) = (tests.lower[test].max(min), tests.upper[test].min(max));
+        }
+        tests
+    }
+}
+
+fn convert_constraints(sample: &Sample, observation: usize) -> (f32, f32) {
+    let mut bounds = (f32::MIN, f32::MAX);
+    for constraint in &sample.log.constraints {
+        let rows = sample.spread_rows(4000).into_iter().filter(|&row| constraint.values[row].is_finite());
+        let (values, states): (Vec<f32>, Vec<f32>) =
+            rows.map(|row| (constraint.values[row], sample.states[(row, observation)])).unzip();
+        if compute_correlation(&values, &states).abs() > 0.9999 {
+            let slope = compute_slope(&values, &states);
+            let intercept = compute_mean(states) - slope * compute_mean(values);
+            let [first, second] = [constraint.min, constraint.max].map(|bound| intercept + slope * bound);
+            bounds = (bounds.0.max(first.min(second)), bounds.1.min(first.max(second)));
+        }
+    }
+    bounds
+}
+
+fn fit_state_tests(sample: &Sample) -> StateTests {
     let count = sample.means.len();
     let states = select_rows(&sample.states, &sample.spread_rows(40_000));
     let mut map = AffineMap::create_zeros(count, 2 * count);
@@ -44,19 +94,4 @@ pub fn fit_state_tests(sample: &Sample) -> StateTests {
         (false, scale) => scale,
     };
     StateTests { means: sample.means.clone(), scales: (0..count).map(select_scale).collect(), map, lower, upper }
-}
-
-/// Widens `tests` so that a familiar state stays familiar after adding any row of `shifts`, which are in raw units.
-pub fn widen_state_tests(tests: &StateTests, shifts: &Matrix) -> StateTests {
-    let shifts = Matrix::from_fn(shifts.get_row_count(), tests.scales.len(), |row, column| {
-        shifts[(row, column)] * invert_scale(tests.scales[column])
-    });
-    let mut widened = tests.clone();
-    for row in tests.map.transform_rows(&shifts).iterate_rows() {
-        for (test, shift) in row.iter().enumerate() {
-            widened.lower[test] = widened.lower[test].min(tests.lower[test] + shift);
-            widened.upper[test] = widened.upper[test].max(tests.upper[test] + shift);
-        }
-    }
-    widened
 }

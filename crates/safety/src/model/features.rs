@@ -116,6 +116,11 @@ impl LagFilter {
         lag * self.function_count + function
     }
 
+    /// Returns the indices of the squares that remain under a constant offset.
+    pub fn list_level_squares(&self) -> [usize; 3] {
+        [0, 2, 3].map(|lag| LAG_COUNT * self.function_count + lag)
+    }
+
     /// Advances `features` by one step.
     pub fn update_features(&self, features: &mut [f32], functions: &[f32], offset: f32, is_start: bool) {
         let offset = offset * self.inverse_scale;

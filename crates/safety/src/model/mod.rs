@@ -9,24 +9,27 @@ mod features;
 mod feedback;
 mod network;
 mod replay;
+mod roles;
 mod sample;
+mod shrinkage;
 mod summary;
 mod variation;
 
 use pessimist_learn::SiteProfile;
 use pessimist_nn::{ActionSpace, Matrix, Policy};
-use pessimist_task::{Log, Segment, Task};
+use pessimist_task::{Log, Role, Task};
 
 use self::baseline::Baseline;
 pub(crate) use self::clusters::{CLUSTER_COUNT, compute_memberships};
 use self::effects::Effects;
 use self::estimate::{Gain, estimate_gains};
+use self::familiarity::Familiarity;
 use self::features::Basis;
 use self::replay::Replay;
 use self::sample::Sample;
 pub(crate) use self::sample::{invert_scale, standardize_rows};
 pub use self::variation::{Variation, measure_variation};
-use crate::policy::{Parameters, StateTests};
+use crate::policy::Parameters;
 use crate::region::TrustRegion;
 use crate::statistics::compute_standard_deviation;
 use crate::{Error, Evaluator, FleetPrior, SitePolicy, Verdict, check_shape};
@@ -36,7 +39,7 @@ const MIN_HORIZON_COUNT: f32 = 20.0;
 const MIN_SIGNIFICANCE: f32 = 6.5;
 /// If offsets without any effect are this fraction of an action's standard deviation, the log does not show what the
 /// plant's controller does.
-const MAX_UNEXPLAINED_FRACTION: f32 = 0.5;
+const MAX_UNEXPLAINED_FRACTION: f32 = 0.25;
 /// The lower bound of the gain that adoption needs, as a fraction of today's cost.
 const MIN_GAIN: f32 = 1e-4;
 
@@ -45,13 +48,15 @@ pub struct SiteModel {
     baselines: Vec<Policy>,
     effects: Effects,
     replay: Replay,
-    state_tests: StateTests,
+    familiarity: Familiarity,
     action_space: ActionSpace,
     is_disturbance: Vec<bool>,
     reward_scale: f32,
     evaluator: Evaluator,
     /// Why no policy can be adopted on this log.
     log_defect: Option<String>,
+    /// The task, the sampled log and its own controller's rows. They are kept only if a role was inferred.
+    source: Option<(Task, Log, Vec<bool>)>,
 }
 
 impl SiteModel {
@@ -68,13 +73,19 @@ impl SiteModel {
         is_own_controller: &dyn Fn(&str, i64) -> bool,
     ) -> Result<Self, Error> {
         let sample = Sample::from_log(task, log)?;
-        let mark_rows = |segment: &Segment| {
-            let (series, start) = (&log.series_names[segment.series_index], segment.start_microseconds);
-            let times =
-                (0..segment.get_rows().len()).map(move |step| start + (step as f64 * task.step_seconds * 1e6) as i64);
-            times.map(move |time| is_own_controller(series, time))
+        let mark_row = |row: usize| {
+            is_own_controller(
+                &log.series_names[sample.log.find_segment(row).series_index],
+                sample.get_microseconds(row),
+            )
         };
-        let is_own_row: Vec<bool> = sample.log.segments.iter().flat_map(mark_rows).collect();
+        let is_own_row = (0..sample.log.count_rows()).map(mark_row).collect();
+        let mut model = Self::from_sample(sample, is_own_row)?;
+        model.evaluator.profile = SiteProfile::from_log(log).to_values();
+        Ok(model)
+    }
+
+    fn from_sample(sample: Sample, is_own_row: Vec<bool>) -> Result<Self, Error> {
         let baseline = Baseline::from_sample(&sample, &is_own_row)?;
         let mut variations = variation::summarize_offsets(&sample, &baseline.offsets);
         let is_usable: Vec<bool> = variations.iter().map(|variation| variation.is_usable).collect();
@@ -89,7 +100,9 @@ impl SiteModel {
         for (action, variation) in variations.iter_mut().enumerate() {
             if variation.is_usable && effects.measure_significance(action) < MIN_SIGNIFICANCE {
                 let action_scale = compute_standard_deviation(&sample.copy_action(action));
-                if MAX_UNEXPLAINED_FRACTION * action_scale * effects.filters[action].inverse_scale < 1.0 {
+                if MAX_UNEXPLAINED_FRACTION * action_scale * effects.filters[action].inverse_scale < 1.0
+                    && !sample.controlled.iter().any(|&observation| sample.is_store(observation, action))
+                {
                     let name = &variation.action;
                     log_defect.get_or_insert(format!("neither the reward nor a sensor responds to the logged {name}"));
                 }
@@ -98,18 +111,22 @@ impl SiteModel {
         }
         let outcomes = effects.estimate_baseline_outcomes(&sample, &baseline.offsets);
         let mut evaluator = summary::summarize_site(&sample, &baseline, &effects, &outcomes, &variations);
-        evaluator.profile = SiteProfile::from_log(log).to_values();
         evaluator.is_usable = log_defect.is_none();
         Ok(Self {
             replay: Replay::new(&sample, &outcomes, &effects),
             baselines: baseline.policies,
             effects,
-            state_tests: familiarity::fit_state_tests(&sample),
+            familiarity: Familiarity::from_sample(&sample),
             action_space: sample.get_action_space(),
-            is_disturbance: (0..log.observation_count).map(|index| !sample.controlled.contains(&index)).collect(),
+            is_disturbance: (0..sample.means.len()).map(|index| !sample.controlled.contains(&index)).collect(),
             reward_scale: sample.compute_reward_scale(),
             evaluator,
             log_defect,
+            source: sample.task.observations.iter().any(|variable| variable.role.is_none()).then_some((
+                sample.task,
+                sample.log,
+                is_own_row,
+            )),
         })
     }
 
@@ -121,6 +138,16 @@ impl SiteModel {
     pub fn derive_site_policy(&self, policy: &Policy, prior: &FleetPrior) -> Result<SitePolicy, Error> {
         let shape = (self.is_disturbance.len(), self.baselines.len());
         check_shape("the policy", (policy.get_observation_count(), policy.get_action_count()), shape)?;
+        if let Some((task, log, is_own_row)) = self.source.as_ref().filter(|_| prior.disputes_roles(&self.evaluator)) {
+            // The fleet's vote is more reliable than one log, above all than one without variation.
+            let mut task = task.clone();
+            for (index, variable) in task.observations.iter_mut().enumerate() {
+                let own_role = if self.is_disturbance[index] { Role::Disturbance } else { Role::Controlled };
+                variable.role = variable.role.or(prior.get_role(index)).or(Some(own_role));
+            }
+            return Self::from_sample(Sample::from_log(&task, log)?, is_own_row.clone())?
+                .derive_site_policy(policy, prior);
+        }
         let mut region = TrustRegion::new(&self.evaluator, prior);
         let mut site_policy = self.bound_policy(policy, &region);
         if let Some(reason) = &self.log_defect {
@@ -157,11 +184,11 @@ impl SiteModel {
         let mut shared = policy.clone();
         let scale_table = |table: &Matrix| table.as_slice().iter().map(|value| value * self.reward_scale).collect();
         let parameters = Parameters {
-            state_tests: familiarity::widen_state_tests(&self.state_tests, &region.list_sensor_shifts()),
+            state_tests: self.familiarity.create_tests(&region.list_sensor_shifts()),
             clusters: self.effects.basis.clusters.clone(),
             offset_bounds: region.bounds.each_ref().map(|bounds| bounds.as_slice().to_vec()),
-gradients: scale_table(&region.gradients),
-gradient_errors: scale_table(&region.gradient_errors),
+            gradients: scale_table(&region.gradients),
+            gradient_errors: scale_table(&region.gradient_errors),
             action_space: self.action_space.clone(),
             is_disturbance: self.is_disturbance.clone(),
         };

@@ -2,18 +2,18 @@
 
 use std::ops::Range;
 
-use pessimist_learn::infer_roles;
 use pessimist_nn::{ActionSpace, Matrix, are_all_finite};
 use pessimist_task::{Log, Role, Segment, Task};
 
-use super::feedback::find_delayed_responses;
-use crate::statistics::{compute_mean, compute_standard_deviation, copy_column, select_columns};
+use super::roles::assign_roles;
+use crate::statistics::{compute_correlation, compute_mean, compute_standard_deviation, copy_column, select_columns};
 use crate::{Error, check_shape};
 
 const MAX_ROW_COUNT: usize = 220_000;
 const WINDOW_ROW_COUNT: usize = 4096;
 /// The newest rows are always kept, since trials are there.
 const RECENT_ROW_COUNT: usize = MAX_ROW_COUNT / 3;
+const MIN_STORE_CORRELATION: f32 = 0.4;
 
 pub struct Sample {
     pub task: Task,
@@ -49,17 +49,16 @@ impl Sample {
         };
         let (means, scales): (Vec<f32>, Vec<f32>) = (0..shape.0).map(measure_column).unzip();
         standardize_rows(&mut states, &means, &scales);
-        let declared_roles: Option<Vec<Role>> = task.observations.iter().map(|variable| variable.role).collect();
-        let roles = declared_roles.unwrap_or_else(|| infer_roles(task, &log));
         let varying = (0..shape.0).filter(|&index| scales[index] > 0.0);
-        let (disturbances, controlled) = varying.partition(|&index| roles[index] == Role::Disturbance);
+        let (disturbances, controlled) =
+            varying.partition(|&index| task.observations[index].role != Some(Role::Controlled));
         let horizon = (1.0 / (1.0 - task.discount)).clamp(12.0, 200.0) as f32;
         let mut sample = Self { task: task.clone(), log, means, scales, states, disturbances, controlled, horizon };
         let is_inferred = |&index: &usize| task.observations[index].role.is_none();
         let inferred: Vec<usize> = sample.disturbances.iter().copied().filter(is_inferred).collect();
-        let responses = find_delayed_responses(&sample, &inferred);
-        sample.disturbances.retain(|index| !responses.contains(index));
-        sample.controlled.extend(responses);
+        if !inferred.is_empty() {
+            assign_roles(&mut sample, &inferred);
+        }
         Ok(sample)
     }
 
@@ -88,6 +87,16 @@ impl Sample {
         ActionSpace { min, max, steps: limits.iter().map(|limits| limits.step.unwrap_or(0.0) as f32).collect() }
     }
 
+    /// Returns whether an observation integrates an action, as a tank's level does.
+    pub fn is_store(&self, observation: usize, action: usize) -> bool {
+        let pair_values = |row: usize| {
+            (self.states[(row + 1, observation)] - self.states[(row, observation)], self.log.get_action(row)[action])
+        };
+        let (changes, actions): (Vec<f32>, Vec<f32>) =
+            self.list_linked_rows().into_iter().step_by(7).map(pair_values).unzip();
+        self.controlled.contains(&observation) && compute_correlation(&changes, &actions).abs() > MIN_STORE_CORRELATION
+    }
+
     /// Returns the rows that have a successor.
     pub fn list_linked_rows(&self) -> Vec<usize> {
         self.log.segments.iter().flat_map(|segment| segment.start_row..segment.end_row - 1).collect()
@@ -97,7 +106,24 @@ impl Sample {
     pub fn spread_rows(&self, count: usize) -> Vec<usize> {
         let row_count = self.log.count_rows();
         let select_row = |index| ((index as f64 * 0.618_033_988_749_895).fract() * row_count as f64) as usize;
-        (0..count.min(row_count)).map(select_row).collect()
+        if count < row_count { (0..count).map(select_row).collect() } else { (0..row_count).collect() }
+    }
+
+    /// Returns at most `count` rows, in order, that have `margin` rows of their segment on each side.
+    pub fn list_inner_rows(&self, count: usize, margin: usize) -> Vec<usize> {
+        let mut rows = self.spread_rows(count);
+        rows.sort_unstable();
+        rows.retain(|&row| {
+            let segment = self.log.find_segment(row);
+            segment.start_row + margin <= row && row + margin < segment.end_row
+        });
+        rows
+    }
+
+    /// Returns the Unix time of `row`.
+    pub fn get_microseconds(&self, row: usize) -> i64 {
+        let segment = self.log.find_segment(row);
+        segment.start_microseconds + ((row - segment.start_row) as f64 * self.task.step_seconds * 1e6) as i64
     }
 
     /// Returns runs of consecutive transitions, each about a twelfth of the horizon long, in order.

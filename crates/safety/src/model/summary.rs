@@ -10,9 +10,7 @@ use super::sample::{Sample, invert_scale};
 use super::variation::Variation;
 use crate::fleet::{ActionSummary, Evaluator, SensorSummary};
 use crate::region::SIGNS;
-use crate::statistics::{
-    compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows,
-};
+use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows};
 
 /// A cluster with fewer rows is left empty, so that no uploaded mean is close to a logged row.
 const MIN_CLUSTER_ROW_COUNT: usize = 16;
@@ -21,20 +19,29 @@ const MIN_MEMBERSHIP: f32 = 0.3;
 const MAX_ROW_COUNT: usize = 60_000;
 /// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;
+const MIN_RESPONSE_STATISTIC: f32 = 2.0;
 const RANGE_TAIL: f32 = 0.005;
-const CLUSTER_TAIL: f32 = 0.03;
+const CLUSTER_TAIL: f32 = 0.02;
 
-pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, baseline_outcomes: &Matrix, variations: &[Variation]) -> Evaluator {
+pub fn summarize_site(
+    sample: &Sample,
+    baseline: &Baseline,
+    effects: &Effects,
+    baseline_outcomes: &Matrix,
+    variations: &[Variation],
+) -> Evaluator {
     let Sample { task, log, .. } = sample;
     let mut evaluator = Evaluator::create_empty(task);
     let rows = sample.spread_rows(MAX_ROW_COUNT);
     let outcomes = select_rows(&collect_outcomes(sample), &rows);
     evaluator.sensors = (0..evaluator.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
+    let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
     let space = sample.get_action_space();
     for (index, (summary, variable)) in evaluator.actions.iter_mut().zip(&task.actions).enumerate() {
         *summary = ActionSummary {
             limits: [space.min[index], space.max[index]],
             task_range: variable.max - variable.min,
+            curvature: effects.estimate_curvature(index) * inverse_reward_scale,
             is_usable: variations[index].is_usable,
         };
     }
@@ -45,7 +52,6 @@ pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, b
     let offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 64.0), &rows);
     let largest: Vec<f32> = memberships.iterate_rows().map(|row| row.iter().copied().fold(0.0, f32::max)).collect();
     let support_row_count = SUPPORT_HORIZON_COUNT * sample.horizon * rows.len() as f32 / log.count_rows() as f32;
-    let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
     for (index, cluster) in evaluator.clusters.iter_mut().enumerate() {
         let is_member = |&row: &usize| memberships[(row, index)] >= MIN_MEMBERSHIP * largest[row];
         let members: Vec<usize> = (0..rows.len()).filter(is_member).collect();
@@ -69,7 +75,8 @@ pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, b
         }
         for (sensor, local) in cluster.sensors.iter_mut().enumerate() {
             for (action, response) in local.responses.iter_mut().enumerate() {
-                *response = effects.estimate_effect(&mean_functions, action, 1 + sensor, LAG_COUNT).0;
+                let (effect, error) = effects.estimate_effect(&mean_functions, action, 1 + sensor, LAG_COUNT);
+                *response = if effect.abs() > MIN_RESPONSE_STATISTIC * error { effect } else { 0.0 };
             }
             let values: Vec<f32> = members.iter().map(|&row| baseline_outcomes[(rows[row], 1 + sensor)]).collect();
             local.mean = match sensor < log.observation_count && !sample.controlled.contains(&sensor) {
@@ -85,13 +92,14 @@ pub fn summarize_site(sample: &Sample, baseline: &Baseline, effects: &Effects, b
 fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorSummary {
     let values = copy_column(outcomes, 1 + index);
     let mut range = find_range(&values, RANGE_TAIL);
-    if let Some(variable) = sample.task.observations.get(index) {
-        // A store, such as a tank, is routinely both empty and full, so its range is no margin of safety.
-        let is_store = range[1] - range[0] > 0.95 * (variable.max - variable.min);
+    if index < sample.means.len() {
+        // A store, such as a tank, is meant to be filled and emptied, so its range is no margin of safety.
+        let is_store = (0..sample.log.action_count).any(|action| sample.is_store(index, action));
         return SensorSummary {
             mean: sample.means[index],
             scale: sample.scales[index],
             range,
+            is_controlled: sample.controlled.contains(&index),
             is_context: sample.get_context_indices().contains(&index),
             is_guarded: sample.controlled.contains(&index) && !is_store,
         };
@@ -102,7 +110,14 @@ fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorS
         range = [range[0].max(logged.min), range[1].min(logged.max)];
     }
     let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
-    SensorSummary { mean, scale, range, is_context: false, is_guarded: logged.is_some() }
+    SensorSummary {
+        mean,
+        scale,
+        range,
+        is_controlled: logged.is_some(),
+        is_context: false,
+        is_guarded: logged.is_some(),
+    }
 }
 
 /// Returns the means of the lowest and highest `2 * tail` of `values`, which are near those quantiles but not logged.

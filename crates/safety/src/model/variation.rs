@@ -9,7 +9,9 @@ use serde::Serialize;
 use super::baseline::Baseline;
 use super::sample::Sample;
 use crate::Error;
-use crate::statistics::{compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns};
+use crate::statistics::{
+    compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns,
+};
 
 /// An offset counts from this many standard deviations of the action, which is above the baseline's error.
 const MIN_OFFSET_DEVIATIONS: f32 = 0.05;

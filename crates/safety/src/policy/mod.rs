@@ -205,7 +205,7 @@ impl SitePolicy {
             shared,
             action,
             gradient: interpolate_table(gradients),
- gradient_error: interpolate_table(&self.parameters.gradient_errors),
+            gradient_error: interpolate_table(&self.parameters.gradient_errors),
             unfamiliar_observations: (0..row_count).map(|row| find_unfamiliar(row, &|_| true)).collect(),
             unfamiliar_disturbances: (0..row_count)
                 .map(|row| find_unfamiliar(row, &|column| self.is_disturbance(column)))

@@ -59,8 +59,15 @@ impl SitePolicy {
     }
 
     fn has_consistent_shapes(&self) -> bool {
-        let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space: space, is_disturbance, .. } =
-            &self.parameters;
+        let Parameters {
+            state_tests: tests,
+            clusters,
+            offset_bounds,
+            gradients,
+            action_space: space,
+            is_disturbance,
+            ..
+        } = &self.parameters;
         let (count, action_count) = (self.get_observation_count(), self.get_action_count());
         let have_length = |length: usize, vectors: &[&Vec<f32>]| vectors.iter().all(|vector| vector.len() == length);
         have_length(count, &[&tests.means, &tests.scales])
