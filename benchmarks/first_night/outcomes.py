@@ -1,4 +1,4 @@
-"""The true outcome at each plant, where the site policy acts if it is valid and the plant's own controller otherwise."""
+"""The true outcome at each plant: the site policy acts where it is valid, and the own controller elsewhere."""
 
 import copy
 import importlib

@@ -1,4 +1,8 @@
 //! Derives every site's policy from a released model, for `benchmarks/first_night`.
+//!
+//! The veto is lifted wherever there is an estimate, so that the simulators also measure what a vetoed policy would gain.
+
+mod audit;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -21,6 +25,9 @@ struct Arguments {
     model_path: PathBuf,
     /// Receives sites/ID/policy.onnx and summary.json
     output_directory: PathBuf,
+    /// On a generated fleet, also measure the fleet check's decisions
+    #[arg(long)]
+    audit: bool,
 }
 
 struct Site {
@@ -45,7 +52,7 @@ fn load_site(task: &Task, log_path: &Path, model_bytes: &[u8]) -> Result<Site> {
 }
 
 fn main() -> Result<()> {
-    let Arguments { task_directory, model_path, output_directory } = Arguments::parse();
+    let Arguments { task_directory, model_path, output_directory, audit } = Arguments::parse();
     let (task, model_bytes) = (Task::load_file(task_directory.join("task.toml"))?, fs::read(model_path)?);
     let entries = fs::read_dir(task_directory.join("sites"))?;
     let mut log_paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
@@ -55,12 +62,9 @@ fn main() -> Result<()> {
 
     let check = FleetCheck::new(sites.iter().map(|site| site.model.get_evaluator().clone()).collect())?;
     let derive_policy = |site: &Site| site.model.derive_site_policy(&site.policy, check.get_prior());
-    let policies: Vec<SitePolicy> = sites.par_iter().map(derive_policy).collect::<Result<_, _>>()?;
+    let mut policies: Vec<SitePolicy> = sites.par_iter().map(derive_policy).collect::<Result<_, _>>()?;
     let mut entries = Vec::new();
-    for (Site { id, fit_seconds, .. }, policy) in sites.iter().zip(&policies) {
-        let directory = output_directory.join("sites").join(id);
-        fs::create_dir_all(&directory)?;
-        fs::write(directory.join("policy.onnx"), policy.to_onnx())?;
+    for (Site { id, fit_seconds, .. }, policy) in sites.iter().zip(&mut policies) {
         let verdict = &policy.verdict;
         entries.push(json!({
             "id": id,
@@ -70,12 +74,19 @@ fn main() -> Result<()> {
             "reward_scale": verdict.reward_scale,
             "fit_seconds": fit_seconds,
         }));
+        policy.verdict.is_adopted = policy.verdict.estimated_gain.is_some();
+        let directory = output_directory.join("sites").join(id);
+        fs::create_dir_all(&directory)?;
+        fs::write(directory.join("policy.onnx"), policy.to_onnx())?;
     }
     let mut summary = json!({ "sites": entries });
     if pessimist_plant::Evaluator::has_ground_truth(&task_directory) {
         let simulator = pessimist_plant::Evaluator::load_directory(&task_directory)?;
         let evaluation = simulator.evaluate_controller(|index, states| policies[index].compute_actions(states))?;
         summary["evaluation"] = json!(evaluation);
+        if audit {
+            summary["audit"] = audit::audit_check(&sites, &check, &simulator)?;
+        }
     }
     Ok(fs::write(output_directory.join("summary.json"), summary.to_string())?)
 }
