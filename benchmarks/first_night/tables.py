@@ -68,9 +68,7 @@ def print_tables(nights: list[Record]) -> None:
     if audits := [night["audit"] for night in nights if "audit" in night]:
         print_audits(audits)
     for result in (night["comparison"] for night in nights if night["comparison"].get("alone")):
-        print(
-            f"Fleet cost: {result['cost_change_percent']:+.1f}%, and {result['alone']['cost_change_percent']:+.1f}% alone"
-        )
+        print(f"Cost: {result['cost_change_percent']:+.1f}%, and {result['alone']['cost_change_percent']:+.1f}% alone")
         print(
             "Scores:",
             {

@@ -9,10 +9,15 @@ use super::feedback::Feedback;
 use super::network::{Regression, predict_rows};
 use super::sample::{Sample, invert_scale};
 use crate::Error;
-use crate::statistics::{add_scaled, compute_mean, compute_quantile, compute_standard_deviation, select_columns};
+use crate::statistics::{
+    add_scaled, compute_mean, compute_quantile, compute_standard_deviation, fit_least_squares, select_columns,
+    select_rows,
+};
 
 const WIDTH: usize = 48;
 const STEP_COUNT: usize = 4000;
+/// The fraction of an input's predicted effect on the action's changes that the log must confirm.
+const MIN_FOLLOWED_FRACTION: f32 = 0.4;
 
 pub struct Baseline {
     /// One policy with a single output for each action.
@@ -39,6 +44,7 @@ impl Baseline {
             let rows = if scale > 0.0 { own_rows.clone() } else { Vec::new() };
             let mut fit = ActionFit { sample, targets, rows, columns, autocorrelation: 0.0 };
             let (mut network, mut residuals) = fit.fit_network();
+            fit.remove_inputs(&mut network, &mut residuals);
             let action_fits: Vec<f32> = (0..values.len()).map(|row| fit.targets[(row, 0)] - residuals[row]).collect();
             let feedback =
                 Feedback::select_terms(sample, is_own_row, fit.targets.as_slice(), &action_fits, &sensor_fits);
@@ -85,6 +91,42 @@ impl ActionFit<'_> {
         let mut residuals = targets.as_slice().to_vec();
         add_scaled(&mut residuals, -1.0, predict_rows(&network, inputs).as_slice());
         (network, residuals)
+    }
+
+    /// Removes the inputs whose changes the action does not follow, if a fit without them predicts its changes as well.
+    /// Such an input only explains the level of a slow offset, by chance or because it is in truth controlled.
+    fn remove_inputs(&mut self, network: &mut Mlp, residuals: &mut Vec<f32>) {
+        let stride = (self.sample.horizon / 12.0).round() as usize;
+        let mut rows = self.sample.list_inner_rows(20_000, stride);
+        rows.retain(|row| self.rows.binary_search(row).is_ok() && self.rows.binary_search(&(row - stride)).is_ok());
+        let inputs = select_rows(&mask_states(self.sample, &self.columns), &rows);
+        let predictions = predict_rows(network, &inputs);
+        let mut contributions = Matrix::create_zeros(rows.len(), self.columns.len());
+        for (position, &column) in self.columns.iter().enumerate() {
+            let mut delayed = inputs.clone();
+            (0..rows.len())
+                .for_each(|index| delayed[(index, column)] = self.sample.states[(rows[index] - stride, column)]);
+            for (index, prediction) in predict_rows(network, &delayed).as_slice().iter().enumerate() {
+                contributions[(index, position)] = predictions[(index, 0)] - prediction;
+            }
+        }
+        let list_changes = |values: &[f32]| {
+            Matrix::from_fn(rows.len(), 1, |index, _| values[rows[index]] - values[rows[index] - stride])
+        };
+        let coefficients = fit_least_squares(&contributions, &list_changes(self.targets.as_slice()), 1e-3);
+        let followed =
+            self.columns.iter().zip(coefficients.as_slice()).filter(|(_, value)| **value > MIN_FOLLOWED_FRACTION);
+        let followed_columns = followed.map(|(&column, _)| column).collect();
+        let all_columns = std::mem::replace(&mut self.columns, followed_columns);
+        if self.columns != all_columns {
+            let reduced = self.fit_network();
+            let [old_error, new_error] =
+                [&*residuals, &reduced.1].map(|values| compute_standard_deviation(list_changes(values).as_slice()));
+            match new_error < 1.05 * old_error {
+                true => (*network, *residuals) = reduced,
+                false => self.columns = all_columns,
+            }
+        }
     }
 
     /// Adds the rows of unknown origin whose actions the own controller could have produced.

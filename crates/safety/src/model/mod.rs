@@ -14,6 +14,7 @@ mod sample;
 mod shrinkage;
 mod summary;
 mod variation;
+mod windows;
 
 use pessimist_learn::SiteProfile;
 use pessimist_nn::{ActionSpace, Matrix, Policy};

@@ -3,16 +3,13 @@
 use std::ops::Range;
 
 use pessimist_nn::{ActionSpace, Matrix, are_all_finite};
-use pessimist_task::{Log, Role, Segment, Task};
+use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;
+use super::windows::select_windows;
 use crate::statistics::{compute_correlation, compute_mean, compute_standard_deviation, copy_column, select_columns};
 use crate::{Error, check_shape};
 
-const MAX_ROW_COUNT: usize = 220_000;
-const WINDOW_ROW_COUNT: usize = 4096;
-/// The newest rows are always kept, since trials are there.
-const RECENT_ROW_COUNT: usize = MAX_ROW_COUNT / 3;
 const MIN_STORE_CORRELATION: f32 = 0.4;
 
 pub struct Sample {
@@ -159,30 +156,4 @@ pub fn standardize_rows(observations: &mut Matrix, means: &[f32], scales: &[f32]
             *value = (*value - mean) * invert_scale(scale);
         }
     }
-}
-
-/// Keeps the newest windows, and evenly spaced older ones.
-fn select_windows(log: &Log, step_seconds: f64) -> Vec<Segment> {
-    let length = if log.count_rows() > MAX_ROW_COUNT { WINDOW_ROW_COUNT } else { MAX_ROW_COUNT };
-    let mut windows = Vec::new();
-    for segment in &log.segments {
-        for start_row in segment.get_transition_rows().step_by(length) {
-            let elapsed_microseconds = ((start_row - segment.start_row) as f64 * step_seconds * 1e6) as i64;
-            let start_microseconds = segment.start_microseconds + elapsed_microseconds;
-            let is_terminal = segment.is_terminal && start_row + length >= segment.end_row;
-            let end_row = segment.end_row.min(start_row + length + 1);
-            windows.push(Segment { start_microseconds, start_row, end_row, is_terminal, ..*segment });
-        }
-    }
-    windows.sort_by_key(|window| window.start_microseconds);
-    let old_row_count = log.count_rows().saturating_sub(RECENT_ROW_COUNT);
-    let fraction = (MAX_ROW_COUNT - RECENT_ROW_COUNT) as f64 / old_row_count.max(1) as f64;
-    let (mut seen_count, mut kept_count) = (0, 0);
-    windows.retain(|window| {
-        let is_kept = seen_count >= old_row_count || kept_count as f64 <= fraction * seen_count as f64;
-        seen_count += window.get_rows().len();
-        kept_count += if is_kept { window.get_rows().len() } else { 0 };
-        is_kept
-    });
-    windows
 }
