@@ -4,9 +4,8 @@
 
 use pessimist_nn::Matrix;
 
-use crate::fleet::PeerPrediction;
+use crate::fleet::{FleetPrior, PeerPrediction, SiteSummary};
 use crate::statistics::{compute_quantile, compute_robust_moments};
-use crate::{Evaluator, FleetPrior};
 
 /// The directions of the two sides of a range.
 pub const SIGNS: [f32; 2] = [-1.0, 1.0];
@@ -55,7 +54,7 @@ pub struct TrustRegion {
 }
 
 impl TrustRegion {
-    pub fn new(site: &Evaluator, prior: &FleetPrior) -> Self {
+    pub fn new(site: &SiteSummary, prior: &FleetPrior) -> Self {
         let (action_count, sensor_count) = (site.actions.len(), site.sensors.len());
         let peers: Vec<_> = (0..action_count).map(|action| prior.predict_peers(site, action)).collect();
         let fleet_responses = Matrix::from_fn(action_count, sensor_count, |action, sensor| {
@@ -109,7 +108,7 @@ impl TrustRegion {
     }
 
     /// Allows offsets on the side to which the gradient points.
-    fn open_side(&mut self, site: &Evaluator, prior: &FleetPrior, cluster: usize, action: usize) {
+    fn open_side(&mut self, site: &SiteSummary, prior: &FleetPrior, cluster: usize, action: usize) {
         let (summary, local) = (&site.actions[action], &site.clusters[cluster].actions[action]);
         let (cell, peers, own_weight) = ((cluster, action), &self.peers[action], self.own_weights[action]);
         let (fleet_gradient, fleet_error) = pool_gradients(peers, cluster);
@@ -147,7 +146,7 @@ impl TrustRegion {
 
     /// Shrinks the region until no guarded sensor is predicted to leave the range that the site or its peers have
     /// logged. An unmetered limit, such as a pump's capacity, usually lies beyond the end of some sensor's range.
-    fn guard_sensors(&mut self, site: &Evaluator, prior: &FleetPrior, cluster: usize) {
+    fn guard_sensors(&mut self, site: &SiteSummary, prior: &FleetPrior, cluster: usize) {
         for (sensor, summary) in site.sensors.iter().enumerate().filter(|(_, summary)| summary.is_guarded) {
             for (side, sign) in SIGNS.into_iter().enumerate() {
                 let pooled = prior.sensors.get(sensor).filter(|pooled| pooled.has_range);
@@ -203,7 +202,7 @@ fn pool_gradients(peers: &[PeerPrediction], cluster: usize) -> (f32, f32) {
     (median, spreads[usize::from(median < 0.0)])
 }
 
-fn compute_own_weight(site: &Evaluator, action: usize, peers: &[PeerPrediction]) -> f32 {
+fn compute_own_weight(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> f32 {
     if peers.is_empty() || !site.actions[action].is_usable {
         return f32::from(site.actions[action].is_usable);
     }
@@ -219,14 +218,14 @@ fn compute_own_weight(site: &Evaluator, action: usize, peers: &[PeerPrediction])
 }
 
 /// Returns whether a sensor that guards `action` at the peers is absent or constant at `site`.
-fn lacks_sensor(site: &Evaluator, prior: &FleetPrior, cluster: usize, action: usize) -> bool {
+fn lacks_sensor(site: &SiteSummary, prior: &FleetPrior, cluster: usize, action: usize) -> bool {
     site.clusters[cluster].sensors.iter().zip(&prior.sensors).any(|(own, pooled)| {
         let full_response = (pooled.responses[action] * site.actions[action].task_range).abs();
         own.range[0] == own.range[1] && pooled.has_range && full_response > 0.5 * (pooled.range[1] - pooled.range[0])
     })
 }
 
-fn contradicts_peers(site: &Evaluator, action: usize, peers: &[PeerPrediction]) -> bool {
+fn contradicts_peers(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> bool {
     let means: Vec<f32> = peers.iter().map(|peer| site.average_clusters(|cluster| peer.gradients[cluster])).collect();
     let median = compute_quantile(means.iter().copied(), 0.5);
     // The median absolute deviation, since a quarter of the peers may have the same fault.

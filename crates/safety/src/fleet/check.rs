@@ -4,7 +4,7 @@ use pessimist_learn::{GlobalModel, SiteProfile};
 use pessimist_nn::{Matrix, Policy};
 use rayon::prelude::*;
 
-use super::{Evaluator, FleetPrior};
+use super::{Evaluator, FleetPrior, SiteSummary};
 use crate::Error;
 use crate::region::{EXTRAPOLATION_DISCOUNT, TrustRegion};
 use crate::statistics::{compute_mean, compute_quantile};
@@ -17,7 +17,7 @@ const MAX_DISTANCE: f32 = 0.02;
 
 /// Scores policies by what the sites would run, from their evaluators alone.
 pub struct FleetCheck {
-    sites: Vec<(Evaluator, TrustRegion)>,
+    evaluators: Vec<Evaluator>,
     prior: FleetPrior,
 }
 
@@ -31,9 +31,7 @@ impl FleetCheck {
         if evaluators.is_empty() {
             return Err(Error::Invalid("the fleet check needs the evaluator of at least 1 site, and has 0".into()));
         }
-        let prior = FleetPrior::from_evaluators(&evaluators);
-        let regions: Vec<_> = evaluators.par_iter().map(|site| TrustRegion::new(site, &prior)).collect();
-        Ok(Self { sites: evaluators.into_iter().zip(regions).collect(), prior })
+        Ok(Self { prior: FleetPrior::from_evaluators(&evaluators), evaluators })
     }
 
     pub fn get_prior(&self) -> &FleetPrior {
@@ -42,13 +40,21 @@ impl FleetCheck {
 
     /// Evaluates the policy that `model` gives each site.
     pub fn estimate_model_gains(&self, model: &GlobalModel) -> SiteGains {
-        self.estimate_gains(|index| model.get_site_policy(&SiteProfile::from_values(&self.sites[index].0.profile)))
+        self.evaluate_sites(|_, site| model.get_site_policy(&SiteProfile::from_values(&site.profile)))
     }
 
     /// `get_policy(site index)` returns the policy in that site's raw units.
     pub fn estimate_gains(&self, get_policy: impl Fn(usize) -> Policy + Sync) -> SiteGains {
-        let sites = self.sites.par_iter().enumerate();
-        SiteGains(sites.map(|(index, (site, region))| estimate_gain(site, region, &get_policy(index))).collect())
+        self.evaluate_sites(|index, _| get_policy(index))
+    }
+
+    /// Decodes one site at a time, since a large fleet's summaries would take hundreds of megabytes.
+    fn evaluate_sites(&self, get_policy: impl Fn(usize, &SiteSummary) -> Policy + Sync) -> SiteGains {
+        let evaluate_site = |(index, evaluator): (usize, &Evaluator)| {
+            let site = evaluator.decode_summary();
+            estimate_gain(&site, &TrustRegion::new(&site, &self.prior), &get_policy(index, &site))
+        };
+        SiteGains(self.evaluators.par_iter().enumerate().map(evaluate_site).collect())
     }
 }
 
@@ -72,7 +78,7 @@ fn compute_winsorized_mean(values: &[f32]) -> f64 {
 }
 
 /// Returns a value between -1 and 1, whatever an untrusted evaluator holds.
-fn estimate_gain(site: &Evaluator, region: &TrustRegion, policy: &Policy) -> f32 {
+fn estimate_gain(site: &SiteSummary, region: &TrustRegion, policy: &Policy) -> f32 {
     let (cluster_count, action_count) = (site.clusters.len(), site.actions.len());
     let mut offsets = Matrix::create_zeros(cluster_count, action_count);
     for _ in 0..ITERATION_COUNT {

@@ -1,9 +1,11 @@
 //! The summary of a site model that is uploaded.
 
+use std::sync::Arc;
+
 use pessimist_nn::TensorMap;
 use pessimist_task::Task;
 
-use super::record::{Record, implement_record};
+use super::record::{Record, implement_record, validate_values};
 use crate::Error;
 use crate::model::CLUSTER_COUNT;
 
@@ -13,14 +15,39 @@ const FORMAT_VERSION: f32 = 1.0;
 /// least 16 rows, and costs are fractions of the site's mean cost.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Evaluator {
+    /// An encoded [`SiteSummary`], which is a quarter of the size of a decoded one.
+    values: Arc<[f32]>,
+    shape: Shape,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Shape {
+    pub sensor_count: usize,
+    pub action_count: usize,
+    profile_length: usize,
+}
+
+impl Shape {
+    pub fn from_task(task: &Task) -> Self {
+        Self {
+            sensor_count: task.observations.len() + task.constraints.len(),
+            action_count: task.actions.len(),
+            profile_length: pessimist_learn::SiteProfile::count_values(task),
+        }
+    }
+}
+
+/// The contents of an [`Evaluator`].
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct SiteSummary {
     /// False if the site vetoes every policy.
-    pub(crate) is_usable: bool,
+    pub is_usable: bool,
     /// [`pessimist_learn::SiteProfile::to_values`].
-    pub(crate) profile: Vec<f32>,
+    pub profile: Vec<f32>,
     /// The observations, and then the constraints.
-    pub(crate) sensors: Vec<SensorSummary>,
-    pub(crate) actions: Vec<ActionSummary>,
-    pub(crate) clusters: Vec<Cluster>,
+    pub sensors: Vec<SensorSummary>,
+    pub actions: Vec<ActionSummary>,
+    pub clusters: Vec<Cluster>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -77,7 +104,7 @@ pub(crate) struct ClusterAction {
     pub gradient_error: f32,
 }
 
-implement_record!(Evaluator: is_usable, profile, sensors, actions, clusters);
+implement_record!(SiteSummary: is_usable, profile, sensors, actions, clusters);
 implement_record!(SensorSummary: mean, scale, range, is_controlled, is_context, is_guarded);
 implement_record!(ActionSummary: limits, task_range, curvature, is_usable);
 implement_record!(Cluster: weight, sensors, actions);
@@ -87,8 +114,29 @@ implement_record!(ClusterAction: baseline, support, offset_scale, gradient, grad
 impl Evaluator {
     pub const TENSOR_NAME: &str = "evaluator";
 
-    pub(crate) fn create_empty(task: &Task) -> Self {
-        let (sensor_count, action_count) = (task.observations.len() + task.constraints.len(), task.actions.len());
+    /// Returns the length of the tensor.
+    pub fn count_values(task: &Task) -> usize {
+        SiteSummary::create_empty(Shape::from_task(task)).to_evaluator().values.len()
+    }
+
+    pub fn insert_tensor(&self, tensors: &mut TensorMap) {
+        tensors.insert_vector(Self::TENSOR_NAME, self.values.to_vec());
+    }
+
+    /// Reads the evaluator of an untrusted upload.
+    pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
+        let values = tensors.get_tensor(Self::TENSOR_NAME)?.get_values();
+        validate_values(Self::TENSOR_NAME, values, Self::count_values(task), FORMAT_VERSION)?;
+        Ok(Self { values: values.into(), shape: Shape::from_task(task) })
+    }
+
+    pub(crate) fn decode_summary(&self) -> SiteSummary {
+        SiteSummary::create_empty(self.shape).decode_values(&self.values)
+    }
+}
+
+impl SiteSummary {
+    pub fn create_empty(Shape { sensor_count, action_count, profile_length }: Shape) -> Self {
         let sensor = ClusterSensor { responses: vec![0.0; action_count], ..Default::default() };
         let cluster = Cluster {
             weight: 0.0,
@@ -97,29 +145,20 @@ impl Evaluator {
         };
         Self {
             is_usable: false,
-            profile: vec![0.0; pessimist_learn::SiteProfile::count_values(task)],
+            profile: vec![0.0; profile_length],
             sensors: vec![Default::default(); sensor_count],
             actions: vec![Default::default(); action_count],
             clusters: vec![cluster; CLUSTER_COUNT],
         }
     }
 
-    /// Returns the length of the tensor.
-    pub fn count_values(task: &Task) -> usize {
-        Self::create_empty(task).encode_values(FORMAT_VERSION).len()
-    }
-
-    pub fn insert_tensor(&self, tensors: &mut TensorMap) {
-        tensors.insert_vector(Self::TENSOR_NAME, self.encode_values(FORMAT_VERSION));
-    }
-
-    /// Reads the evaluator of an untrusted upload.
-    pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
-        Self::create_empty(task).decode_values(
-            Self::TENSOR_NAME,
-            tensors.get_tensor(Self::TENSOR_NAME)?,
-            FORMAT_VERSION,
-        )
+    pub fn to_evaluator(&self) -> Evaluator {
+        let shape = Shape {
+            sensor_count: self.sensors.len(),
+            action_count: self.actions.len(),
+            profile_length: self.profile.len(),
+        };
+        Evaluator { values: self.encode_values(FORMAT_VERSION).into(), shape }
     }
 
     /// Returns the mean of `get_value(cluster index)` over the site's rows.

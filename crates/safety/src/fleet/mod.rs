@@ -7,6 +7,6 @@ mod record;
 
 pub use self::check::{FleetCheck, SiteGains};
 pub use self::evaluator::Evaluator;
-pub(crate) use self::evaluator::{ActionSummary, SensorSummary};
+pub(crate) use self::evaluator::{ActionSummary, SensorSummary, Shape, SiteSummary};
 pub use self::prior::FleetPrior;
 pub(crate) use self::prior::PeerPrediction;

@@ -3,8 +3,8 @@
 use pessimist_nn::{Matrix, TensorMap};
 use pessimist_task::{Role, Task};
 
-use super::Evaluator;
-use super::record::{Record, implement_record};
+use super::record::{Record, implement_record, validate_values};
+use super::{Evaluator, Shape, SiteSummary};
 use crate::Error;
 use crate::model::invert_scale;
 use crate::statistics::{
@@ -12,6 +12,8 @@ use crate::statistics::{
 };
 
 const FORMAT_VERSION: f32 = 1.0;
+/// Bounds the memory for decoded evaluators.
+const MAX_SITE_COUNT: usize = 256;
 const MAX_PEER_COUNT: usize = 24;
 const MIN_PEER_COUNT: usize = 4;
 const NEAR_FRACTION: f32 = 0.6;
@@ -84,8 +86,10 @@ impl FleetPrior {
 
     /// The evaluators must belong to one task.
     pub fn from_evaluators(evaluators: &[Evaluator]) -> Self {
-        let is_peer = |site: &&Evaluator| site.is_usable && site.actions.iter().any(|action| action.is_usable);
-        let sites: Vec<&Evaluator> = evaluators.iter().filter(is_peer).collect();
+        let stride = evaluators.len().div_ceil(MAX_SITE_COUNT).max(1);
+        let summaries: Vec<SiteSummary> = evaluators.iter().step_by(stride).map(Evaluator::decode_summary).collect();
+        let is_peer = |site: &&SiteSummary| site.is_usable && site.actions.iter().any(|action| action.is_usable);
+        let sites: Vec<&SiteSummary> = summaries.iter().filter(is_peer).collect();
         if sites.len() < MIN_PEER_COUNT {
             return Self::default();
         }
@@ -94,9 +98,9 @@ impl FleetPrior {
         let count = sites.len().min(MAX_PEER_COUNT);
         prior.peers = (0..count).map(|index| prior.fit_peer(sites[index * sites.len() / count])).collect();
         for action in 0..sites[0].actions.len() {
-            let has_action = |site: &&Evaluator| site.actions[action].limits[0] < site.actions[action].limits[1];
+            let has_action = |site: &&SiteSummary| site.actions[action].limits[0] < site.actions[action].limits[1];
             let peer_count = sites.iter().filter(|site| site.actions[action].is_usable).count();
-            if (peer_count as f32) < MIN_PEER_FRACTION * evaluators.iter().filter(has_action).count() as f32 {
+            if (peer_count as f32) < MIN_PEER_FRACTION * summaries.iter().filter(has_action).count() as f32 {
                 prior.peers.iter_mut().for_each(|peer| peer.actions[action].is_usable = false);
             }
         }
@@ -111,7 +115,7 @@ impl FleetPrior {
     /// Returns the default if `tensors` has no prior.
     pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
         let Some(tensor) = tensors.get_tensors().get(Self::TENSOR_NAME) else { return Ok(Self::default()) };
-        let (sensor_count, action_count) = (task.observations.len() + task.constraints.len(), task.actions.len());
+        let Shape { sensor_count, action_count, .. } = Shape::from_task(task);
         let [baseline, gradient] = [2, 1].map(|degree| vec![0.0; 1 + degree * sensor_count]);
         let actions = vec![PeerAction { baseline, gradient, ..Default::default() }; action_count];
         let peer = Peer { means: vec![0.0; sensor_count], scales: vec![0.0; sensor_count], actions };
@@ -121,7 +125,13 @@ impl FleetPrior {
             Some(count) => prior.peers.resize(count / (peer.encode_values(FORMAT_VERSION).len() - 1), peer),
             None => prior = Self::default(),
         }
-        prior.decode_values(Self::TENSOR_NAME, tensor, FORMAT_VERSION)
+        validate_values(
+            Self::TENSOR_NAME,
+            tensor.get_values(),
+            prior.encode_values(FORMAT_VERSION).len(),
+            FORMAT_VERSION,
+        )?;
+        Ok(prior.decode_values(tensor.get_values()))
     }
 
     pub(crate) fn get_role(&self, sensor: usize) -> Option<Role> {
@@ -130,18 +140,18 @@ impl FleetPrior {
     }
 
     /// Returns whether `site` inferred another role for some observation than most peers did.
-    pub(crate) fn disputes_roles(&self, site: &Evaluator) -> bool {
+    pub(crate) fn disputes_roles(&self, site: &SiteSummary) -> bool {
         let mut pairs = site.sensors.iter().zip(&self.sensors);
         pairs.any(|(own, pooled)| own.scale > 0.0 && !pooled.is_constant && own.is_controlled != pooled.is_controlled)
     }
 
     /// Returns the factor from a sensor's pooled values to the raw units of `site`.
-    pub(crate) fn get_unit(&self, site: &Evaluator, sensor: usize) -> f32 {
+    pub(crate) fn get_unit(&self, site: &SiteSummary, sensor: usize) -> f32 {
         select_unit(site, sensor, self.sensors[sensor].is_size_dependent)
     }
 
     /// Evaluates the peers' curves for `action` in the clusters of `site`. Returns nothing for too few peers.
-    pub(crate) fn predict_peers(&self, site: &Evaluator, action: usize) -> Vec<PeerPrediction> {
+    pub(crate) fn predict_peers(&self, site: &SiteSummary, action: usize) -> Vec<PeerPrediction> {
         let peers: Vec<&Peer> = self.peers.iter().filter(|peer| peer.actions[action].is_usable).collect();
         if peers.len() < MIN_PEER_COUNT {
             return Vec::new();
@@ -173,7 +183,7 @@ impl FleetPrior {
     }
 
     /// Returns, for each constant observation, each peer's value minus that of `site`.
-    fn compare_constants(&self, site: &Evaluator, peers: &[&Peer]) -> Vec<Vec<f32>> {
+    fn compare_constants(&self, site: &SiteSummary, peers: &[&Peer]) -> Vec<Vec<f32>> {
         let constants = (0..self.sensors.len())
             .filter(|&sensor| self.sensors[sensor].is_constant && site.sensors[sensor].scale == 0.0);
         constants
@@ -181,7 +191,7 @@ impl FleetPrior {
             .collect()
     }
 
-    fn fit_peer(&self, site: &Evaluator) -> Peer {
+    fn fit_peer(&self, site: &SiteSummary) -> Peer {
         let convert_moments = |(index, sensor): (usize, &super::SensorSummary)| {
             let factor = invert_scale(self.get_unit(site, index)) * f32::from(sensor.is_context);
             if sensor.scale == 0.0 { (sensor.mean, 0.0) } else { (sensor.mean * factor, sensor.scale * factor) }
@@ -211,7 +221,7 @@ impl FleetPrior {
     }
 
     /// Returns [`expand_state`] of each cluster of `site`, in the standardization of `peer`.
-    fn expand_clusters(&self, site: &Evaluator, peer: &Peer) -> Matrix {
+    fn expand_clusters(&self, site: &SiteSummary, peer: &Peer) -> Matrix {
         let count = site.sensors.len();
         let inverse_units: Vec<f32> = (0..count).map(|sensor| invert_scale(self.get_unit(site, sensor))).collect();
         let terms = site.clusters.iter().flat_map(|cluster| {
@@ -252,14 +262,14 @@ fn expand_state(state: &[f32]) -> Vec<f32> {
     [1.0].into_iter().chain(state.iter().copied()).chain(state.iter().map(|value| value * value)).collect()
 }
 
-fn select_unit(site: &Evaluator, sensor: usize, is_size_dependent: bool) -> f32 {
+fn select_unit(site: &SiteSummary, sensor: usize, is_size_dependent: bool) -> f32 {
     if is_size_dependent { site.sensors[sensor].mean.hypot(site.sensors[sensor].scale) } else { 1.0 }
 }
 
-fn pool_sensor(sites: &[&Evaluator], sensor: usize) -> FleetSensor {
+fn pool_sensor(sites: &[&SiteSummary], sensor: usize) -> FleetSensor {
     let action_count = sites[0].actions.len();
-    let sites: Vec<&Evaluator> = sites.iter().copied().filter(|site| site.sensors[sensor].scale > 0.0).collect();
-    let differs_widely = |get_magnitude: &dyn Fn(&Evaluator) -> f32| {
+    let sites: Vec<&SiteSummary> = sites.iter().copied().filter(|site| site.sensors[sensor].scale > 0.0).collect();
+    let differs_widely = |get_magnitude: &dyn Fn(&SiteSummary) -> f32| {
         let [small, large] =
             [0.25, 0.75].map(|level| compute_quantile(sites.iter().map(|site| get_magnitude(site)), level));
         large > SIZE_RATIO * small

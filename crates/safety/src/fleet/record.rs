@@ -1,7 +1,5 @@
 //! Flat `f32` encoding of a structure whose shape the task determines.
 
-use pessimist_nn::Tensor;
-
 use crate::Error;
 
 /// Larger magnitudes are refused, so that products of two values stay finite.
@@ -13,7 +11,7 @@ pub trait Record: Clone {
     /// Calls `visit` on every value, in a fixed order.
     fn visit_values(&mut self, visit: Visitor);
 
-    /// Returns `format_version` followed by the values, which [`Self::decode_values`] accepts.
+    /// Returns `format_version` followed by the values, which [`validate_values`] accepts.
     fn encode_values(&self, format_version: f32) -> Vec<f32> {
         let (mut record, mut values) = (self.clone(), vec![format_version]);
         record.limit_values();
@@ -25,22 +23,28 @@ pub trait Record: Clone {
         self.visit_values(&mut |value| *value = if value.abs() <= MAX_MAGNITUDE { *value } else { 0.0 });
     }
 
-    /// Replaces the values by those of the untrusted tensor `name`.
-    fn decode_values(mut self, name: &str, tensor: &Tensor, format_version: f32) -> Result<Self, Error> {
-        let (values, expected_count) = (tensor.get_values(), self.encode_values(format_version).len());
-        if values.len() != expected_count || values[0] != format_version {
-            return Err(Error::Invalid(format!(
-                "tensor {name:?} has {} values and format version {:?}, expected {expected_count} and {format_version}",
-                values.len(),
-                values.first()
-            )));
-        }
-        if let Some(value) = values.iter().find(|value| value.is_nan() || value.abs() > MAX_MAGNITUDE) {
-            return Err(Error::Invalid(format!("tensor {name:?} holds {value}, expected at most {MAX_MAGNITUDE:e}")));
-        }
+    /// Replaces the values by ones that [`validate_values`] accepted.
+    fn decode_values(mut self, values: &[f32]) -> Self {
         let mut values = values[1..].iter();
-        self.visit_values(&mut |value| *value = *values.next().expect("the count was compared"));
-        Ok(self)
+        self.visit_values(&mut |value| *value = *values.next().expect("the count was validated"));
+        self
+    }
+}
+
+/// Checks the values of the untrusted tensor `name`.
+pub fn validate_values(name: &str, values: &[f32], expected_count: usize, format_version: f32) -> Result<(), Error> {
+    if values.len() != expected_count || values[0] != format_version {
+        return Err(Error::Invalid(format!(
+            "tensor {name:?} has {} values and format version {}, expected {expected_count} and {format_version}",
+            values.len(),
+            values.first().unwrap_or(&0.0)
+        )));
+    }
+    match values.iter().find(|value| value.is_nan() || value.abs() > MAX_MAGNITUDE) {
+        Some(value) => {
+            Err(Error::Invalid(format!("tensor {name:?} holds {value}, expected at most {MAX_MAGNITUDE:e}")))
+        }
+        None => Ok(()),
     }
 }
 

@@ -56,10 +56,10 @@ impl SiteModel {
     /// Returns the standard deviation of the gain from replacing the plant's controller by the baseline.
     pub(super) fn estimate_baseline_error(&self, region: &TrustRegion) -> f32 {
         let estimate_error = |action: usize| {
-            self.evaluator.average_clusters(|cluster| {
-                let local = &self.evaluator.clusters[cluster].actions[action];
+            self.summary.average_clusters(|cluster| {
+                let local = &self.summary.clusters[cluster].actions[action];
                 let relative_scale =
-                    local.offset_scale / (LARGE_OFFSET_FRACTION * self.evaluator.actions[action].task_range);
+                    local.offset_scale / (LARGE_OFFSET_FRACTION * self.summary.actions[action].task_range);
                 relative_scale.powi(2).max(1.0)
                     * local.offset_scale
                     * region.gradients[(cluster, action)].hypot(local.gradient_error)

@@ -30,6 +30,7 @@ use self::replay::Replay;
 use self::sample::Sample;
 pub(crate) use self::sample::{invert_scale, standardize_rows};
 pub use self::variation::{Variation, measure_variation};
+use crate::fleet::SiteSummary;
 use crate::policy::Parameters;
 use crate::region::TrustRegion;
 use crate::statistics::compute_standard_deviation;
@@ -53,6 +54,7 @@ pub struct SiteModel {
     action_space: ActionSpace,
     is_disturbance: Vec<bool>,
     reward_scale: f32,
+    summary: SiteSummary,
     evaluator: Evaluator,
     /// Why no policy can be adopted on this log.
     log_defect: Option<String>,
@@ -82,7 +84,8 @@ impl SiteModel {
         };
         let is_own_row = (0..sample.log.count_rows()).map(mark_row).collect();
         let mut model = Self::from_sample(sample, is_own_row)?;
-        model.evaluator.profile = SiteProfile::from_log(log).to_values();
+        model.summary.profile = SiteProfile::from_log(log).to_values();
+        model.evaluator = model.summary.to_evaluator();
         Ok(model)
     }
 
@@ -111,8 +114,8 @@ impl SiteModel {
             }
         }
         let outcomes = effects.estimate_baseline_outcomes(&sample, &baseline.offsets);
-        let mut evaluator = summary::summarize_site(&sample, &baseline, &effects, &outcomes, &variations);
-        evaluator.is_usable = log_defect.is_none();
+        let mut summary = summary::summarize_site(&sample, &baseline, &effects, &outcomes, &variations);
+        summary.is_usable = log_defect.is_none();
         Ok(Self {
             replay: Replay::new(&sample, &outcomes, &effects),
             baselines: baseline.policies,
@@ -121,7 +124,8 @@ impl SiteModel {
             action_space: sample.get_action_space(),
             is_disturbance: (0..sample.means.len()).map(|index| !sample.controlled.contains(&index)).collect(),
             reward_scale: sample.compute_reward_scale(),
-            evaluator,
+            evaluator: summary.to_evaluator(),
+            summary,
             log_defect,
             source: sample.task.observations.iter().any(|variable| variable.role.is_none()).then_some((
                 sample.task,
@@ -139,7 +143,7 @@ impl SiteModel {
     pub fn derive_site_policy(&self, policy: &Policy, prior: &FleetPrior) -> Result<SitePolicy, Error> {
         let shape = (self.is_disturbance.len(), self.baselines.len());
         check_shape("the policy", (policy.get_observation_count(), policy.get_action_count()), shape)?;
-        if let Some((task, log, is_own_row)) = self.source.as_ref().filter(|_| prior.disputes_roles(&self.evaluator)) {
+        if let Some((task, log, is_own_row)) = self.source.as_ref().filter(|_| prior.disputes_roles(&self.summary)) {
             // The fleet's vote is more reliable than one log, above all than one without variation.
             let mut task = task.clone();
             for (index, variable) in task.observations.iter_mut().enumerate() {
@@ -149,7 +153,7 @@ impl SiteModel {
             return Self::from_sample(Sample::from_log(&task, log)?, is_own_row.clone())?
                 .derive_site_policy(policy, prior);
         }
-        let mut region = TrustRegion::new(&self.evaluator, prior);
+        let mut region = TrustRegion::new(&self.summary, prior);
         let mut site_policy = self.bound_policy(policy, &region);
         if let Some(reason) = &self.log_defect {
             site_policy.verdict.reason = reason.clone();

@@ -1,4 +1,4 @@
-//! Reduces a site's fitted models to the per-cluster tables of its [`Evaluator`].
+//! Reduces a site's fitted models to the per-cluster tables of its [`SiteSummary`].
 
 use pessimist_nn::Matrix;
 
@@ -8,7 +8,7 @@ use super::effects::{Effects, REWARD, collect_outcomes};
 use super::features::LAG_COUNT;
 use super::sample::{Sample, invert_scale};
 use super::variation::Variation;
-use crate::fleet::{ActionSummary, Evaluator, SensorSummary};
+use crate::fleet::{ActionSummary, SensorSummary, Shape, SiteSummary};
 use crate::region::SIGNS;
 use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows};
 
@@ -29,15 +29,15 @@ pub fn summarize_site(
     effects: &Effects,
     baseline_outcomes: &Matrix,
     variations: &[Variation],
-) -> Evaluator {
+) -> SiteSummary {
     let Sample { task, log, .. } = sample;
-    let mut evaluator = Evaluator::create_empty(task);
+    let mut site = SiteSummary::create_empty(Shape::from_task(task));
     let rows = sample.spread_rows(MAX_ROW_COUNT);
     let outcomes = select_rows(&collect_outcomes(sample), &rows);
-    evaluator.sensors = (0..evaluator.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
+    site.sensors = (0..site.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
     let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
     let space = sample.get_action_space();
-    for (index, (summary, variable)) in evaluator.actions.iter_mut().zip(&task.actions).enumerate() {
+    for (index, (summary, variable)) in site.actions.iter_mut().zip(&task.actions).enumerate() {
         *summary = ActionSummary {
             limits: [space.min[index], space.max[index]],
             task_range: variable.max - variable.min,
@@ -52,7 +52,7 @@ pub fn summarize_site(
     let offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 64.0), &rows);
     let largest: Vec<f32> = memberships.iterate_rows().map(|row| row.iter().copied().fold(0.0, f32::max)).collect();
     let support_row_count = SUPPORT_HORIZON_COUNT * sample.horizon * rows.len() as f32 / log.count_rows() as f32;
-    for (index, cluster) in evaluator.clusters.iter_mut().enumerate() {
+    for (index, cluster) in site.clusters.iter_mut().enumerate() {
         let is_member = |&row: &usize| memberships[(row, index)] >= MIN_MEMBERSHIP * largest[row];
         let members: Vec<usize> = (0..rows.len()).filter(is_member).collect();
         if members.len() < MIN_CLUSTER_ROW_COUNT {
@@ -86,7 +86,7 @@ pub fn summarize_site(
             local.range = find_range(&values, CLUSTER_TAIL);
         }
     }
-    evaluator
+    site
 }
 
 fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorSummary {

@@ -1,0 +1,38 @@
+//! Writes site policies, with observations and their outputs, for `tests/test_onnx.py`.
+
+#[allow(dead_code)]
+#[path = "../tests/safety/fixture.rs"]
+mod fixture;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use pessimist_nn::{Matrix, TensorMap};
+use pessimist_safety::SiteModel;
+
+const ROW_COUNT: usize = 600;
+const BAD_VALUES: [f32; 6] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 300.0, 0.0];
+
+fn main() -> anyhow::Result<()> {
+    let output_directory =
+        PathBuf::from(std::env::args_os().nth(1).context("usage: export_site_policies OUTPUT_DIRECTORY")?);
+    let mut log = fixture::Plant::default().simulate_log();
+    let count = log.observation_count;
+    let observations = Matrix::from_fn(ROW_COUNT, count, |row, column| match BAD_VALUES.get(row / count) {
+        Some(&value) if row % count == column => value,
+        _ => log.get_observation(7 * row)[column],
+    });
+    for (name, step, is_adopted) in [("adopted", None, true), ("vetoed", None, false), ("stepped", Some(2.0), true)] {
+        log.action_limits[0].step = step;
+        let mut policy = fixture::derive_policy(&SiteModel::from_log(&fixture::TASK, &log)?, -4.0);
+        policy.verdict.is_adopted = is_adopted;
+        let (actions, is_valid) = policy.compute_actions(&observations);
+        let mut tensors = TensorMap::default();
+        tensors.insert_tensor("observation", &[ROW_COUNT, count], observations.as_slice());
+        tensors.insert_tensor("action", &[ROW_COUNT, 1], actions.as_slice());
+        tensors.insert_vector("is_valid", is_valid.into_iter().map(f32::from).collect::<Vec<_>>());
+        std::fs::write(output_directory.join(format!("{name}.onnx")), policy.to_onnx())?;
+        std::fs::write(output_directory.join(format!("{name}.safetensors")), tensors.to_bytes())?;
+    }
+    Ok(())
+}

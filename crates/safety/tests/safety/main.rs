@@ -1,0 +1,6 @@
+//! Site policies and the fleet check, on a plant whose true gains can be computed by hand.
+
+mod fixture;
+mod fleet_check;
+mod formats;
+mod site_policy;
