@@ -132,7 +132,7 @@ impl AdvicePolicy {
             shared_deviation: assessment.shared[cell] - assessment.baseline[cell],
             region: [&assessment.lower, &assessment.upper].map(|bound| bound[cell] - assessment.baseline[cell]),
             gradient: assessment.gradient[cell],
-            gradient_error: 0.5 * assessment.gradient[cell].abs(),
+            gradient_error: assessment.gradient_error[cell],
         };
         let propose_row = |row: usize| Proposal {
             action: assessment.action.get_row(row).to_vec(),

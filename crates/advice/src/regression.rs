@@ -101,6 +101,14 @@ impl Regression {
         Self { rows, factor: gram.compute_factor() }
     }
 
+    /// One iteration toward a fit with Cauchy errors of this `scale`.
+    pub fn downweight_outliers(mut self, residuals: &[f64], scale: f64) -> Self {
+        for (row, residual) in self.rows.iter_mut().zip(residuals) {
+            row.weight = (1.0 + (residual / scale.max(f64::MIN_POSITIVE)).powi(2)).recip();
+        }
+        Self::new(self.rows)
+    }
+
     pub fn fit_targets(&self, targets: &[f64]) -> Fit {
         let solve_moments = |rows: &[RegressionRow], targets: &mut dyn Iterator<Item = &f64>| {
             let mut moments = vec![0.0; rows[0].features.len()];

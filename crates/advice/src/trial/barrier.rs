@@ -18,7 +18,7 @@ const MAX_BUFFER_SCALE: f64 = 4.0;
 pub(super) const DELAY_BLOCK_FRACTIONS: [f64; 2] = [0.075; 2];
 const LEVEL_BLOCK_FRACTION: f64 = 0.3;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Barriers {
     buffer_scales: Vec<f64>,
     /// Moving averages of the margins and of the delayed actions, over steps at which the plant has settled.
@@ -28,14 +28,10 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
-    pub fn new(design: &Design) -> Self {
-        let (margin_levels, action_levels, action_lags) = Default::default();
-        Self { buffer_scales: vec![1.0; 2 * design.constraint_bounds.len()], margin_levels, action_levels, action_lags }
-    }
-
     /// Call it for each sample, with the one a step earlier if there is one.
     pub fn observe_step(&mut self, design: &Design, previous: Option<&Sample>, sample: &Sample) {
-        let Some(previous) = previous else {
+        let Some(previous) = previous.filter(|_| self.buffer_scales.len() == sample.margins.len()) else {
+            self.buffer_scales.resize(sample.margins.len(), 1.0);
             self.margin_levels = sample.margins.iter().map(|&margin| margin.into()).collect();
             self.action_levels = sample.action.iter().map(|&value| value.into()).collect();
             self.action_lags = self.action_levels.iter().map(|&value| [value; 3]).collect();

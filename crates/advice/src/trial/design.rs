@@ -90,6 +90,7 @@ pub(super) struct Sample {
     /// Whether setpoints were advised, which a fallback prevents in a policy block.
     pub is_controlled: bool,
     pub is_followed: bool,
+    pub is_familiar: bool,
     pub reward: Option<f32>,
 }
 

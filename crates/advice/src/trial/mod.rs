@@ -11,6 +11,7 @@
 //! from the constraints, and returns control after a violation or a drop in the reward.
 
 mod barrier;
+mod cliffs;
 mod config;
 mod design;
 mod monitor;

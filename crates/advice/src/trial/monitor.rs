@@ -2,16 +2,16 @@
 
 use super::{Design, Sample};
 use crate::covariates::Covariates;
-use crate::regression::{Factor, Regression, RegressionRow, compute_dot, compute_mean, compute_quantile};
+use crate::regression::{Factor, Fit, Regression, RegressionRow, compute_dot, compute_mean, compute_quantile};
 
 /// The time constants, in blocks, of the first-order lags through which a deviation passes in series.
 const LAG_BLOCK_FRACTIONS: [f64; 4] = [0.0, 0.025, 0.06, 0.1];
 /// Features and reward pass through the same band-pass filter, which removes sensor noise and unobserved drift.
 const BAND_BLOCK_FRACTIONS: [f64; 2] = [0.01, 0.4];
 const FIT_BLOCK_COUNT: usize = 12;
-/// A drop is a loss if it exceeds both this multiple of the residuals' 99% quantile and this fraction of the mean
-/// absolute reward.
-const LOSS_QUANTILE_FACTOR: f64 = 3.0;
+/// A drop is a loss if it exceeds one of these quantiles of the absolute residuals times its factor, and this fraction
+/// of the mean absolute reward.
+const LOSS_QUANTILE_FACTORS: [(f64, f64); 2] = [(0.75, 15.0), (0.99, 3.0)];
 const LOSS_REWARD_FRACTION: f64 = 0.03;
 
 #[derive(Clone)]
@@ -76,11 +76,18 @@ impl Monitor {
             (RegressionRow { features, weight: 1.0, cluster: 0 }, reward)
         };
         let (rows, rewards): (_, Vec<_>) = recent.map(create_row).unzip();
-        let regression = Regression::new(rows);
-        let fit = regression.fit_targets(&rewards);
-        let residual_quantile = compute_quantile(fit.residuals.iter().map(|residual| residual.abs()), 0.99);
+        let find_quantile =
+            |fit: &Fit, level| compute_quantile(fit.residuals.iter().map(|residual| residual.abs()), level);
+        let mut regression = Regression::new(rows);
+        let mut fit = regression.fit_targets(&rewards);
+        // Earlier losses must become neither the prediction nor the noise level.
+        for _ in 0..2 {
+            regression = regression.downweight_outliers(&fit.residuals, 2.0 * find_quantile(&fit, 0.5));
+            fit = regression.fit_targets(&rewards);
+        }
+        let noise_threshold = LOSS_QUANTILE_FACTORS.map(|(level, factor)| factor * find_quantile(&fit, level));
         let reward_scale = compute_mean(states.iter().map(|state| state.1.abs()));
-        let threshold = (LOSS_QUANTILE_FACTOR * residual_quantile).max(LOSS_REWARD_FRACTION * reward_scale);
+        let threshold = noise_threshold[0].min(noise_threshold[1]).max(LOSS_REWARD_FRACTION * reward_scale);
         Some(Self { filter, coefficients: fit.coefficients, factor: regression.factor, threshold })
     }
 

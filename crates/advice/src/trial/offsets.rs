@@ -24,6 +24,18 @@ impl Offsets {
         weights.iter().map(|&(knot, weight)| weight * self.0[action][knot]).sum()
     }
 
+    /// Gives each knot without `support` the offset of the nearest one with it, times `factor`.
+    pub fn extrapolate_knots(&mut self, action: usize, support: &[f64], factor: f64) {
+        for (offsets, support) in self.0[action].chunks_exact_mut(KNOT_COUNT).zip(support.chunks_exact(KNOT_COUNT)) {
+            let (known, unknown): (Vec<_>, Vec<_>) = (0..KNOT_COUNT).partition(|&knot| support[knot] >= 1.0);
+            for knot in unknown {
+                if let Some(&nearest) = known.iter().min_by_key(|known| known.abs_diff(knot)) {
+                    offsets[knot] = factor * offsets[nearest];
+                }
+            }
+        }
+    }
+
     /// Adds `change` to the mean offset over the states that `weights` describes.
     pub fn shift_offset(&mut self, action: usize, weights: &KnotWeights, change: f64) {
         let squared_norm: f64 = weights.iter().map(|(_, weight)| weight * weight).sum();

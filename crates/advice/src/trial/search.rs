@@ -29,6 +29,8 @@ const BLOCK_GAIN_SCORE: f64 = 1.5;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Search {
     offsets: Offsets,
+    /// For each knot, the most samples that were recently near it at any update, as a fraction of enough.
+    knot_support: Vec<f64>,
     /// The fraction of the site policy's deviation from the baseline that is applied.
     policy_weight: f64,
     /// A factor on all growth, which each fallback halves.
@@ -52,8 +54,10 @@ struct Point<'a> {
 
 impl Search {
     pub fn new(design: &Design) -> Self {
+        let offsets = Offsets::new(design);
         Self {
-            offsets: Offsets::new(design),
+            knot_support: vec![0.0; offsets.0[0].len()],
+            offsets,
             policy_weight: 1.0,
             step_scale: 1.0,
             dither_scales: vec![1.0; design.amplitudes.len()],
@@ -137,12 +141,10 @@ impl Search {
         let all_points: Vec<_> = points.iter().map(|point| (point, 1.0)).collect();
         let dithered_actions = (0..design.amplitudes.len()).filter(|&action| design.amplitudes[action] > 0.0);
         for action in dithered_actions {
-            let (overall_step, is_guarded) = self.compute_step(design, response, &all_points, action, is_blind);
+            let (_, is_guarded) = self.compute_step(design, response, &all_points, action, is_blind);
             // Once an action moves toward a constraint, its dither costs margin and has little left to show.
             let scale = &mut self.dither_scales[action];
             *scale = (*scale * if is_guarded { 0.95 } else { 1.05 }).clamp(MIN_DITHER_SCALE, 1.0);
-            // Only a barrier makes an offset safe in states in which it was not measured.
-            let distant_step = if is_guarded { 1.0 * overall_step } else { 0.0 * overall_step };
             for knot in 0..self.offsets.0[action].len() {
                 let find_weight = |point: &Point| {
                     let weight = point.knot_weights.iter().find(|entry| entry.0 == knot)?.1;
@@ -156,8 +158,11 @@ impl Search {
                 } else {
                     0.0
                 };
-                self.offsets.0[action][knot] += support * step + (1.0 - support) * distant_step;
+                self.offsets.0[action][knot] += support * step;
+                self.knot_support[knot] = self.knot_support[knot].max(support);
             }
+            // Only a barrier makes the whole offset safe in states in which it was not measured.
+            self.offsets.extrapolate_knots(action, &self.knot_support, if is_guarded { 1.0 } else { 0.5 });
         }
         self.step_scale += 0.1 * (1.0 - self.step_scale);
     }
@@ -252,15 +257,20 @@ impl Search {
     }
 }
 
-/// Returns the score of the precision-weighted mean. Only `tangent` is measured at the current offset, so the others
-/// also carry the error of the curvature.
+/// Returns the score of the precision-weighted mean of the site model's slope and the measured secant and tangent.
 fn combine_slopes(model: Estimate, measured: Option<[Estimate; 2]>) -> f64 {
-    let widen_error =
-        |slope: Estimate| Estimate { variance: slope.variance + (CURVATURE_ERROR * slope.mean).powi(2), ..slope };
-    let measured = measured.into_iter().flat_map(|[secant, tangent]| {
-        [Estimate { variance: secant.variance + (0.7 * secant.mean).powi(2), ..secant }, tangent]
-    });
-    let slopes = measured.chain([widen_error(model)]).filter(|slope| slope.variance > 0.0);
+    let unknown = Estimate { mean: 0.0, variance: 0.0 };
+    let [secant, tangent] = measured.unwrap_or([unknown; 2]);
+    // Only the tangent is measured at the current offset. The others also carry the error of the curvature, which is
+    // at least as large as the tangent proves.
+    let widen_error = |slope: Estimate, relative_error: f64| {
+        let proven_variance =
+            f64::from(tangent.variance > 0.0) * (slope.mean - tangent.mean).powi(2) - 4.0 * tangent.variance;
+        let variance = slope.variance + (relative_error * slope.mean).powi(2).max(proven_variance);
+        if slope.variance > 0.0 { Estimate { variance, ..slope } } else { unknown }
+    };
+    let slopes = [widen_error(model, CURVATURE_ERROR), widen_error(secant, 2.0 * CURVATURE_ERROR), tangent];
+    let slopes = slopes.iter().filter(|slope| slope.variance > 0.0);
     let precision: f64 = slopes.clone().map(|slope| slope.variance.recip()).sum();
     Estimate { mean: slopes.map(|slope| slope.mean / slope.variance).sum(), variance: precision }.get_score()
 }

@@ -7,6 +7,7 @@ use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
 
 use super::barrier::Barriers;
+use super::cliffs::Cliffs;
 use super::response::Response;
 use super::search::Search;
 use super::{Design, Sample};
@@ -38,6 +39,7 @@ pub(crate) struct SeriesTrial {
     fallback: Option<(Range<i64>, String)>,
     search: Search,
     barriers: Barriers,
+    cliffs: Cliffs,
     samples: Vec<Sample>,
     /// For each observation, its latest value and the number of steps for which it has repeated.
     repeats: Vec<(f32, usize)>,
@@ -55,7 +57,8 @@ impl SeriesTrial {
             samples: Vec::new(),
             repeats: vec![(0.0, 0); design.observations.len()],
             response: None,
-            barriers: Barriers::new(design),
+            barriers: Barriers::default(),
+            cliffs: Cliffs::default(),
         }
     }
 
@@ -94,41 +97,50 @@ impl SeriesTrial {
         let mut sample = create_sample(design, row, proposal);
         self.check_sensors(design, &sample).map_err(Fallback::Declined)?;
         let is_loss = self.complete_previous_sample(design, row, proposal, &sample);
-        if let Some(cause) = row.violation.as_deref().or(is_loss.then_some("the reward fell far below its prediction"))
+        let has_expired = !design.is_frozen && self.cliffs.remove_expired(design, sample.microseconds);
+        if has_expired || is_loss && row.violation.is_none() && self.cliffs.record_loss(design, &self.samples, &sample)
         {
+            self.samples.iter_mut().for_each(|earlier| self.cliffs.update_margins(design, earlier));
+            self.fit_response(design);
+        }
+        self.cliffs.update_margins(design, &mut sample);
+        let unfamiliar_reason = self.find_unfamiliar_reason(design, &sample, proposal);
+        sample.is_familiar = unfamiliar_reason.is_none();
+        let is_disturbance =
+            proposal.unfamiliar.as_ref().is_some_and(|(index, _)| design.observations[*index].is_disturbance);
+        let loss = is_loss.then_some("the reward fell far below its prediction");
+        if let Some(cause) = row.violation.as_deref().or(loss).or(unfamiliar_reason.filter(|_| !is_disturbance)) {
             self.start_fallback(design, &sample, cause, row.violation.is_some());
         }
         sample.is_policy_block = self.enter_block(design, row);
         let previous = self.samples.last().filter(|last| design.is_next_step(last.microseconds, sample.microseconds));
         self.barriers.observe_step(design, previous, &sample);
-        let result = self.check_control(design, &sample, proposal).and_then(|()| {
-            let dither = self.draw_dither(design, row);
-            let mut planned = self.search.plan_deviations(design, &sample);
-            planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
-            let mut deviations = planned.clone();
-            sample.dither = dither.into_iter().map(|value| value as f32).collect();
-            if let Some(response) = &self.response {
-                self.barriers.correct_deviations(
-                    &self.search.list_dither_amplitudes(design),
-                    &response.margins,
-                    [previous.unwrap_or(&sample), &sample],
-                    &mut deviations,
-                );
-            }
-            let add_baseline = |(deviation, baseline): (&f64, &f32)| baseline + *deviation as f32;
-            let action: Vec<_> = deviations.iter().zip(&proposal.baseline).map(add_baseline).collect();
-            let action = limit_action(&action).map_err(Fallback::Declined)?;
-            sample.deviations = proposal.subtract_baseline(&action);
-            sample.corrections =
-                sample.deviations.iter().zip(planned).map(|(value, plan)| value - plan as f32).collect();
-            sample.action = action.clone();
-            sample.is_controlled = true;
-            Ok(action)
-        });
-        // An implausible reading must not widen the window's ranges.
-        if self.find_unfamiliar_reason(design, &sample, proposal).is_none() {
-            self.samples.push(sample);
-        }
+        let result =
+            self.check_control(&sample, unfamiliar_reason.filter(|_| row.violation.is_none())).and_then(|()| {
+                let dither = self.draw_dither(design, row);
+                let mut planned = self.search.plan_deviations(design, &sample);
+                planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
+                let mut deviations = planned.clone();
+                sample.dither = dither.into_iter().map(|value| value as f32).collect();
+                if let Some(response) = &self.response {
+                    self.barriers.correct_deviations(
+                        &self.search.list_dither_amplitudes(design),
+                        &response.margins,
+                        [previous.unwrap_or(&sample), &sample],
+                        &mut deviations,
+                    );
+                }
+                let add_baseline = |(deviation, baseline): (&f64, &f32)| baseline + *deviation as f32;
+                let action: Vec<_> = deviations.iter().zip(&proposal.baseline).map(add_baseline).collect();
+                let action = limit_action(&action).map_err(Fallback::Declined)?;
+                sample.deviations = proposal.subtract_baseline(&action);
+                sample.corrections =
+                    sample.deviations.iter().zip(planned).map(|(value, plan)| value - plan as f32).collect();
+                sample.action = action.clone();
+                sample.is_controlled = true;
+                Ok(action)
+            });
+        self.samples.push(sample);
         result
     }
 
@@ -230,12 +242,12 @@ impl SeriesTrial {
         design.schedule.rank_block(&row.series, index) < self.blocks[&index]
     }
 
-    fn check_control(&self, design: &Design, sample: &Sample, proposal: &Proposal) -> Result<(), Fallback> {
+    fn check_control(&self, sample: &Sample, unfamiliar_reason: Option<&str>) -> Result<(), Fallback> {
+        if let Some(reason) = unfamiliar_reason {
+            return Err(Fallback::Declined(reason.into()));
+        }
         if let Some(cause) = self.find_fallback_cause(sample.microseconds) {
             return Err(Fallback::Baseline(format!("fallback: {cause}")));
-        }
-        if let Some(reason) = self.find_unfamiliar_reason(design, sample, proposal) {
-            return Err(Fallback::Declined(reason.into()));
         }
         if !sample.is_policy_block {
             return Err(Fallback::Baseline("the trial assigns this block to the plant's own controller".into()));
@@ -247,9 +259,10 @@ impl SeriesTrial {
     fn find_unfamiliar_reason<'a>(&self, design: &Design, sample: &Sample, proposal: &'a Proposal) -> Option<&'a str> {
         let (unfamiliar_index, reason) = proposal.unfamiliar.as_ref()?;
         let is_near_window = |(index, scale): (usize, &super::ObservationScale)| {
-            let tolerance = OBSERVATION_STEP_FRACTION * (scale.max - scale.min).max(sample.observation[index].abs());
+            let value = sample.observation[index];
+            let tolerance = OBSERVATION_STEP_FRACTION * (scale.max.max(value) - scale.min.min(value)).max(value.abs());
             let is_near =
-                |earlier: &Sample| (earlier.observation[index] - sample.observation[index]).abs() <= tolerance;
+                |earlier: &Sample| earlier.is_familiar && (earlier.observation[index] - value).abs() <= tolerance;
             scale.is_disturbance || self.samples.iter().rev().any(is_near)
         };
         let is_explained = !design.observations[*unfamiliar_index].is_disturbance
@@ -286,6 +299,7 @@ fn create_sample(design: &Design, row: &Row, proposal: &Proposal) -> Sample {
         is_policy_block: false,
         is_controlled: false,
         is_followed: true,
+        is_familiar: true,
         reward: None,
     }
 }
