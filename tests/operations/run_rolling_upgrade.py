@@ -55,7 +55,7 @@ def upgrade_cluster(fleet, new_binary):
             assert upload["status"] == "rejected"
             print(f"the old agent's upload is {upload['reason']}: {upload['detail']}")
     problems = {entry["site"]: entry["problem"] for entry in fleet.run_command("status")["site_problems"]}
-    assert "upgrade" in problems[old_site], problems
+    assert "must upgrade" in problems[old_site], problems
     print(f"status: {old_site} {problems[old_site]}")
 
     restart_agent(fleet, old_site)

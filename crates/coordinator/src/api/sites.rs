@@ -33,7 +33,25 @@ async fn list_sites(
 ) -> Result<Json<Vec<SiteReport>>> {
     let sites =
         coordinator.read_ledger(|ledger| ledger.list_sites(page.after.as_ref(), clamp_page_size(page.limit)))?;
-    Ok(Json(sites.into_iter().map(|site| coordinator.heartbeats.create_report(site)).collect()))
+    let learner_version = coordinator.read_ledger(|ledger| ledger.get_state())?.version.learner;
+    Ok(Json(
+        sites
+            .into_iter()
+            .map(|site| report_outdated_learner(coordinator.heartbeats.create_report(site), learner_version))
+            .collect(),
+    ))
+}
+
+/// An agent of learner version 1 reports no version, and cannot know that it is outdated.
+fn report_outdated_learner(mut report: SiteReport, cluster_version: Option<u32>) -> SiteReport {
+    if let Some((health, required)) = report.health.as_mut().zip(cluster_version)
+        && let version = health.learner_version.unwrap_or(1)
+        && version < required
+    {
+        health.problem =
+            Some(format!("must upgrade: it has learner version {version}, and the cluster has {required}"));
+    }
+    report
 }
 
 /// Add sites whose certificates were issued without a token
