@@ -66,12 +66,12 @@ fn site_config_describes_its_log() {
     let arguments = format!("{} --no-check {TINY_NIGHT}", directory.path().display());
     let expected = run_night(&arguments)["episode_scores"].clone();
 
-    // The site logs costs instead of rewards.
+    // The site logs its supply offset in units of 2 K.
     let (mut log, path) = (fleet.generate_site_log(0), directory.path().join("sites").join(&fleet.sites[0].id));
-    log.rewards.iter_mut().for_each(|reward| *reward = -*reward);
+    log.actions.iter_mut().step_by(log.action_count).for_each(|offset| *offset *= 0.5);
     write_parquet(&fleet.create_task(), &log, &path.with_extension("parquet")).unwrap();
     assert_ne!(run_night(&arguments)["episode_scores"], expected);
-    fs::write(path.with_extension("toml"), "format.columns.reward.scale = -1").unwrap();
+    fs::write(path.with_extension("toml"), "format.columns.supply_offset.scale = 2").unwrap();
     assert_eq!(run_night(&arguments)["episode_scores"], expected);
 }
 
