@@ -58,19 +58,34 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         outputs = run_night(&arguments, false)?;
         eprintln!("{}", format_pooled_saving(&outputs.sites)?);
     }
-    let header = ["plant", "size", "operator", "site policy", "measured saving (90%)"];
-    let table = format_table(header, fleet.sites.iter().zip(&outputs.sites).map(format_plant));
+    let header = ["plant", "size", "operator", "site policy", "measured saving (90%)", "true saving at the end"];
+    let report = trial.create_report(Evaluator::from_field_fleet(&fleet).get_best_site_index())?;
+    let table = format_table(
+        header,
+        fleet
+            .sites
+            .iter()
+            .zip(&outputs.sites)
+            .zip(&report.plants)
+            .map(|((site, result), truth)| format_plant(site, result, -truth.cost_change_percent)),
+    );
     let (saving, result) = (format_pooled_saving(&outputs.sites)?, outputs.format_result(&arguments.output_directory));
-    print_text(&format!("\n{table}{saving}\n\n{result}"))
+    let true_saving = -report.cost_change_percent;
+    print_text(&format!(
+        "\n{table}{saving}\n\
+         That includes the cost of exploring. On the simulator, the trial's final advice saves {true_saving:.1}%.\n\n\
+         {result}"
+    ))
 }
 
-fn format_plant((site, result): (&FieldSite, &SiteResult)) -> [String; 5] {
+fn format_plant(site: &FieldSite, result: &SiteResult, true_saving_percent: f64) -> [String; 6] {
     [
         site.id.clone(),
         format!("{:.0} MW", site.design.power_megawatts),
         format_variant(site.operator.quality),
         if result.adopted { "adopted" } else { "vetoed" }.into(),
         format_percent_interval(result.measured_savings.as_ref().map(|savings| savings.percent)),
+        format!("{true_saving_percent:.1}%"),
     ]
 }
 
