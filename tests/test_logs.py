@@ -1,6 +1,7 @@
 """`check-log` and `advise` on a generated fleet and a policy trained on it."""
 
 import csv
+import datetime
 import io
 import json
 import subprocess
@@ -52,6 +53,22 @@ def test_check_log_counts_the_same_transitions_in_files_from_pyarrow(binary, dir
     for log in [tmp_path / "a.parquet", tmp_path / "b.csv", tmp_path]:
         report = run_command(binary, "check-log", directory / "fleet/task.toml", log, "--json").stdout
         assert json.loads(report)["transition_count"] == expected
+
+
+def test_int96_timestamps_are_utc_from_hive_and_local_from_pyarrow(binary, directory, tmp_path):
+    table = pyarrow.parquet.read_table(list_logs(directory)[0])
+    table = table.set_column(0, "timestamp", table["timestamp"].cast(pyarrow.timestamp("us")))
+    path, config = tmp_path / "log.parquet", tmp_path / "site.toml"
+    pyarrow.parquet.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    config.write_text('format.time_zone = "Asia/Tokyo"')
+
+    def read_start():
+        result = run_command(binary, "check-log", directory / "fleet/task.toml", path, "--config", config, "--json")
+        return datetime.datetime.fromisoformat(json.loads(result.stdout)["first_timestamp"])
+
+    local_start = read_start()
+    path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"parquet-mr "))
+    assert read_start() - local_start == datetime.timedelta(hours=9)
 
 
 def test_parquet_page_checksums_are_verified(binary, directory, tmp_path):

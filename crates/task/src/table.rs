@@ -147,6 +147,14 @@ impl Table {
         rows.zip(values).for_each(|(row, &value)| row[index] = value as f32);
     }
 
+    /// Replaces `values` by one slot of `rows`.
+    pub fn copy_values(&self, rows: Range<usize>, slot: Slot, values: &mut Vec<f64>) {
+        values.clear();
+        let Slot::Observation(index) = slot else { return values.extend(rows.map(|row| self.get_value(row, slot))) };
+        let block = &self.observations[rows.start * self.observation_count..rows.end * self.observation_count];
+        values.extend(block.chunks_exact(self.observation_count).map(|row| f64::from(row[index])));
+    }
+
     pub fn is_terminal(&self, row: usize) -> bool {
         self.get_value(row, Slot::Terminal) == 1.0
     }

@@ -1,17 +1,17 @@
 //! Writes a [`Log`] as a file that import reads back.
 
 use std::error::Error;
+use std::fmt::Write;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, BooleanArray, Float32Array, RecordBatch, StringArray, TimestampMicrosecondArray};
-use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
 
-use crate::{Log, Task};
+use crate::{Log, Segment, Task};
 
 const BATCH_ROW_COUNT: usize = 4096;
 /// The writer buffers one row group, about 20 MB at 20 columns.
@@ -49,19 +49,20 @@ pub fn write_csv(task: &Task, log: &Log, path: &Path) -> Result<(), WriteError> 
     write_file(task, log, path, |file| {
         let mut writer = csv::Writer::from_writer(file);
         writer.write_record(build_batch(task, log, 0..0)?.schema().fields().iter().map(|field| field.name()))?;
-        let (options, mut cell) = (FormatOptions::new(), String::new());
-        for batch in build_batches(task, log) {
-            let batch = batch?;
-            let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
-            let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
-            for row in 0..batch.num_rows() {
-                for formatter in &formatters {
-                    cell.clear();
-                    formatter.value(row).write(&mut cell)?;
-                    writer.write_field(&cell)?;
-                }
-                writer.write_record(None::<&[u8]>)?;
+        let mut cell = String::new();
+        for (segment, row) in log.segments.iter().flat_map(|segment| segment.get_rows().map(move |row| (segment, row)))
+        {
+            writer.write_field(jiff::Timestamp::from_microsecond(get_microseconds(task, segment, row))?.to_string())?;
+            if task.columns.series.is_some() {
+                writer.write_field(&log.series_names[segment.series_index])?;
             }
+            for value in log.get_observation(row).iter().chain(log.get_action(row)).chain([&log.rewards[row]]) {
+                cell.clear();
+                write!(cell, "{value:?}")?;
+                writer.write_field(&cell)?;
+            }
+            let is_terminal = segment.is_terminal && row + 1 == segment.end_row;
+            writer.write_record(task.columns.terminal.iter().map(|_| is_terminal.to_string()))?;
         }
         Ok(writer.flush()?)
     })
@@ -83,6 +84,10 @@ fn write_file(
     result.map_err(|source| WriteError { path: path.into(), source })
 }
 
+fn get_microseconds(task: &Task, segment: &Segment, row: usize) -> i64 {
+    segment.start_microseconds + ((row - segment.start_row) as f64 * task.step_seconds * 1e6).round() as i64
+}
+
 fn build_batches(task: &Task, log: &Log) -> impl Iterator<Item = Result<RecordBatch, Cause>> {
     let starts = (0..log.count_rows()).step_by(BATCH_ROW_COUNT);
     starts.map(|start| build_batch(task, log, start..log.count_rows().min(start + BATCH_ROW_COUNT)))
@@ -90,9 +95,7 @@ fn build_batches(task: &Task, log: &Log) -> impl Iterator<Item = Result<RecordBa
 
 fn build_batch(task: &Task, log: &Log, rows: std::ops::Range<usize>) -> Result<RecordBatch, Cause> {
     let segments: Vec<_> = rows.clone().map(|row| (row, log.find_segment(row))).collect();
-    let timestamps = segments.iter().map(|(row, segment)| {
-        segment.start_microseconds + ((row - segment.start_row) as f64 * task.step_seconds * 1e6).round() as i64
-    });
+    let timestamps = segments.iter().map(|&(row, segment)| get_microseconds(task, segment, row));
     let timestamps = TimestampMicrosecondArray::from_iter_values(timestamps).with_timezone_utc();
     let mut columns: Vec<(&String, ArrayRef)> = vec![(&task.columns.timestamp, Arc::new(timestamps))];
     if let Some(name) = &task.columns.series {

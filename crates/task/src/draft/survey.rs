@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::{BufReader, Read};
 use std::path::PathBuf;
 
-use arrow_cast::display::{ArrayFormatter, FormatOptions};
-
 use super::header::{ExportHeader, get_cell};
 use crate::files::LogFiles;
+use crate::read::arrays::convert_to_text;
 use crate::read::container::{Content, visit_documents};
 use crate::read::csv::MAX_HEADER_LINE;
 use crate::read::parquet::ParquetFile;
@@ -118,23 +117,17 @@ impl Survey {
     }
 
     fn read_parquet(&mut self, file: ParquetFile, name: &str) -> Result<(), ImportError> {
-        let (names, units, options) = (file.list_names(), file.list_units(), FormatOptions::new());
+        let (names, units) = (file.list_names(), file.list_units());
         // Formatting a number costs far more than reading it, so a large file contributes the start of each batch.
         let max_row_count = (1 << 28) / file.count_rows().max(1) + 64;
         let mut header = None;
         for columns in file.read_columns((0..names.len()).collect())? {
             let columns = columns?;
-            let formatters: Vec<_> =
-                columns.iter().map(|column| ArrayFormatter::try_new(column, &options).ok()).collect();
-            let format_row = |row| -> Vec<String> {
-                let format_cell = |formatter: &ArrayFormatter| formatter.value(row).try_to_string().ok();
-                formatters
-                    .iter()
-                    .map(|formatter| formatter.as_ref().and_then(format_cell).unwrap_or_default())
-                    .collect()
-            };
-            for row in (0..columns.first().map_or(0, |column| column.len()).min(max_row_count as usize)).map(format_row)
-            {
+            let row_count = columns.first().map_or(0, |column| column.len()).min(max_row_count as usize);
+            let columns: Vec<_> = columns.iter().map(|column| convert_to_text(&column.slice(0, row_count))).collect();
+            for index in 0..row_count {
+                let cells = columns.iter().map(|cells| cells.as_ref().map_or("", |cells| cells.value(index)));
+                let row: Vec<_> = cells.map(String::from).collect();
                 let header = match &mut header {
                     Some(header) => header,
                     None => header.insert(self.find_header(&[names.clone(), units.clone(), row.clone()], name)?),

@@ -1,9 +1,6 @@
 //! Turns value cells into numbers in the task's units, or into the marker that says why not.
 
-use arrow_array::cast::AsArray;
-use arrow_array::types::Float64Type;
-use arrow_array::{Array, ArrayRef, Float64Array, StringArray};
-use arrow_schema::DataType;
+use arrow_array::{Array, Float64Array, StringArray};
 
 use super::RawRows;
 use super::dialect::Dialect;
@@ -26,8 +23,7 @@ impl Cells {
         if let Some(cells) = batch.find_text(column) {
             return Ok(Self::Text(cells.clone()));
         }
-        let numbers: ArrayRef = batch.cast_column(column, &DataType::Float64, label)?;
-        Ok(Self::Numbers(numbers.as_primitive::<Float64Type>().clone()))
+        batch.cast_to_numbers(column, label).map(Self::Numbers)
     }
 
     pub fn is_number(&self, index: usize) -> bool {

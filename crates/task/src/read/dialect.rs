@@ -3,10 +3,6 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use arrow_array::cast::AsArray;
-use arrow_array::types::Float64Type;
-use arrow_schema::DataType;
-
 use super::container::visit_documents;
 use super::number::Readings;
 use super::numeric_time::{detect_unit, parse_numeric_timestamp};
@@ -82,8 +78,7 @@ impl Dialect {
             if dialect.timestamp_unit.is_none() {
                 let column = batch.layout.groups[0].timestamp;
                 let sample = if batch.columns[&column].data_type().is_numeric() {
-                    let numbers = batch.cast_column(column, &DataType::Float64, &source.label)?;
-                    numbers.as_primitive::<Float64Type>().iter().flatten().collect()
+                    batch.cast_to_numbers(column, &source.label)?.iter().flatten().collect()
                 } else {
                     dates.iter().filter_map(|cell| parse_numeric_timestamp(cell)).collect()
                 };

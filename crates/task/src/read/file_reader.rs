@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use super::arrays::convert_to_text;
 use super::cells::{CellDecoder, Cells};
 use super::daylight_saving::{RepeatedRow, resolve_repeated_rows};
 use super::dialect::Dialect;
@@ -256,8 +257,8 @@ impl<'a> FileReader<'a> {
         let line = batch.lines[index];
         let mut parts = Vec::new();
         for column in group.date.into_iter().chain([group.timestamp]) {
-            let cell = arrow_cast::display::array_value_to_string(&batch.columns[&column], index);
-            parts.push(cell.unwrap_or_else(|_| "0 (out of range)".into()));
+            let cells = convert_to_text(&batch.columns[&column].slice(index, 1));
+            parts.extend(cells.map(|cells| get_cell(&cells, 0).to_string()));
         }
         let cell = quote_cell(parts.join(" ").trim());
         let mut has_number = false;

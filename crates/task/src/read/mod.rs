@@ -3,6 +3,7 @@
 //! A problem never ends the reading, so that one pass reports all of them. Damage is skipped and counted. What the
 //! site's config must resolve, such as an undeclared unit, becomes an error in the report.
 
+pub(crate) mod arrays;
 mod cells;
 pub(crate) mod container;
 pub(crate) mod csv;

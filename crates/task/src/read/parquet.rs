@@ -5,11 +5,11 @@ use std::fs::File;
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
-use arrow_schema::{ArrowError, DataType, TimeUnit};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Type;
 
+use super::arrays::simplify_array;
 use super::layout::Layout;
 use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, Source};
 use crate::ImportError;
@@ -68,7 +68,7 @@ impl ParquetFile {
             call_decoder(&name, || builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT).build())?;
         let mut read_batch = move || {
             let Some(batch) = reader.next().transpose()? else { return Ok(None) };
-            let columns = batch.columns().iter().map(|column| simplify_column(column, has_utc_int96));
+            let columns = batch.columns().iter().map(|column| simplify_array(column, has_utc_int96));
             columns.collect::<Result<_, _>>().map(Some)
         };
         Ok(std::iter::from_fn(move || call_decoder(&name, &mut read_batch).transpose()))
@@ -82,22 +82,6 @@ impl ParquetFile {
             self.builder.parquet_schema().columns().iter().any(|column| column.physical_type() == Type::INT96);
         let is_from_spark = self.builder.schema().metadata().keys().any(|key| key.starts_with("org.apache.spark."));
         is_from_spark || has_int96 && writer.starts_with("parquet-mr")
-    }
-}
-
-/// Expands dictionaries and gives all text, and all timestamps that are instants, one representation.
-fn simplify_column(column: &ArrayRef, has_utc_int96: bool) -> Result<ArrayRef, ArrowError> {
-    // Instants are stored in UTC whatever their zone, and Arrow cannot format a named zone without `chrono-tz`.
-    let cast_to_utc = |unit: &TimeUnit| arrow_cast::cast(column, &DataType::Timestamp(*unit, Some("+00:00".into())));
-    match column.data_type() {
-        DataType::Dictionary(_, value_type) => simplify_column(&arrow_cast::cast(column, value_type)?, has_utc_int96),
-        DataType::Timestamp(unit, Some(_)) => cast_to_utc(unit),
-        // Arrow reads INT96 as nanoseconds.
-        DataType::Timestamp(unit @ TimeUnit::Nanosecond, None) if has_utc_int96 => cast_to_utc(unit),
-        DataType::LargeUtf8 | DataType::Utf8View | DataType::Binary | DataType::LargeBinary | DataType::BinaryView => {
-            arrow_cast::cast(column, &DataType::Utf8)
-        }
-        _ => Ok(column.clone()),
     }
 }
 

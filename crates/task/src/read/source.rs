@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::{ArrayRef, StringArray};
-use arrow_schema::DataType;
+use arrow_array::{ArrayRef, Float64Array, StringArray};
 
+use super::arrays::{convert_to_numbers, convert_to_text};
 use super::container::{Content, DocumentName};
 use super::csv::{CsvSource, TextKind};
 use super::layout::Layout;
@@ -103,14 +103,18 @@ impl Batch {
         self.columns[&column].as_string_opt()
     }
 
-    pub fn cast_column(&self, column: usize, data_type: &DataType, label: &FileLabel) -> Result<ArrayRef, ImportError> {
-        arrow_cast::cast(&self.columns[&column], data_type).map_err(|cause| {
-            ImportError::new(ImportErrorKind::InvalidValue, format!("{}, column {}: {cause}", label.name, column + 1))
-        })
+    pub fn cast_to_numbers(&self, column: usize, label: &FileLabel) -> Result<Float64Array, ImportError> {
+        convert_to_numbers(&self.columns[&column]).ok_or_else(|| self.create_type_error(column, label))
     }
 
     pub fn cast_to_text(&self, column: usize, label: &FileLabel) -> Result<StringArray, ImportError> {
-        Ok(self.cast_column(column, &DataType::Utf8, label)?.as_string().clone())
+        convert_to_text(&self.columns[&column]).ok_or_else(|| self.create_type_error(column, label))
+    }
+
+    fn create_type_error(&self, column: usize, label: &FileLabel) -> ImportError {
+        let (name, data_type) = (quote_cell(&self.layout.names[column]), self.columns[&column].data_type());
+        let message = format!("{}: the column {name} has the unexpected type {data_type}", label.name);
+        ImportError::new(ImportErrorKind::InvalidValue, message)
     }
 }
 

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type};
-use arrow_schema::{DataType, TimeUnit};
+use arrow_array::types::TimestampMicrosecondType;
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::{Pieces, PiecesOffset};
@@ -99,25 +98,16 @@ impl TimestampParser {
             let join_cells = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
             return Ok(indexes.map(|index| self.parse_text(join_cells(index).trim())).collect());
         }
-        let data_type = batch.columns[&column].data_type();
-        if data_type.is_temporal() {
-            let (microsecond_type, is_local) = match data_type {
-                DataType::Duration(_) => (DataType::Duration(TimeUnit::Microsecond), false),
-                DataType::Timestamp(_, zone) => {
-                    (DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), zone.is_none())
-                }
-                _ => (DataType::Timestamp(TimeUnit::Microsecond, None), true),
-            };
-            let values = batch.cast_column(column, &microsecond_type, label)?;
-            let values = arrow_cast::cast(&values, &DataType::Int64).expect("temporal values are stored as integers");
+        if let Some(values) = batch.columns[&column].as_primitive_opt::<TimestampMicrosecondType>() {
+            let is_local = values.timezone().is_none();
             let convert_value =
                 |value: Option<i64>| self.convert_microseconds(value.ok_or(TimestampError::Empty)?, is_local);
-            return Ok(values.as_primitive::<Int64Type>().iter().map(convert_value).collect());
+            return Ok(values.iter().map(convert_value).collect());
         }
-        if data_type.is_numeric() && self.custom_format.is_none() {
-            let values = batch.cast_column(column, &DataType::Float64, label)?;
+        if batch.columns[&column].data_type().is_numeric() && self.custom_format.is_none() {
+            let values = batch.cast_to_numbers(column, label)?;
             let convert_value = |value: Option<f64>| self.convert_number(value.ok_or(TimestampError::Empty)?);
-            return Ok(values.as_primitive::<Float64Type>().iter().map(convert_value).collect());
+            return Ok(values.iter().map(convert_value).collect());
         }
         let cells = batch.cast_to_text(column, label)?;
         Ok(indexes.map(|index| self.parse_text(get_cell(&cells, index))).collect())

@@ -27,7 +27,7 @@ pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bo
 }
 
 /// Consecutive rows of a chain with one value.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Run {
     pub start_row: usize,
     pub row_count: usize,
@@ -42,7 +42,7 @@ impl Run {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Statistics {
     counts: ColumnReport,
     usable_count: usize,
@@ -71,10 +71,12 @@ pub(super) fn compute_statistics(rows: &AlignedRows, columns: &[(Slot, f64)]) ->
         Statistics { min: f64::MAX, max: f64::MIN, plant_zero, ..Statistics::default() }
     };
     let mut all_statistics: Vec<_> = columns.iter().map(create_statistics).collect();
+    let mut values = Vec::new();
     for chain in &rows.chains {
         for start in chain.rows.clone().step_by(BLOCK_ROW_COUNT) {
             for (statistics, &(slot, _)) in all_statistics.iter_mut().zip(columns) {
-                statistics.add_rows(&rows.table, start..chain.rows.end.min(start + BLOCK_ROW_COUNT), slot);
+                rows.table.copy_values(start..chain.rows.end.min(start + BLOCK_ROW_COUNT), slot, &mut values);
+                statistics.add_block(start, &values);
             }
         }
         all_statistics.iter_mut().for_each(|statistics| statistics.start_run(Run::default()));
@@ -87,9 +89,58 @@ impl Statistics {
         value == 0.0 || value == self.plant_zero
     }
 
-    fn add_rows(&mut self, table: &Table, rows: Range<usize>, slot: Slot) {
-        for row in rows {
-            let value = table.get_value(row, slot);
+    /// Most blocks have no marker, zero or long run. Only their first and last run need the row-by-row path.
+    fn add_block(&mut self, start_row: usize, values: &[f64]) {
+        let is_ordinary = values
+            .iter()
+            .fold(true, |all, &value| all & value.is_finite() & (value != 0.0) & (value != self.plant_zero));
+        let is_constant = |chunk: &[f64]| chunk.iter().all(|&value| value == chunk[0]);
+        let first_change = values.iter().position(|&value| value != values[0]);
+        let last_change = values.windows(2).rposition(|pair| pair[0] != pair[1]).map(|index| index + 1);
+        match first_change.zip(last_change) {
+            Some((first, last))
+                if first < last && is_ordinary && !values.chunks_exact(FROZEN_ROW_COUNT / 2).any(is_constant) =>
+            {
+                self.add_values(start_row, &values[..=first]);
+                self.add_ordinary_values(&values[first..last]);
+                self.add_values(start_row + last, &values[last..]);
+            }
+            _ => self.add_values(start_row, values),
+        }
+    }
+
+    /// Adds all but the first of `values`, which is the current run's value.
+    fn add_ordinary_values(&mut self, values: &[f64]) {
+        // Independent accumulators let the compiler use vector instructions.
+        const LANE_COUNT: usize = 4;
+        let [mut sums, mut change_sums, mut change_counts, mut mins, mut maxes] =
+            [0.0, 0.0, 0.0, self.min, self.max].map(|start| [start; LANE_COUNT]);
+        let (chunks, rest) = values[1..].as_chunks::<LANE_COUNT>();
+        for (current, previous) in chunks.iter().zip(values.as_chunks::<LANE_COUNT>().0) {
+            for (lane, &value) in current.iter().enumerate() {
+                sums[lane] += value;
+                change_sums[lane] += (value - previous[lane]).abs();
+                change_counts[lane] += f64::from(value != previous[lane]);
+                mins[lane] = if value < mins[lane] { value } else { mins[lane] };
+                maxes[lane] = if value > maxes[lane] { value } else { maxes[lane] };
+            }
+        }
+        let (value_count, change_count) = (chunks.len() * LANE_COUNT, change_counts.iter().sum::<f64>() as usize);
+        self.usable_count += value_count;
+        self.step_count += value_count;
+        self.change_count += change_count;
+        self.smooth_change_count += change_count;
+        self.sum += sums.iter().sum::<f64>();
+        self.smooth_change_sum += change_sums.iter().sum::<f64>();
+        self.min = mins.into_iter().fold(self.min, f64::min);
+        self.max = maxes.into_iter().fold(self.max, f64::max);
+        // These runs are neither long nor zero, so their rows are never read.
+        self.current_run.value = values[value_count];
+        self.add_values(0, rest);
+    }
+
+    fn add_values(&mut self, start_row: usize, values: &[f64]) {
+        for (row, &value) in (start_row..).zip(values) {
             if !value.is_finite() {
                 *match value {
                     _ if value.is_nan() => &mut self.counts.missing_count,
@@ -148,6 +199,31 @@ impl Statistics {
             mean: if_usable(self.sum / self.usable_count as f64),
             max: if_usable(self.max),
             ..self.counts
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn blocks_give_the_same_statistics_as_single_values(
+            runs in prop::collection::vec((0..40_u8, prop::sample::select(&[1, 1, 1, 2, 5, 30, 72][..])), 1..60),
+            block_length in 1..200_usize,
+        ) {
+            let values: Vec<_> = runs.into_iter().flat_map(|(value, length)| vec![f64::from(value); length]).collect();
+            let (mut actual, mut expected) = (Statistics::default(), Statistics::default());
+            for (index, block) in values.chunks(block_length).enumerate() {
+                actual.add_block(index * block_length, block);
+            }
+            expected.add_values(0, &values);
+            prop_assert_eq!(actual, expected);
         }
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
+use arrow_array::types::{Float16Type, Int8Type};
+use arrow_array::*;
 use arrow_schema::{DataType, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -41,8 +42,19 @@ fn create_values(index: usize) -> ArrayRef {
     Arc::new(Float64Array::from_iter_values(ROWS.map(|row| row[index].into())))
 }
 
-fn create_dictionary_type(value_type: DataType) -> DataType {
-    DataType::Dictionary(Box::new(DataType::Int8), Box::new(value_type))
+/// Returns the clean log's times, counted in `1 / factor` seconds, as a type that is stored in 64 bits.
+fn create_times(factor: i64, data_type: DataType) -> ArrayRef {
+    make_array(create_seconds(factor).to_data().into_builder().data_type(data_type).build().unwrap())
+}
+
+fn create_text_arrays(cells: [&str; 4]) -> Vec<ArrayRef> {
+    vec![
+        Arc::new(StringArray::from_iter_values(cells)),
+        Arc::new(LargeStringArray::from_iter_values(cells)),
+        Arc::new(StringViewArray::from_iter_values(cells)),
+        Arc::new(BinaryArray::from_iter_values(cells)),
+        Arc::new(DictionaryArray::<Int8Type>::from_iter(cells)),
+    ]
 }
 
 #[test]
@@ -79,33 +91,36 @@ fn every_codec_is_read() {
 
 #[test]
 fn every_timestamp_encoding_is_read() {
-    let seconds = TimestampSecondArray::from_iter_values(create_seconds(1).values().iter().copied());
-    for unit in [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond] {
-        let naive = arrow_cast::cast(&seconds, &DataType::Timestamp(unit, None)).unwrap();
-        assert_clean(encode_column("timestamp", naive.clone()), "");
+    let units = [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond];
+    for (unit, factor) in units.into_iter().zip([1, 1_000, 1_000_000, 1_000_000_000]) {
+        for data_type in [DataType::Timestamp(unit, None), DataType::Duration(unit), DataType::Int64, DataType::UInt64]
+        {
+            assert_clean(encode_column("timestamp", create_times(factor, data_type)), "");
+        }
         for zone in ["UTC", "Europe/Helsinki"] {
-            let data = naive.to_data().into_builder().data_type(DataType::Timestamp(unit, Some(zone.into())));
-            let zoned = arrow_array::make_array(data.build().unwrap());
+            let zoned = create_times(factor, DataType::Timestamp(unit, Some(zone.into())));
             assert_clean(encode_column("timestamp", zoned), "time_zone = 'Asia/Tokyo'");
         }
     }
-    let local = TimestampSecondArray::from_iter_values(seconds.values().iter().map(|value| value + 3600));
+    let seconds = [0, 1, 2, 3].map(|step| START_SECONDS + 300 * step);
+    let local = TimestampSecondArray::from_iter_values(seconds.map(|value| value + 3600));
     assert_clean(encode_column("timestamp", Arc::new(local)), "time_zone = 'Europe/Berlin'");
-    for factor in [1, 1_000, 1_000_000, 1_000_000_000] {
-        assert_clean(encode_column("timestamp", Arc::new(create_seconds(factor))), "");
+    let mut arrays =
+        create_text_arrays(["2024-03-14T10:00", "2024-03-14T10:05", "2024-03-14T10:10", "2024-03-14T10:15"]);
+    arrays.push(Arc::new(Int32Array::from_iter_values(seconds.map(|value| value as i32))));
+    arrays.push(Arc::new(Float64Array::from_iter_values(seconds.map(|value| value as f64))));
+    for array in arrays {
+        assert_clean(encode_column("timestamp", array), "");
     }
-    for data_type in [DataType::Int32, DataType::UInt64, DataType::Float64, DataType::Duration(TimeUnit::Second)] {
-        assert_clean(encode_column("timestamp", arrow_cast::cast(&create_seconds(1), &data_type).unwrap()), "");
-    }
-    for data_type in [DataType::Utf8, DataType::LargeUtf8, DataType::Utf8View] {
-        assert_clean(encode_column("timestamp", arrow_cast::cast(&seconds, &data_type).unwrap()), "");
-    }
+    let dates = Date32Array::from_iter_values(seconds.map(|value| (value / 86_400) as i32));
+    let times = Time32SecondArray::from_iter_values(seconds.map(|value| (value % 86_400) as i32));
+    let separate = encode_parquet(&[("day", Arc::new(dates)), ("timestamp", Arc::new(times))], Compression::SNAPPY);
+    assert_clean(separate, "date_column = 'day'");
 }
 
 #[test]
 fn spark_timestamps_without_a_zone_are_utc() {
-    let nanosecond_type = DataType::Timestamp(TimeUnit::Nanosecond, None);
-    let timestamps = arrow_cast::cast(&create_seconds(1_000_000_000), &nanosecond_type).unwrap();
+    let timestamps = create_times(1_000_000_000, DataType::Timestamp(TimeUnit::Nanosecond, None));
     let metadata = vec![KeyValue::new("org.apache.spark.version".into(), "3.5.1".to_string())];
     let properties = WriterProperties::builder().set_key_value_metadata(Some(metadata)).build();
     assert_clean(encode_with_properties(&[("timestamp", timestamps)], properties), "time_zone = 'Asia/Tokyo'");
@@ -120,22 +135,32 @@ fn a_null_timestamp_in_a_named_zone_skips_its_row() {
 
 #[test]
 fn every_value_type_is_read() {
-    let numeric_types = [DataType::Float16, DataType::Float32, DataType::Decimal128(9, 2)];
-    let text_types = [DataType::Utf8, DataType::LargeUtf8, create_dictionary_type(DataType::Utf8)];
-    for data_type in numeric_types.into_iter().chain(text_types) {
-        assert_clean(encode_column("setpoint", arrow_cast::cast(&create_values(2), &data_type).unwrap()), "");
+    let (setpoints, mut arrays) = (ROWS.map(|row| row[2]), create_text_arrays(["80", "81.5", "79", "78.5"]));
+    arrays.push(Arc::new(Float16Array::from_iter_values(
+        setpoints.map(<Float16Type as ArrowPrimitiveType>::Native::from_f32),
+    )));
+    arrays.push(Arc::new(Float32Array::from_iter_values(setpoints)));
+    let decimals = Decimal128Array::from_iter_values(setpoints.map(|value| (100.0 * value) as i128));
+    arrays.push(Arc::new(decimals.with_precision_and_scale(9, 2).unwrap()));
+    for array in arrays {
+        assert_clean(encode_column("setpoint", array), "");
     }
+    assert_refused(encode_column("setpoint", create_times(1, DataType::Date64)), "", &["\"setpoint\"", "type"]);
 }
 
 #[test]
 fn interleaved_series_and_terminals_are_read_in_every_type() {
     let timestamps: ArrayRef = Arc::new(Int64Array::from(vec![0, 0, 300, 300]));
-    let series_types = [DataType::Int8, DataType::UInt32, DataType::Utf8View, create_dictionary_type(DataType::Utf8)];
-    let terminal_types = [DataType::Boolean, DataType::Int64, DataType::Float32, DataType::Utf8];
-    for (series_type, terminal_type) in series_types.iter().zip(&terminal_types) {
-        let series = arrow_cast::cast(&Int64Array::from(vec![7, 3, 7, 3]), series_type).unwrap();
-        let terminals = Int64Array::from(vec![Some(0), None, Some(1), Some(0)]);
-        let terminals = arrow_cast::cast(&terminals, terminal_type).unwrap();
+    let mut all_series = create_text_arrays(["7", "3", "7", "3"]);
+    all_series.push(Arc::new(Int8Array::from(vec![7, 3, 7, 3])));
+    all_series.push(Arc::new(UInt32Array::from(vec![7, 3, 7, 3])));
+    let all_terminals: [ArrayRef; 4] = [
+        Arc::new(BooleanArray::from(vec![Some(false), None, Some(true), Some(false)])),
+        Arc::new(Int64Array::from(vec![Some(0), None, Some(1), Some(0)])),
+        Arc::new(Float32Array::from(vec![Some(0.0), None, Some(1.0), Some(0.0)])),
+        Arc::new(StringArray::from(vec![Some("0"), None, Some("1"), Some("0")])),
+    ];
+    for (series, terminals) in all_series.into_iter().zip(all_terminals.into_iter().cycle()) {
         let columns = [("timestamp", timestamps.clone()), ("series", series), ("terminal", terminals)];
         let (log, report) = import_file(encode_parquet(&columns, Compression::SNAPPY), "").unwrap();
         assert_eq!(log.series_names, ["3", "7"]);
