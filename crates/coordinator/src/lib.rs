@@ -8,6 +8,7 @@
 //!
 //! A replica and a worker run the same code. A worker never votes or leads, and keeps no versions.
 
+mod allocator;
 mod api;
 mod backup;
 mod blob;
@@ -26,8 +27,9 @@ mod scoring;
 mod server;
 mod state;
 
+pub use allocator::configure_allocator;
 pub use api::generate_openapi_json;
 pub use backup::{BackupSummary, create_backup, override_quorum, restore_backup};
 pub use blob::{BlobKey, BlobStore};
 pub use config::{CoordinatorConfig, NodeConfig, StorageConfig};
-pub use server::{configure_allocator, run_coordinator};
+pub use server::run_coordinator;

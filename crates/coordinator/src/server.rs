@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::blob::BlobStore;
 use crate::maintenance::{self, MembershipHook};
 use crate::state::Coordinator;
-use crate::{CoordinatorConfig, NodeConfig, api, driver, peers};
+use crate::{CoordinatorConfig, NodeConfig, allocator, api, driver, peers};
 
 /// Runs a node until `shutdown` completes or one of its parts fails.
 ///
@@ -60,6 +60,7 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
     tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());
     tasks.spawn(maintenance::maintain_credentials(coordinator.clone()));
+    tasks.spawn(allocator::release_freed_memory(coordinator.clone()));
     tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));
 
     // Requests in progress are not awaited: nothing was promised for them, and clients repeat them on another node.
@@ -72,20 +73,6 @@ pub async fn run_coordinator(
     tasks.shutdown().await;
     coordinator.consensus.stop_node().await;
     result
-}
-
-/// Bounds the freed memory that glibc keeps. Call this before starting threads: the ninth arena fixes the arena limit.
-///
-/// glibc raises its mmap threshold after each large free, and each thread's arena then keeps the models that passed
-/// through it. With 20 MB uploads the leader grew past 1 GB in six rounds. See journal/upload-path.md.
-/// Each arena also keeps the scores: with 1,000 sites the leader grew to 2 GB. See journal/night-speed.md.
-pub fn configure_allocator() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: `mallopt` takes the allocator's lock and accesses no memory of ours.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-        libc::mallopt(libc::M_ARENA_MAX, 8);
-    }
 }
 
 pub(crate) fn create_consensus_config(

@@ -3,7 +3,9 @@
 use pessimist_simulation::recovery::{Flaw, RecoveryModel};
 
 fn find_violation(node_count: u8, campaign_limit: u8, log_limit: u8, flaw: Option<Flaw>) -> Option<String> {
-    let verdict = RecoveryModel { node_count, campaign_limit, log_limit, has_exclusions: false, flaw }.check_safety(4);
+    let verdict =
+        RecoveryModel { node_count, campaign_limit, log_limit, has_exclusions: false, recovery_limit: 3, flaw }
+            .check_safety(4);
     verdict.violation.map(|violation| format!("{violation:?}"))
 }
 
@@ -28,7 +30,14 @@ fn exclusion_loses_no_committed_entry_and_needs_each_of_its_rules() {
         (1, Some(Flaw::ForgottenExclusion)),
         (2, Some(Flaw::KeptExclusion)),
     ] {
-        let model = RecoveryModel { node_count: 3, campaign_limit: 1, log_limit, has_exclusions: true, flaw };
+        let model = RecoveryModel {
+            node_count: 3,
+            campaign_limit: 1,
+            log_limit,
+            has_exclusions: true,
+            recovery_limit: 3,
+            flaw,
+        };
         assert_eq!(model.check_safety(4).violation.is_some(), flaw.is_some(), "{flaw:?}");
     }
 }

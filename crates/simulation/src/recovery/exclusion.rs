@@ -30,7 +30,7 @@ impl RecoveryModel {
             Blocking | Stored => add_stage(Ending),
             Ending => {}
         }
-        if partner.stage != Inactive && own.recovery.is_none() && state.recoveries.contains(&None) {
+        if partner.stage != Inactive && own.recovery.is_none() && self.may_start_recovery(state) {
             steps.push(Step::RestartIntact { node });
         }
     }

@@ -14,7 +14,9 @@ mod state;
 use pessimist_consensus::rules::{self, Barrier, BarrierDecision, ExclusionStage, Fence, Report};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use state::{Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, Partner, Recovery, State};
+use state::{
+    Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, MAX_RECOVERIES, Partner, Recovery, State,
+};
 
 /// A weakened rule. Each one must lead to a violation, which shows that the rule is needed and that the model can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -59,6 +61,9 @@ pub struct RecoveryModel {
     /// Also model the exclusion of a silent minority.
     #[arg(long = "exclusion")]
     pub has_exclusions: bool,
+    /// How many nodes may recover at once, including those with intact disks.
+    #[arg(long = "recoveries", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=MAX_RECOVERIES as i64))]
+    pub recovery_limit: u8,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -97,6 +102,10 @@ impl RecoveryModel {
 
     fn has_flaw(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
+    }
+
+    fn may_start_recovery(&self, state: &State) -> bool {
+        state.recoveries.iter().flatten().count() < self.recovery_limit as usize
     }
 
     fn is_majority(&self, count: usize) -> bool {
@@ -148,7 +157,7 @@ impl RecoveryModel {
         let is_behind = |other: &&state::Node| other.recovery.is_some() && !other.is_intact;
         let behind_count = state.nodes.iter().filter(is_behind).count() + usize::from(!is_behind(&own));
         if self.is_majority(behind_count - usize::from(self.has_flaw(Flaw::MajorityRollback)))
-            || own.recovery.is_none() && !state.recoveries.contains(&None)
+            || own.recovery.is_none() && !self.may_start_recovery(state)
         {
             return;
         }
