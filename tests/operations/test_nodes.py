@@ -1,18 +1,15 @@
-"""Set-up errors, upgrades and workers."""
-
-import shutil
+"""Set-up errors, restarts and workers."""
 
 import pytest
 from deployment import find_free_address, wait_until
 
 
-def test_replicas_are_upgraded_one_at_a_time_during_a_run(fleet):
-    new_binary = shutil.copy(fleet.binary, fleet.root / "pessimist-new")
+def test_replicas_are_restarted_one_at_a_time_during_a_run(fleet):
     fleet.start_run(10_000)
     for name in "abc":
         fleet.stop_process(name)
         fleet.wait_for_rounds(2)
-        fleet.start_node(name, binary=new_binary)
+        fleet.start_node(name)
         fleet.wait_for_nodes(3)
     fleet.wait_for_rounds(2)
     [run] = fleet.run_command("runs", "list")

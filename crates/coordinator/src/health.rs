@@ -119,6 +119,7 @@ impl Coordinator {
             match (self.is_silent(&peer), contact.silent_names.contains(name)) {
                 (true, false) if member.is_voter => Some(format!("{name} on its API port")),
                 (true, _) => Some(name.clone()),
+                (false, true) if !peer.health.is_reachable() => Some(name.clone()),
                 // A node whose storage has failed answers no Raft call, although the link works.
                 (false, true) if !reports_disk_problem(&peer) => Some(format!("{name} on its Raft port")),
                 (false, _) => None,

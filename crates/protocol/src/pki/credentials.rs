@@ -184,6 +184,9 @@ impl Credentials {
     pub fn install_certificate(&self, pem: &str) -> Result<(), PkiError> {
         let parts = split_certificates(pem);
         let trust = if parts.len() > 1 { TrustBundle::from_pem(&parts[1..].concat())? } else { self.get_trust() };
+        if !trust.descends_from(&self.get_trust()) {
+            return Err(PkiError::from_cause("renewal", "its authority is not a successor of the one in ca.pem"));
+        }
         let certificate = pair_certificate_with_key(pem, &self.0.key_pem, &trust)?;
         if let Some(directory) = &self.0.directory {
             trust.save_files(directory)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
+use x509_parser::parse_x509_certificate;
 
 use super::identity::decode_certificate;
 use super::{PkiError, read_text};
@@ -66,6 +67,17 @@ impl TrustBundle {
             write_atomically(&history_path, parts[1..].concat().as_bytes(), PUBLIC_MODE)?;
         }
         Ok(write_atomically(&directory.join(CURRENT_FILE), parts[0].as_bytes(), PUBLIC_MODE)?)
+    }
+
+    /// Whether the current authority is that of `earlier`, or descends from it by the signatures in the history.
+    pub(super) fn descends_from(&self, earlier: &Self) -> bool {
+        let chain = [&earlier.current].into_iter().chain(&self.history).chain([&self.current]);
+        let certificates: Vec<_> =
+            chain.flat_map(|der| parse_x509_certificate(der)).map(|(_, parsed)| parsed).collect();
+        let trusted = certificates.iter().reduce(|trusted, next| {
+            if next.is_ca() && next.verify_signature(Some(trusted.public_key())).is_ok() { next } else { trusted }
+        });
+        parse_x509_certificate(&self.current).is_ok_and(|(_, current)| trusted == Some(&current))
     }
 
     pub(super) fn get_pem(&self) -> &str {
