@@ -1,0 +1,128 @@
+"""A cluster on loopback, set up through the command line as docs/deploy.md describes."""
+
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from .https import TIMEOUT_SECONDS
+
+T = TypeVar("T")
+
+
+def find_free_address() -> str:
+    """Returns a loopback address whose port and next port are free, below the ephemeral range."""
+    while True:
+        port = random.SystemRandom().randrange(10000, 32000, 2)
+        with socket.socket() as first, socket.socket() as second:
+            try:
+                first.bind(("127.0.0.1", port))
+                second.bind(("127.0.0.1", port + 1))
+            except OSError:
+                continue
+        return f"127.0.0.1:{port}"
+
+
+def wait_until(get_value: Callable[[], T], description: str) -> T:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timeout while waiting for {description}"
+        time.sleep(0.1)
+    return value
+
+
+class Cluster:
+    """Each machine is a directory under `root`. The operator's is `root` itself, which holds the directory `task`."""
+
+    def __init__(self, binary: Path, root: Path) -> None:
+        self.binary, self.root = binary, root
+        self.addresses: dict[str, str] = {}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.environments: dict[str, dict[str, str]] = {}
+        # A command that executes its arguments, such as prlimit.
+        self.command_prefix: list[str] = []
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill_processes()
+
+    def run_process(self, *arguments: object, machine: str = ".") -> subprocess.CompletedProcess[str]:
+        command = [str(self.binary), *map(str, arguments)]
+        return subprocess.run(command, cwd=self.root / machine, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    def run_command(self, *arguments: object, machine: str = ".") -> Any:
+        """Returns the JSON result. The command must succeed."""
+        result = self.run_process(*arguments, "--json", machine=machine)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return json.loads(result.stdout)
+
+    def start_process(self, machine: str, *arguments: str, binary: Path | None = None) -> None:
+        with (self.root / f"{machine}.log").open("a") as log:
+            command = [*self.command_prefix, str(binary or self.binary), *arguments]
+            environment = os.environ | self.environments.get(machine, {})
+            self.processes[machine] = subprocess.Popen(
+                command, cwd=self.root / machine, env=environment, stdout=log, stderr=log
+            )
+
+    def stop_process(self, machine: str) -> None:
+        process = self.processes.pop(machine)
+        process.terminate()
+        process.wait(TIMEOUT_SECONDS)
+
+    def kill_process(self, machine: str) -> None:
+        process = self.processes.pop(machine)
+        process.kill()
+        process.wait()
+        # libfaketime removes these only at a normal exit.
+        for prefix in ("faketime_shm", "sem.faketime_sem"):
+            Path(f"/dev/shm/{prefix}_{process.pid}").unlink(missing_ok=True)
+
+    def kill_processes(self) -> None:
+        for machine in list(self.processes):
+            self.kill_process(machine)
+
+    def read_output(self, machine: str) -> str:
+        return (self.root / f"{machine}.log").read_text()
+
+    def copy_node_directory(self, name: str) -> None:
+        shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
+
+    def start_node(self, name: str, *options: str, binary: Path | None = None) -> None:
+        self.start_process(name, "coordinator", "--config", "coordinator.toml", *options, binary=binary)
+
+    def restart_node(self, name: str) -> None:
+        self.stop_process(name)
+        self.start_node(name)
+
+    def create_cluster(self, *options: object, names: Iterable[str] = "abc") -> None:
+        self.addresses = {name: find_free_address() for name in names}
+        replicas = [f"{name}={address}" for name, address in self.addresses.items()]
+        self.run_command("cluster", "create", "--task", "task", *replicas, *options)
+        for name in self.addresses:
+            self.copy_node_directory(name)
+
+    def wait_for_nodes(self, voter_count: int) -> None:
+        def count_ready_voters() -> int:
+            nodes = [node for node in self.run_command("nodes", "list") if node["member"] and node["health"]]
+            return sum(node["member"]["role"] == "voter" and node["health"]["is_ready"] for node in nodes)
+
+        wait_until(lambda: count_ready_voters() == voter_count, f"{voter_count} ready replicas")
+
+    def invite_site(self, name: str, config: str) -> None:
+        (self.root / name).mkdir(exist_ok=True)
+        (self.root / name / "site.toml").write_text(config)
+        (self.root / name / "site.token").write_text(self.run_command("sites", "invite", name)["token"])
+
+    def enrol_site(self, name: str) -> subprocess.CompletedProcess[str]:
+        return self.run_process("enrol", "--config", "site.toml", "--token-file", "site.token", machine=name)
+
+    def start_agent(self, name: str, *options: str) -> None:
+        self.start_process(name, "site", "--config", "site.toml", *options)
