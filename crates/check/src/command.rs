@@ -5,9 +5,10 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
@@ -15,6 +16,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 /// How much of the end of each output stream is read.
 const OUTPUT_TAIL_BYTES: u64 = 1024;
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Calls share the task directory, where a simulator may keep a scratch file. The lock is global because a cancelled
 /// run's call can outlast the start of the next run.
@@ -25,6 +27,7 @@ pub(crate) struct ExternalCommand {
     arguments: Vec<String>,
     task_directory: PathBuf,
     timeout: Duration,
+    pub is_cancelled: AtomicBool,
 }
 
 impl ExternalCommand {
@@ -32,7 +35,7 @@ impl ExternalCommand {
         ensure!(!arguments.is_empty(), "reference.command must name a program");
         let task_directory = (task_directory.canonicalize())
             .with_context(|| format!("cannot open the task directory {}", task_directory.display()))?;
-        Ok(Self { arguments: arguments.to_vec(), task_directory, timeout })
+        Ok(Self { arguments: arguments.to_vec(), task_directory, timeout, is_cancelled: false.into() })
     }
 
     /// Hashes the arguments and the files that they name by a relative path, so that an edited script gets a new ID.
@@ -58,10 +61,13 @@ impl ExternalCommand {
         fs::write(&policy_path, policy.to_onnx()).with_context(|| format!("cannot write {}", policy_path.display()))?;
         let description = format!("the reference command {:?}", self.arguments);
         let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
+        ensure!(!is_cancelled(), "{description} was cancelled");
         let child = self
             .spawn_process(&policy_path, &stdout_path, &stderr_path)
             .with_context(|| format!("cannot start {description}"))?;
-        let Some(status) = wait_with_timeout(child, self.timeout)? else {
+        let Some(status) = wait_with_timeout(child, self.timeout, is_cancelled)? else {
+            ensure!(!is_cancelled(), "{description} was cancelled");
             bail!("{description} did not finish within reference.timeout_seconds = {}", self.timeout.as_secs_f64());
         };
         ensure!(status.success(), "{description} failed with {status}: {}", read_tail(&stderr_path)?);
@@ -94,13 +100,21 @@ impl ExternalCommand {
     }
 }
 
-/// Returns `None` after `timeout`. Either way, no process of the child's group survives.
-fn wait_with_timeout(mut child: Child, timeout: Duration) -> io::Result<Option<ExitStatus>> {
+/// Returns `None` after `timeout` or a cancellation. Either way, no process of the child's group survives.
+fn wait_with_timeout(
+    mut child: Child,
+    timeout: Duration,
+    is_cancelled: impl Fn() -> bool,
+) -> io::Result<Option<ExitStatus>> {
     let process_group = Pid::from_child(&child);
     let (sender, receiver) = mpsc::channel();
     thread::scope(|scope| {
         scope.spawn(move || sender.send(child.wait()));
-        let status = receiver.recv_timeout(timeout).ok();
+        let start = Instant::now();
+        let mut status = None;
+        while status.is_none() && start.elapsed() < timeout && !is_cancelled() {
+            status = receiver.recv_timeout(CANCELLATION_POLL_INTERVAL.min(timeout)).ok();
+        }
         // This fails only if the group is already empty.
         let _ = kill_process_group(process_group, Signal::KILL);
         status.transpose()

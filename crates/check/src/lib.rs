@@ -3,6 +3,7 @@
 mod command;
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -66,6 +67,13 @@ impl ReferenceCheck {
 
     pub fn is_independent(&self) -> bool {
         !self.is_fleet()
+    }
+
+    /// Ends a running command and refuses later ones, so that a finished run does not delay the next.
+    pub fn cancel_commands(&self) {
+        if let Scorer::Command(command) = &self.scorer {
+            command.is_cancelled.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Returns a finite score; higher is better. Commands run one at a time, each for at most `reference.timeout_seconds`.

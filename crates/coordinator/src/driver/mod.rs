@@ -145,7 +145,10 @@ impl Driver {
         let command = tokio::select! {
             biased;
             command = prepare_command => command?,
-            () = run_ended => None,
+            () = run_ended => {
+                check.iter().for_each(|check| check.cancel_commands());
+                None
+            }
         };
         match command {
             Some(command) => self.commit_command(command).await,

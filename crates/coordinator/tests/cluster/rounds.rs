@@ -194,7 +194,12 @@ async fn new_leader_repeats_the_merge_of_a_sealed_round() {
 #[tokio::test]
 async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_policy() {
     let cluster = Cluster::start_with_sites(1).await;
-    let run = cluster.start_run(2).await;
+    let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3600"));
+    let run = cluster
+        .operator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None)
+        .await
+        .unwrap();
     let round = cluster.wait_until_opened(1).await;
     cluster.set_check_behavior(HANGING_CHECK);
     cluster.send_upload(0, &round).await;
@@ -205,7 +210,7 @@ async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_pol
         Some(RejectionReason::RunFinished)
     );
 
-    // The old check is still hanging, because this script keeps the word that it waits on.
+    // This script keeps the word that the old check waits on, so only the cancellation can end that check.
     cluster.set_check_behavior("echo 5 # hanging");
     let task_text = Some(format!("{TASK_TEXT}[[observations]]\nname = 'speed'\nmin = -1.0\nmax = 1.0"));
     cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None).await.unwrap();
