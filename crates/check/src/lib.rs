@@ -65,10 +65,6 @@ impl ReferenceCheck {
         matches!(self.scorer, Scorer::Fleet)
     }
 
-    pub fn is_independent(&self) -> bool {
-        !self.is_fleet()
-    }
-
     /// Ends a running command and refuses later ones, so that a finished run does not delay the next.
     pub fn cancel_commands(&self) {
         if let Scorer::Command(command) = &self.scorer {
