@@ -97,6 +97,9 @@ pub(crate) async fn run_heartbeat(
                 Err(error) => warnings.log_warning(error),
             }
         }
+        if let Err(error) = client.get_credentials().add_revoked_identities(view.list_revoked_identities()) {
+            warnings.log_warning(error);
+        }
         revision = Some(view.revision.clone());
         views.send_replace(Some(view));
         // Lets the main loop start its cycle, so that the next heartbeat already reports it.
