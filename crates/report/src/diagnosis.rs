@@ -1,4 +1,4 @@
-//! Which sites need attention. The pages and the operator's commands share these rules.
+//! Which sites need attention, and what to do. The pages and the operator's commands share these rules.
 
 use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
@@ -6,25 +6,93 @@ use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
 use crate::format::{format_interval, format_variant};
 
-const SILENCE_LIMIT_MS: u64 = 120_000;
+/// Applies between runs. During a run, its `liveness_timeout_ms` does.
+const IDLE_SILENCE_TIMEOUT_MS: u64 = 120_000;
+const CONNECTION_REMEDY: &str = "Ask the plant whether its agent runs and can reach the replicas.";
 
-/// Returns the site's most urgent problem, if any.
-pub fn find_site_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
-    match report.site.status {
-        SiteStatus::Active => {}
-        SiteStatus::Invited => return Some("has not used its enrolment token".into()),
-        SiteStatus::Suspended | SiteStatus::Revoked => return None,
-    }
-    let Some(seen_at_ms) = report.seen_at_ms else { return Some("is not connected".into()) };
-    let now_ms = get_now_ms();
-    if now_ms.saturating_sub(seen_at_ms) > SILENCE_LIMIT_MS {
-        return Some(format!("has been silent for {}", format_interval(seen_at_ms, now_ms)));
-    }
-    let own_problem = report.health.as_ref().and_then(|health| health.problem.clone());
-    own_problem.or_else(|| find_run_problem(&report.site, status.run.as_ref()?, status.state.latest_version?))
+pub(crate) struct Problem {
+    /// A predicate of the site.
+    pub summary: String,
+    pub remedy: &'static str,
 }
 
-fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<String> {
+impl Problem {
+    fn new(summary: impl Into<String>, remedy: &'static str) -> Self {
+        Self { summary: summary.into(), remedy }
+    }
+}
+
+/// Returns the site's problems on one line, the most urgent first.
+pub fn find_site_problem(report: &SiteReport, status: &ClusterStatus) -> Option<String> {
+    let problems = list_site_problems(report, status, get_now_ms());
+    problems.into_iter().map(|problem| problem.summary).reduce(|text, summary| format!("{text}; {summary}"))
+}
+
+/// `now_ms` is the time at which `report` was fetched.
+pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Vec<Problem> {
+    match report.site.status {
+        SiteStatus::Active => {}
+        SiteStatus::Invited => {
+            return vec![Problem::new("has not used its enrolment token", "Ask the plant to run `pessimist enrol`.")];
+        }
+        SiteStatus::Suspended | SiteStatus::Revoked => return Vec::new(),
+    }
+    let health = report.health.as_ref();
+    let own_problem = health.and_then(|health| health.problem.as_ref()).map(|summary| {
+        Problem::new(summary, "The agent's output and `pessimist check-log` give the details, which stay at the plant.")
+    });
+    let run_problem = (status.run.as_ref().zip(status.state.latest_version))
+        .and_then(|(run, latest_version)| find_run_problem(&report.site, run, latest_version));
+    let savings = health.and_then(|health| health.measured_savings.as_ref());
+    let loss = savings.filter(|savings| savings.percent.upper < 0.0).map(|savings| {
+        let summary = format!("measured a loss of {:.1}% in its trial", -savings.percent.mean);
+        Problem::new(
+            summary,
+            "Ask the plant to check its meters and constraints, or to run `pessimist policy withdraw`.",
+        )
+    });
+    // Each of the first three would cause the next.
+    let participation = find_silence(report, status, now_ms).or(own_problem).or(run_problem);
+    [participation, loss, find_data_fault(&report.site)].into_iter().flatten().collect()
+}
+
+fn find_silence(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Option<Problem> {
+    let Some(seen_at_ms) = report.seen_at_ms else { return Some(Problem::new("is not connected", CONNECTION_REMEDY)) };
+    let active_run = status.run.as_ref().filter(|run| run.finished_at_ms.is_none());
+    let run_deadline_ms = active_run.map(|run| seen_at_ms.max(run.started_at_ms) + run.timing.liveness_timeout_ms);
+    let is_silent = now_ms > (seen_at_ms + IDLE_SILENCE_TIMEOUT_MS).min(run_deadline_ms.unwrap_or(u64::MAX));
+    let summary = format!("has been silent for {}", format_interval(seen_at_ms, now_ms));
+    is_silent.then(|| Problem::new(summary, CONNECTION_REMEDY))
+}
+
+fn find_data_fault(site: &Site) -> Option<Problem> {
+    let (cause, remedy) = match site.statistics.last_diagnosis.as_deref() {
+        Some("wrong_unit") => (
+            "a column is far outside the other plants' values",
+            "Ask the plant to compare the units and ranges that `pessimist check-log` prints with the task's.",
+        ),
+        Some("inconsistent_upload") => (
+            "its upload cannot come from a log like the other plants'",
+            "Ask whether the agent is unmodified and reads the right tags. If in doubt, suspend the site.",
+        ),
+        Some("reversed_effect") => (
+            "a setpoint changes its cost in the opposite direction to the other plants'",
+            "Ask the plant to check the wiring and sign of its meters, and whether two tags are swapped.",
+        ),
+        Some("drift") => (
+            "its cost in equal conditions drifts over time",
+            "Ask the plant when its meters were last calibrated, and whether its equipment is fouling.",
+        ),
+        Some("step_change") => (
+            "its cost in equal conditions changes abruptly at one time",
+            "Ask whether a meter or equipment was replaced. If so, the plant should remove the earlier rows.",
+        ),
+        _ => ("it disagrees with the fleet", "Ask the plant to check its meters and units."),
+    };
+    site.statistics.last_evidence?.flagged.then(|| Problem::new(format!("was flagged, because {cause}"), remedy))
+}
+
+fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<Problem> {
     let statistics = &site.statistics;
     // A slow site may need this many rounds for one upload.
     let has_had_time = run.count_closed_rounds() >= run.round_count.min(MAX_STALENESS as u32 + 1);
@@ -32,12 +100,13 @@ fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<Strin
     let is_merge_due = is_upload_due && run.finished_at_ms.is_some() && run.published_count > 0;
     let first_version = (latest_version + 1).saturating_sub(run.published_count.into());
     if is_upload_due && statistics.last_upload_round < Some(run.first_round) {
-        Some(format!("sent nothing in run {}", run.run))
+        Some(Problem::new(format!("sent nothing in run {}", run.run), "Ask the plant for its agent's output."))
     } else if is_merge_due && statistics.last_merged_version < Some(first_version) {
         let reason = format_variant(statistics.last_rejection);
-        Some(format!("was never merged in run {}; last rejection: {reason}", run.run))
+        let summary = format!("was never merged in run {}; last rejection: {reason}", run.run);
+        Some(Problem::new(summary, "Its uploads list the causes. Stale ones mean that its PC or link is too slow."))
     } else {
-        statistics.last_evidence?.flagged.then(|| "was flagged by the merge for disagreeing with the fleet".into())
+        None
     }
 }
 
@@ -86,6 +155,7 @@ mod tests {
                 last_merged_version: Some(merged_version),
                 last_rejection: Some(RejectionReason::Stale),
                 last_evidence: Some(Evidence { flagged, ..Evidence::default() }),
+                last_diagnosis: Some("wrong_unit".into()),
                 ..SiteStatistics::default()
             };
             let site = Site {
@@ -98,12 +168,14 @@ mod tests {
                 statistics,
             };
             find_run_problem(&site, &create_run(status, published_count), 10 + u64::from(published_count))
+                .or(find_data_fault(&site))
+                .map(|problem| problem.summary)
         };
         assert_eq!(find_problem(RunStatus::Running, 2, 10, 10, false), None);
         assert_eq!(find_problem(RunStatus::Running, 3, 10, 10, false).unwrap(), "sent nothing in run 2");
         assert_eq!(find_problem(RunStatus::Running, 5, 12, 10, false), None);
         assert!(find_problem(RunStatus::Completed, 10, 12, 10, false).unwrap().ends_with("last rejection: stale"));
         assert_eq!(find_problem(RunStatus::Completed, 10, 12, 11, false), None);
-        assert!(find_problem(RunStatus::Completed, 10, 12, 11, true).unwrap().contains("flagged"));
+        assert!(find_problem(RunStatus::Completed, 10, 12, 11, true).unwrap().contains("flagged, because a column"));
     }
 }

@@ -4,7 +4,7 @@ use maud::{Markup, html};
 use pessimist_ledger::Evidence;
 use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 
-use crate::diagnosis::find_site_problem;
+use crate::diagnosis::list_site_problems;
 use crate::format::{ABSENT, format_optional, format_time, format_variant};
 use crate::page::render_table;
 
@@ -25,7 +25,17 @@ pub fn find_max_weight(evidence: impl Iterator<Item = Evidence>) -> f32 {
 }
 
 pub fn render_sites(sites: &[SiteReport], status: &ClusterStatus) -> Markup {
-    let mut rows: Vec<_> = sites.iter().map(|report| (find_site_problem(report, status), &report.site)).collect();
+    let mut rows: Vec<_> = sites
+        .iter()
+        .map(|report| {
+            (
+                list_site_problems(report, status, pessimist_protocol::runtime::get_now_ms())
+                    .first()
+                    .map(|problem| format!("{}. {}", problem.summary, problem.remedy)),
+                &report.site,
+            )
+        })
+        .collect();
     rows.sort_by_key(|(problem, _)| problem.is_none());
     let max_weight = find_max_weight(sites.iter().filter_map(|report| report.site.statistics.last_evidence));
     let headings = ["Site", "State", "Weight", "Disagreement", "Merged", "Rejected", "Last rejection", "Last upload"];
