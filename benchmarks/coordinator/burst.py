@@ -1,7 +1,7 @@
 """Times three replicas on this machine under the load generator, and prints one JSON line for each round.
 
     cargo build --release --bin pessimist --example load
-    taskset -c 0-7 python3 benchmarks/coordinator/burst.py
+    taskset -c 0-7 python3 -m benchmarks.coordinator.burst
 
 The replicas and the generator share the given cores and one disk. Round 1 picks a starting policy, and is not printed.
 """
@@ -15,8 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
-REPLICA_NAMES = ["a", "b", "c"]
-FIRST_PORT = 9700
+from tools.harness.cluster import Cluster
+
 DISTINCT_UPLOAD_COUNT = 4
 # Both wide cases make 20 MB, and reduce only the sites' own arithmetic. A run this short multiplies `step_size` by 5,
 # and the gate refuses such a step along barely trained critics, so it is set to a fifth of its default.
@@ -45,28 +45,13 @@ def read_peak_memory_mb(process: subprocess.Popen[bytes]) -> int:
     return int(match[1]) * 1024 // 10**6
 
 
-def run_benchmark(
-    arguments: argparse.Namespace, directory: Path, processes: dict[str, subprocess.Popen[bytes]]
-) -> None:
-    binary = arguments.build_directory / "pessimist"
-    task_directory, cluster_directory = directory / "task", directory / "cluster"
-    addresses = [f"{name}=127.0.0.1:{FIRST_PORT + 2 * index}" for index, name in enumerate(REPLICA_NAMES)]
-    for setup_arguments in (
-        ["generate", str(task_directory), "--sites", str(DISTINCT_UPLOAD_COUNT), "--poor", "1", "--scale", "0.2"],
-        ["cluster", "create", *addresses, "--task", str(task_directory), "--directory", str(cluster_directory)],
-    ):
-        subprocess.run([binary, *setup_arguments], check=True, stdout=subprocess.DEVNULL)
-
-    def start_replica(name: str) -> None:
-        config_path = cluster_directory / "nodes" / name / "coordinator.toml"
-        with (directory / f"{name}.log").open("a") as log:
-            processes[name] = subprocess.Popen(
-                [binary, "coordinator", "--config", config_path, "--bootstrap"], stderr=log
-            )
-
-    for name in REPLICA_NAMES:
-        start_replica(name)
-    command = [arguments.build_directory / "examples" / "load", cluster_directory, task_directory]
+def run_benchmark(arguments: argparse.Namespace, cluster: Cluster) -> None:
+    cluster.run_process("generate", "task", "--sites", DISTINCT_UPLOAD_COUNT, "--poor", 1, "--scale", 0.2)
+    cluster.create_cluster()
+    for name in cluster.addresses:
+        cluster.start_node(name, "--bootstrap")
+    processes = cluster.processes
+    command = [arguments.build_directory / "examples" / "load", cluster.root / "cluster", cluster.root / "task"]
     command += ["--settings", json.dumps(LEARNER_SETTINGS[arguments.networks])]
     for option in ("site_count", "round_count", "spread_seconds"):
         command += ["--" + option.replace("_", "-"), str(getattr(arguments, option))]
@@ -78,21 +63,20 @@ def run_benchmark(
             continue
         if event.pop("event") == "closed":
             event["peak_memory_mb"] = [
-                read_peak_memory_mb(processes[name]) for name in REPLICA_NAMES if name != killed_name
+                read_peak_memory_mb(processes[name]) for name in cluster.addresses if name != killed_name
             ]
             event["leader_killed"] = killed_name is not None
             rounded = {key: round(value, 2) if isinstance(value, float) else value for key, value in event.items()}
             print(json.dumps(rounded), flush=True)
             if killed_name is not None:
-                start_replica(killed_name)
+                cluster.start_node(killed_name)
                 killed_name = None
         elif arguments.kill_after_seconds is not None and event["round"] % 2 == 1:
             time.sleep(arguments.kill_after_seconds)
             killed_name = event["leader"]
-            processes[killed_name].kill()
-            processes[killed_name].wait()
+            cluster.kill_process(killed_name)
     if generator.wait() != 0:
-        logs = "".join((directory / f"{name}.log").read_text()[-2000:] for name in REPLICA_NAMES)
+        logs = "".join(cluster.read_output(name)[-2000:] for name in cluster.addresses)
         raise SystemExit(f"the load generator failed; the replicas' logs end with:\n{logs}")
 
 
@@ -100,15 +84,10 @@ def main() -> None:
     arguments = parse_arguments()
     # SIGTERM then stops the replicas and deletes their files, as Ctrl-C does.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    processes: dict[str, subprocess.Popen[bytes]] = {}
     # The system's temporary directory may be in memory, where fsync costs nothing.
     with tempfile.TemporaryDirectory(dir=arguments.build_directory) as directory:
-        try:
-            run_benchmark(arguments, Path(directory), processes)
-        finally:
-            for process in processes.values():
-                process.kill()
-                process.wait()
+        with Cluster((arguments.build_directory / "pessimist").resolve(), Path(directory).resolve()) as cluster:
+            run_benchmark(arguments, cluster)
 
 
 if __name__ == "__main__":

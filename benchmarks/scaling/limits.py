@@ -13,8 +13,9 @@ from pathlib import Path
 import pyarrow
 import pyarrow.parquet
 from blake3 import blake3
-from cluster import SETTINGS, SITE, Cluster
-from processes import Runner
+
+from benchmarks.scaling.cluster import SETTINGS, SITE, TimedCluster
+from benchmarks.scaling.processes import Runner
 
 MEMORY_CAP_BYTES = 512 << 20
 MEBIBYTE = 1 << 20
@@ -46,7 +47,7 @@ def write_oversized_files(directory: Path) -> None:
 def check_commands(runner: Runner) -> Results:
     write_oversized_files(runner.directory)
     for command, expected in [
-        ("check-log task/task.toml columns.csv", "longer than 1 MiB"),
+        ("check-log task/task.toml columns.csv", "100 lines and 1 MiB"),
         ("check-log task/task.toml row.csv", "longer than 1 MiB"),
         ("check-log task/task.toml title.csv", "first 100 lines"),
         ("check-log task/task.toml rows.parquet", "over 2000000000 rows"),
@@ -67,11 +68,11 @@ def check_commands(runner: Runner) -> Results:
         yield command, expected, measurement.seconds, measurement.stderr if measurement.exit_code > 0 else ""
 
 
-def check_endpoints(cluster: Cluster) -> Results:
+def check_endpoints(cluster: TimedCluster) -> Results:
     def create_run_request(settings: str) -> object:
         return {"request_id": "limits", "parameters": {"round_count": 1, "learner_settings": settings}}
 
-    cluster.enrol_site()
+    cluster.time_enrolment()
     cluster.send_request("operator", "POST", "/v1/runs", create_run_request(SETTINGS)).parse_json()
     upload_path = f"/v1/sites/{SITE}/uploads/{cluster.wait_for_round()['round']}"
     body = bytes(32 * MEBIBYTE)
@@ -92,7 +93,7 @@ def check_endpoints(cluster: Cluster) -> Results:
         yield label, expected, reply.seconds, reply.body.decode()
 
 
-def check_clamped_parameters(cluster: Cluster) -> Results:
+def check_clamped_parameters(cluster: TimedCluster) -> Results:
     sites = {"sites": [f"site-{index}" for index in range(10_000)]}
     assert cluster.send_request("operator", "POST", "/v1/sites", sites).status in (200, 204)
     reply = cluster.send_request("operator", "GET", f"/v1/sites?limit={10**12}")
@@ -107,7 +108,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
     with tempfile.TemporaryDirectory() as directory:
         runner = Runner(parser.parse_args().binary.resolve(), Path(directory), MEMORY_CAP_BYTES)
-        cluster = Cluster(runner)
+        cluster = TimedCluster(runner)
         results = list(check_commands(runner))
         with cluster.run_replicas():
             results += check_endpoints(cluster)

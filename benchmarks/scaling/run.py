@@ -1,15 +1,13 @@
 """Times every command and endpoint at several sizes, and prints a table in milliseconds.
 
     cargo build --release --bin pessimist --example load
-    python3 benchmarks/scaling/run.py
+    python3 -m benchmarks.scaling.run
 
 Each figure is one run. `site` is timed within `local`, and `demo` is `generate` and `local` at a fixed size.
 """
 
 import argparse
 import json
-import math
-import struct
 import subprocess
 import sys
 import tempfile
@@ -17,14 +15,17 @@ import time
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import pyarrow
 import pyarrow.csv
 import pyarrow.parquet
 from blake3 import blake3
-from cluster import FIRST_PORT, SETTINGS, SITE, Cluster
-from processes import Runner
+
+from benchmarks.scaling.cluster import SETTINGS, SITE, TimedCluster
+from benchmarks.scaling.processes import Runner
+from tools.fault_test.uploads import create_upload
+from tools.harness.cluster import find_free_address
 
 OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
 # `enrol`, `nodes add`, `nodes remove` and `finish-restore` are timed instead.
@@ -82,7 +83,7 @@ def time_offline_commands(runner: Runner, size: Size) -> Timings:
 
 
 class EndpointTimer:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: TimedCluster) -> None:
         self.cluster = cluster
         paths = json.loads(OPENAPI_PATH.read_text())["paths"]
         self.routes = {
@@ -117,7 +118,7 @@ class EndpointTimer:
         round_record = self.cluster.wait_for_round()
         self.parameters["round"] = round_record["round"]
         self.call_operation("poll_cluster", {})
-        upload = create_upload(round_record, json.loads(self.call_operation("get_run_description")))
+        upload = create_upload(json.loads(self.call_operation("get_run_description")), SITE, round_record, seed=0)
         query = f"?hash={blake3(upload).hexdigest()}&size_bytes={len(upload)}"
         assert json.loads(self.call_operation("send_upload", upload, query))["status"] == "pending"
         self.call_operation("get_transfer", query=query)
@@ -141,20 +142,6 @@ class EndpointTimer:
         return ((" ".join(self.routes[operation][:2]), seconds) for operation, seconds in self.seconds.items())
 
 
-def create_upload(round_record: Any, description: Any) -> bytes:
-    """Returns a valid upload whose values are all 1."""
-    metadata = {key: str(round_record[key]) for key in ("round", "base_version", "base_hash")}
-    metadata |= {"format_version": "1", "site": SITE, "task_hash": description["spec"]["task_hash"]}
-    header: dict[str, object] = {"__metadata__": metadata}
-    values = b""
-    for name, shape in description["upload_layout"].items():
-        start = len(values)
-        values += struct.pack("<f", 1) * math.prod(shape)
-        header[name] = {"dtype": "F32", "shape": shape, "data_offsets": [start, len(values)]}
-    text = json.dumps(header).encode()
-    return struct.pack("<Q", len(text)) + text + values
-
-
 def time_dashboard(runner: Runner) -> Timings:
     with runner.start_process("dashboard --port 0", stdout=subprocess.PIPE) as process:
         try:
@@ -168,8 +155,8 @@ def time_dashboard(runner: Runner) -> Timings:
             process.terminate()
 
 
-def time_operator_commands(cluster: Cluster) -> Timings:
-    runner, node = cluster.runner, f"d=127.0.0.1:{FIRST_PORT + 6}"
+def time_operator_commands(cluster: TimedCluster) -> Timings:
+    runner, node = cluster.runner, f"d={find_free_address()}"
     yield from time_commands(
         runner,
         *("status", "audit", "nodes list", "uploads --round 1", "uploads --site | site-0001"),
@@ -182,24 +169,26 @@ def time_operator_commands(cluster: Cluster) -> Timings:
         f"cluster create-node | {node} --task task",
     )
     yield from time_dashboard(runner)
+    cluster.copy_node_directory("d")
     cluster.start_node("d")
     yield from time_commands(runner, f"nodes add | {node}", "nodes remove | d")
 
 
-def time_own_removal(cluster: Cluster) -> Timings:
+def time_own_removal(cluster: TimedCluster) -> Timings:
     """A client may send a removal to the node that it removes, which then receives no more entries."""
-    port = FIRST_PORT + 8
-    cluster.runner.run_command(f"cluster create-node e=127.0.0.1:{port} --task task")
+    address = cluster.addresses["e"] = find_free_address()
+    cluster.runner.run_command(f"cluster create-node e={address} --task task")
+    cluster.copy_node_directory("e")
     cluster.start_node("e")
-    cluster.runner.run_command(f"nodes add e=127.0.0.1:{port}")
-    reply = cluster.send_request("operator", "DELETE", "/v1/nodes/e", port=port)
+    cluster.runner.run_command(f"nodes add e={address}")
+    reply = cluster.send_request("operator", "DELETE", "/v1/nodes/e", node="e")
     assert reply.status == 204, reply.body
     yield "DELETE /v1/nodes/{name}, on that node", reply.seconds
 
 
 def time_cluster(runner: Runner, size: Size) -> Timings:
-    cluster = Cluster(runner)
-    endpoints, config = EndpointTimer(cluster), "--config cluster/nodes/a/coordinator.toml"
+    cluster = TimedCluster(runner)
+    endpoints, config = EndpointTimer(cluster), "--config a/coordinator.toml"
     with cluster.run_replicas():
         load_options = [f"--site-count={size.site_count}", f"--round-count={size.round_count}", "--settings", SETTINGS]
         load_command = [str(runner.binary.parent / "examples/load"), "cluster", "task", *load_options]
@@ -209,7 +198,7 @@ def time_cluster(runner: Runner, size: Size) -> Timings:
         runner.run_command("runs wait 1")
     with cluster.run_replicas() as seconds:
         yield "coordinator (restart of all)", seconds
-        yield "enrol", cluster.enrol_site()
+        yield "enrol", cluster.time_enrolment()
         endpoints.call_operator_writes(size)
         endpoints.call_site_cycle()
         endpoints.call_remaining_reads()

@@ -13,50 +13,20 @@ import signal
 import statistics
 import subprocess
 import tempfile
-import time
 from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster
-from processes import Runner
+from benchmarks.scaling.cluster import TimedCluster
+from benchmarks.scaling.processes import Runner
+from tools.harness.proxy import SiteProxy
 
 SPEED_SPREAD = 20
 FASTEST_CPU_SHARE = 0.4
 PERIOD_SECONDS = 0.25
 CYCLE_END_MESSAGES = ("upload acknowledged", "abandoned the round")
-
-
-class Link:
-    """One direction of a site's link, which its connections share."""
-
-    def __init__(self, megabits_per_second: float) -> None:
-        self.seconds_per_byte = 8e-6 / megabits_per_second
-        self.free_at = 0.0
-
-    async def copy_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.suppress(OSError), contextlib.closing(writer):
-            while data := await reader.read(1 << 14):
-                self.free_at = max(self.free_at, time.monotonic()) + len(data) * self.seconds_per_byte
-                await asyncio.sleep(self.free_at - time.monotonic())
-                writer.write(data)
-                await writer.drain()
-
-
-async def start_proxy(megabits_per_second: float) -> int:
-    """Returns the port of a CONNECT proxy to loopback."""
-    uplink, downlink = Link(megabits_per_second), Link(megabits_per_second)
-
-    async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
-            port = int((await reader.readuntil(b"\r\n\r\n")).split()[1].split(b":")[1])
-            node_reader, node_writer = await asyncio.open_connection("127.0.0.1", port)
-            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            await asyncio.gather(uplink.copy_bytes(reader, node_writer), downlink.copy_bytes(node_reader, writer))
-
-    return int((await asyncio.start_server(relay_connection, "127.0.0.1")).sockets[0].getsockname()[1])
 
 
 async def throttle_process(process: subprocess.Popen[bytes], cpu_share: float) -> None:
@@ -68,17 +38,19 @@ async def throttle_process(process: subprocess.Popen[bytes], cpu_share: float) -
         await asyncio.sleep(PERIOD_SECONDS * cpu_share)
 
 
-async def run_night(cluster: Cluster, sites: list[Path], arguments: argparse.Namespace) -> None:
+async def run_night(cluster: TimedCluster, sites: list[Path], arguments: argparse.Namespace) -> None:
     runner, generator = cluster.runner, random.Random(arguments.seed)
     profiles = [(float(SPEED_SPREAD), 1.0), (1.0, 100.0)]
     profiles += [(SPEED_SPREAD ** generator.random(), 100 ** generator.random()) for _ in sites[2:]]
     with contextlib.ExitStack() as stack:
         for log, (slowdown, megabits_per_second) in zip(sites, profiles, strict=True):
-            config = f'logs = ["{log}"]\nproxy = "http://127.0.0.1:{await start_proxy(megabits_per_second)}"'
-            await asyncio.to_thread(cluster.enrol_site, log.stem, log.stem, config)
-            agent = runner.start_process(f"site --config {log.stem}.toml --log-format json 2>{log.stem}.log")
-            stack.enter_context(agent)
-            stack.callback(agent.kill)
+            routes = {address: address for address in cluster.addresses.values()}
+            proxy = stack.enter_context(SiteProxy(routes, "site:password", 125_000 * megabits_per_second))
+            config = f'logs = ["{log}"]\nproxy = "http://site:password@{proxy.address}"'
+            await asyncio.to_thread(cluster.time_enrolment, log.stem, config)
+            cluster.start_agent(log.stem, "--log-format", "json")
+            agent = cluster.processes[log.stem]
+            stack.callback(cluster.kill_process, log.stem)
             stack.callback(asyncio.create_task(throttle_process(agent, FASTEST_CPU_SHARE / slowdown)).cancel)
         await asyncio.to_thread(runner.run_command, f"runs start --wait --rounds {arguments.round_count}")
 
@@ -93,7 +65,7 @@ def list_cycles(log_path: Path, rounds: list[Any]) -> Iterator[tuple[float, floa
             yield start_ms, end_ms
 
 
-def summarize_night(cluster: Cluster, sites: list[Path]) -> dict[str, object]:
+def summarize_night(cluster: TimedCluster, sites: list[Path]) -> dict[str, object]:
     rounds = cluster.send_request("operator", "GET", "/v1/rounds").parse_json()
     cycles = [cycle for log in sites for cycle in list_cycles(cluster.runner.directory / f"{log.stem}.log", rounds)]
     ratios = []
@@ -120,7 +92,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Runner(arguments.binary.resolve(), Path(directory)))
+        cluster = TimedCluster(Runner(arguments.binary.resolve(), Path(directory)))
         cluster.runner.run_command(f"generate fleet --sites {arguments.site_count} --scale 0.02")
         sites = sorted(Path(directory).glob("fleet/sites/*"))
         with cluster.run_replicas():

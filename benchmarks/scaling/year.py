@@ -1,7 +1,7 @@
 """Restores a year of history onto three replicas, and times the commands that read all of it.
 
 cargo bench -p pessimist-consensus --bench history -- --backup=$PWD/year
-python3 benchmarks/scaling/year.py year
+python3 -m benchmarks.scaling.year year
 """
 
 import argparse
@@ -9,11 +9,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import REPLICA_NAMES, Cluster
-from processes import Runner
+from benchmarks.scaling.cluster import REPLICA_NAMES, TimedCluster
+from benchmarks.scaling.processes import Runner
 
 
-def count_voters(cluster: Cluster) -> int:
+def count_voters(cluster: TimedCluster) -> int:
     nodes = cluster.send_request("operator", "GET", "/v1/status").parse_json()["nodes"]
     return sum(node["role"] == "voter" for node in nodes)
 
@@ -24,12 +24,12 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Runner(arguments.binary.resolve(), Path(directory)))
+        cluster = TimedCluster(Runner(arguments.binary.resolve(), Path(directory)))
 
         def time_command(command: str) -> None:
             print(f"{command}: {cluster.runner.run_command(command).seconds:.2f} s", flush=True)
 
-        config = "--config cluster/nodes/a/coordinator.toml"
+        config = "--config a/coordinator.toml"
         time_command(f"restore {arguments.backup.resolve()} {config}")
         started_at = time.monotonic()
         with cluster.run_replicas():

@@ -1,0 +1,1 @@
+"""Benchmarks that run as modules from the repository root."""

@@ -1,0 +1,1 @@
+"""Timings of commands, limits and slow sites."""
