@@ -1,6 +1,6 @@
 //! What a trial keeps across restarts. It is stored beside the policy file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -27,6 +27,12 @@ impl TrialState {
     pub(crate) fn new(schedule: Schedule) -> Self {
         let (task_hash, step_microseconds, observations, series) = Default::default();
         Self { format_version: FORMAT_VERSION, task_hash, schedule, step_microseconds, observations, series }
+    }
+
+    /// Returns the end of each block that has begun, in Unix microseconds and ascending order.
+    pub fn list_block_end_times(&self) -> Vec<i64> {
+        let indices: BTreeSet<_> = self.series.values().flat_map(|series| series.blocks.keys()).collect();
+        indices.into_iter().map(|index| (index + 1) * self.schedule.block_microseconds).collect()
     }
 
     pub fn get_path(policy_path: &Path) -> PathBuf {
