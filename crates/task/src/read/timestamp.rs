@@ -110,7 +110,16 @@ impl TimestampParser {
             return Ok(values.iter().map(convert_value).collect());
         }
         let cells = batch.cast_to_text(column, label)?;
-        Ok(indexes.map(|index| self.parse_text(get_cell(&cells, index))).collect())
+        // A long layout repeats each timestamp for every tag.
+        let mut previous = ("", Err(TimestampError::Empty));
+        let parse_cell = |index| {
+            let cell = get_cell(&cells, index);
+            if cell != previous.0 {
+                previous = (cell, self.parse_text(cell));
+            }
+            previous.1
+        };
+        Ok(indexes.map(parse_cell).collect())
     }
 
     pub fn parse_text(&mut self, cell: &str) -> ParseResult {

@@ -25,6 +25,8 @@ const METER_JUMP_FACTOR: f64 = 200.0;
 const METER_REST_ROW_COUNT: usize = 12;
 /// A reward is a spike when it is this many times its usual range outside that range.
 const REWARD_SPIKE_FACTOR: f64 = 20.0;
+/// The factor for a spike that only lowers the reward. A reset raises it, whereas a brief loss may be a real failure.
+const LOSS_SPIKE_FACTOR: f64 = 500.0;
 /// A spike must also be this many times the reward's usual change per step.
 const REWARD_JUMP_FACTOR: f64 = 200.0;
 /// One wrong reading of a meter makes two of its differences wrong. A longer excursion is a real event.
@@ -264,7 +266,9 @@ impl FaultFinder<'_> {
                 let size = rewards.iter().fold(0_f32, |size, reward| size.max(reward.abs()));
                 if rewards.len() > MAX_SPIKE_ROW_COUNT || self.rows.table.is_terminal(end_row - 1) {
                     largest_real_size = largest_real_size.max(size);
-                } else {
+                } else if f64::from(size) > LOSS_SPIKE_FACTOR * scale
+                    || rewards.iter().any(|&reward| f64::from(reward) > high)
+                {
                     spikes.push((end_row - rewards.len()..end_row, size));
                 }
             }

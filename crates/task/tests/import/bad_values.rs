@@ -183,5 +183,6 @@ fn reward_spikes_are_dropped_and_lasting_costs_are_kept() {
     assert_eq!(find_lowest_reward(700..701, -3.4e38), (1998, -3.0));
     assert_eq!(find_lowest_reward(700..702, -5000.0), (1997, -3.0));
     assert_eq!(find_lowest_reward(700..706, -5000.0), (1999, -5000.0));
-    assert_eq!(find_lowest_reward(700..701, -40.0), (1999, -40.0));
+    assert_eq!(find_lowest_reward(700..701, -400.0), (1999, -400.0));
+    assert_eq!(find_lowest_reward(700..701, 400.0), (1998, -3.0));
 }

@@ -42,6 +42,18 @@ fn the_hash_covers_the_learning_problem_only() {
 }
 
 #[test]
+fn a_task_keeps_the_hash_that_the_first_release_gave_it() {
+    let text = "name = 't'\nstep_seconds = 300\ndiscount = 0.95
+        observations = [
+            { name = 'outdoor', min = -40, max = 45, unit = 'degC' },
+            { name = 'return_temperature', min = 0, max = 100, unit = 'degC' },
+            { name = 'load', min = 0, max = 50000, unit = 'kW' },
+        ]
+        actions = [{ name = 'supply', min = 50, max = 100, unit = 'degC' }]";
+    assert_eq!(compute_hash(text), "dc6af8d2e6b3d1834306427377a1bf0408b997289653c9a7fb1d26c8fc7bfbfb");
+}
+
+#[test]
 fn files_saved_on_windows_are_read() {
     let text = format!("\u{feff}{}", TASK.replace('\n', "\r\n"));
     let (_directory, paths) =
