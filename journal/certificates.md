@@ -26,3 +26,17 @@ long-lived, so it would save little: an agent opened two in a 40-round run.
   key in `pending/`, and moves it only after the certificate has arrived.
 - Prometheus was first meant to use the operator's credentials. An operator can run a command on the replicas through a
   task file, so monitoring got a role of its own.
+
+## Revoking other keys, and rotating the authority
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is revoked? | A key's hash, which nobody has once the laptop is gone | The role and name, for good. `cluster issue` makes a new key for a new name |
+| Where is the list? | Only in the ledger, which a recovering node cannot read and a restore takes back | Also in each node's credentials, from which it is proposed again |
+| How does a new authority reach the replicas? | An API call, which the thief of the old key could make first | As files, with a restart. The run pauses for that long |
+| How does it reach a site? | A transition period, which strands a plant that is offline | Each authority signs its successor, and nodes send that chain. The site's next renewal replaces its root |
+| Why accept an old site certificate? | | The ledger pins the site's key, so the old signature is not what is trusted |
+
+The first version let a renewal reply name any new root, so a worker's key could have moved a site to another cluster. The
+site now verifies the signatures from its own root to the new one. Agents of the previous release kept connecting after a
+rotation, through the chain, and switched their root when they were upgraded.

@@ -50,3 +50,38 @@ of 2 s, and a timeout closes it.
 The restart keeps the node's fence, since its disk forgot nothing. A call of the old instance can still hold the database
 open. That was a generic fault, which dropped the fence and would have blocked recovery with a minority down, so it is now
 `Fault::InUse`. The test cuts off the leader and one more of five replicas, at round trips of 1.5 s.
+
+## Figures of the first release
+
+`cargo bench -p pessimist-consensus --bench failover` runs three replicas in one process, with TLS and fsync, and repeats
+each event ten times. These are three runs on 8 cores of the [shared machine](../docs/performance.md), and one under overload.
+
+| Event | Median | Slowest |
+|---|---|---|
+| The leader's process stops, until the next commit | 0.35 s | 0.42 s |
+| One replica restarts, until it is ready | 0.21 s | 0.23 s |
+| The leader's process stops, with 120 busy processes on the same 2 cores | 0.88 s | 1.2 s |
+| One replica restarts, with the same overload | 1.5 s | 1.9 s |
+
+For the overload, build the benchmark first, and then run:
+
+```sh
+for _ in $(seq 120); do taskset -c 0,1 timeout 150 sh -c 'while :; do :; done' & done
+taskset -c 0,1 cargo bench -p pessimist-consensus --bench failover
+```
+
+A leader that is paused or cut off is replaced after the election timeout of 2 to 2.4 s.
+
+`cargo bench -p pessimist-consensus --bench history` commits a year, 15,000 rounds of 120 uploads, to one replica on the
+same machine. The times are from one run on 4 of its cores, with the files in the page cache, and without blobs.
+
+| With a year of history | |
+|---|---|
+| Ledger file | 603 MB |
+| Memory | 71 to 73 MB from round 3,000 to round 15,000 |
+| Linearizable status read, p99 | 0.2 to 0.8 ms over the same rounds |
+| Restart, after a crash or a shutdown | 0.95 s |
+| Check of every manifest, upload list and upload record | 5.2 s |
+| Export of `ledger.json` | 7.1 s |
+| Backup of the ledger | 4.7 s |
+| Snapshot to a new replica, until it votes | 5.7 s |
