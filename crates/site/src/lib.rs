@@ -24,5 +24,6 @@ mod trainer;
 pub use agent::{create_client, run_agent};
 pub use config::SiteConfig;
 pub use heartbeat::SiteRevoked;
+pub use history::read_history;
 pub use policy_store::{POLICY_FILE, PolicyStatus, PolicyStore};
 pub use site_logs::{SiteLog, list_site_logs};

@@ -27,6 +27,8 @@ pub(crate) struct PolicyFiles {
 
 #[derive(Debug, Serialize)]
 pub struct PolicyStatus {
+    #[serde(skip)]
+    pub share_costs: bool,
     pub is_held: bool,
     /// Whether `released/policy.onnx` exists.
     pub has_policy: bool,
@@ -37,6 +39,7 @@ pub struct PolicyStatus {
 
 #[derive(Clone)]
 pub struct PolicyStore {
+    share_costs: bool,
     data_directory: PathBuf,
     latest_directory: PathBuf,
     released_directory: PathBuf,
@@ -47,6 +50,7 @@ pub struct PolicyStore {
 impl PolicyStore {
     pub fn new(config: &SiteConfig) -> Self {
         Self {
+            share_costs: config.share_costs,
             data_directory: config.data_directory.clone(),
             latest_directory: config.data_directory.join("latest"),
             released_directory: config.get_released_directory(),
@@ -56,6 +60,7 @@ impl PolicyStore {
 
     pub fn read_status(&self) -> Result<PolicyStatus> {
         Ok(PolicyStatus {
+            share_costs: self.share_costs,
             is_held: self.hold_path.try_exists()?,
             has_policy: self.released_directory.join(POLICY_FILE).try_exists()?,
             installed: read_record(&self.released_directory.join(RECORD_FILE))?,

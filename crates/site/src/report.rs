@@ -61,6 +61,21 @@ impl Report {
     }
 }
 
+impl PolicyStatus {
+    /// Returns the health that an agent with this status would report after `previous`.
+    pub fn update_health(self, previous: Option<SiteHealth>) -> SiteHealth {
+        let SiteHealth { transition_count, problem: step_problem, .. } = previous.unwrap_or_default();
+        Report {
+            share_costs: self.share_costs,
+            policy: Some(self),
+            transition_count,
+            step_problem,
+            ..Report::default()
+        }
+        .create_health()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use pessimist_protocol::wire::GainInterval;
@@ -86,7 +101,7 @@ mod tests {
         };
         for (share_costs, expected_count) in [(false, 0), (true, 6)] {
             let (installed, latest) = (Some(record.clone()), Some(record.clone()));
-            let policy = Some(PolicyStatus { is_held: false, has_policy: true, installed, latest });
+            let policy = Some(PolicyStatus { share_costs, is_held: false, has_policy: true, installed, latest });
             let health = Report { share_costs, policy, ..Report::default() }.create_health();
             assert_eq!(serde_json::to_string(&health).unwrap().matches("777").count(), expected_count);
             assert_eq!(health.estimated_gain_percent, Some(percent));

@@ -58,6 +58,12 @@ impl Outputs {
                 }
             }
         }
+        // The agents are stopped before their heartbeats have reported the night's policies.
+        for report in &mut night.sites {
+            if let Some(store) = layout.policy_stores.get(&report.site.id) {
+                report.health = Some(store.read_status()?.update_health(report.health.take()));
+            }
+        }
         let sites = read_site_results(layout, &night.sites, release)?;
         Ok(Self { night, ledger, released_policy, upload_bytes_max, rejection_counts, sites, evaluation: None })
     }
