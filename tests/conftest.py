@@ -10,3 +10,23 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 def binary():
     """The path of the `pessimist` executable under test."""
     return Path(os.environ.get("PESSIMIST_BINARY", REPOSITORY / "target/debug/pessimist")).resolve()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--fail-on-skip", action="store_true", help="fail a test whose prerequisite is missing")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    return convert_skip_to_failure((yield), item.config)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report(collector):
+    return convert_skip_to_failure((yield), collector.config)
+
+
+def convert_skip_to_failure(report, config):
+    if report.skipped and config.getoption("--fail-on-skip"):
+        report.outcome, report.longrepr = "failed", f"--fail-on-skip forbids this skip: {report.longrepr}"
+    return report
