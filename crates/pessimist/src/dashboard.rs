@@ -1,31 +1,48 @@
 //! The dashboard command.
 
 use std::net::Ipv4Addr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use pessimist_report::{create_dashboard_router, create_plant_router, render_plant_page};
+use pessimist_site::SiteConfig;
 use tokio::net::TcpListener;
 
 use crate::operator::{Connection, run_to_completion};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Serve a read-only view of the cluster on loopback, and print its URL
+    /// Serve a read-only view of the cluster, or of one plant, on loopback, and print its URL
     Dashboard {
-        #[command(flatten)]
-        connection: Connection,
+        /// Show this plant from its own files; it needs no cluster
+        #[arg(long, value_name = "SITE.toml")]
+        config: Option<PathBuf>,
+        /// Write the plant's page to this file instead of serving it
+        #[arg(long, value_name = "FILE.html", requires = "config", conflicts_with = "port")]
+        output: Option<PathBuf>,
         /// 0 selects a free port
         #[arg(long, default_value_t = 7480)]
         port: u16,
+        #[command(flatten)]
+        connection: Connection,
     },
 }
 
-pub fn run_command(Command::Dashboard { connection, port }: Command) -> Result<()> {
+pub fn run_command(Command::Dashboard { config, output, port, connection }: Command) -> Result<()> {
+    let site = config.as_deref().map(SiteConfig::load_file).transpose()?;
+    if let Some((site, path)) = site.as_ref().zip(output) {
+        return std::fs::write(&path, render_plant_page(site)?)
+            .with_context(|| format!("cannot write {}", path.display()));
+    }
     run_to_completion(async {
-        let client = connection.create_client().await?;
+        let secret = format!("{:032x}", rand::random::<u128>());
+        let router = match site {
+            Some(site) => create_plant_router(site, &secret),
+            None => create_dashboard_router(connection.create_client().await?, &secret),
+        };
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
-        let secret = format!("{:032x}", rand::random::<u128>());
         println!("http://{}/{secret}/", listener.local_addr()?);
-        Ok(axum::serve(listener, pessimist_report::create_dashboard_router(client, &secret)).await?)
+        Ok(axum::serve(listener, router).await?)
     })
 }

@@ -1,40 +1,78 @@
-//! The score chart, as inline SVG.
+//! Charts as inline SVG. Coordinates are percentages, so a chart fits any width and its text keeps its size.
 
+use jiff::Timestamp;
 use maud::{Markup, html};
 
-use crate::format::format_score;
+pub const SECONDS_PER_DAY: f64 = 86_400.0;
 
-const WIDTH: f64 = 1040.0;
-const HEIGHT: f64 = 300.0;
-const LEFT: f64 = 70.0;
-const RIGHT: f64 = WIDTH - 16.0;
-const TOP: f64 = 14.0;
-const BOTTOM: f64 = HEIGHT - 44.0;
-
-pub struct Point {
-    /// A round or version number.
-    pub number: u64,
-    pub score: f64,
-    pub is_refused: bool,
+pub enum Shape {
+    Line(Vec<[f64; 2]>),
+    Points(Vec<[f64; 2]>),
+    /// Each entry is x, the lowest y and the highest y.
+    Band(Vec<[f64; 3]>),
+    /// A horizontal line.
+    Level(f64),
 }
 
-/// A linear map from values to pixels, which clamps values outside its range.
+impl Shape {
+    fn get_class(&self) -> &'static str {
+        match self {
+            Self::Line(_) => "series",
+            Self::Points(_) => "points",
+            Self::Band(_) => "band",
+            Self::Level(_) => "level",
+        }
+    }
+
+    fn list_vertices(&self) -> Vec<[f64; 2]> {
+        match self {
+            Self::Line(points) | Self::Points(points) => points.clone(),
+            Self::Band(ranges) => {
+                let lower_edge = ranges.iter().map(|&[x, lower, _]| [x, lower]);
+                lower_edge.chain(ranges.iter().rev().map(|&[x, _, upper]| [x, upper])).collect()
+            }
+            Self::Level(y) => vec![[f64::NEG_INFINITY, *y], [f64::INFINITY, *y]],
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scale {
+    Real,
+    Integer,
+    /// Days since the Unix epoch.
+    Date,
+}
+
+pub struct Chart<'a> {
+    pub x_label: &'a str,
+    pub x_scale: Scale,
+    pub y_label: &'a str,
+    /// Each layer's legend entry, which may be empty, its CSS class and its shape.
+    pub layers: Vec<(&'a str, &'a str, Shape)>,
+}
+
 struct Axis {
     min: f64,
     max: f64,
-    min_pixel: f64,
-    max_pixel: f64,
 }
 
 impl Axis {
-    fn get_pixel(&self, value: f64) -> String {
-        let fraction = ((value - self.min) / (self.max - self.min)).clamp(0.0, 1.0);
-        format!("{:.1}", self.min_pixel + fraction * (self.max_pixel - self.min_pixel))
+    /// Returns `None` if no value is finite.
+    fn from_values(values: impl Iterator<Item = f64> + Clone) -> Option<Self> {
+        let values = values.filter(|value| value.is_finite());
+        let (min, max) = (values.clone().reduce(f64::min)?, values.reduce(f64::max)?);
+        let margin = if max - min > 1e-6 * max.abs() { 0.04 * (max - min) } else { 0.5_f64.max(1e-5 * max.abs()) };
+        Some(Self { min: min - margin, max: max + margin })
     }
 
-    /// Returns about six round values in the range, at least `min_step` apart.
-    fn list_ticks(&self, min_step: f64) -> Vec<f64> {
-        let rough_step = ((self.max - self.min) / 7.0).max(min_step);
+    fn compute_percent(&self, value: f64) -> f64 {
+        100.0 * ((value - self.min) / (self.max - self.min)).clamp(0.0, 1.0)
+    }
+
+    /// Returns up to `max_count` round values in the range, at least `min_step` apart.
+    fn list_ticks(&self, max_count: f64, min_step: f64) -> Vec<f64> {
+        let rough_step = ((self.max - self.min) / max_count).max(min_step);
         let power = 10f64.powf(rough_step.log10().floor());
         let factor = [1.0, 2.0, 5.0].into_iter().find(|factor| factor * power >= rough_step).unwrap_or(10.0);
         let step = factor * power;
@@ -42,56 +80,51 @@ impl Axis {
     }
 }
 
-/// An untrained policy can score orders of magnitude below a trained one, so the range omits such outliers.
-fn create_score_axis(points: &[Point], best_plant_score: Option<f64>) -> Axis {
-    let mut scores: Vec<f64> = points.iter().map(|point| point.score).collect();
-    scores.sort_by(f64::total_cmp);
-    let comparison_score = best_plant_score.unwrap_or(scores[scores.len() / 2]);
-    let max = scores[scores.len() - 1].max(comparison_score);
-    let typical_min = scores[scores.len() / 4].min(comparison_score);
-    let cutoff = if typical_min < max { max - 6.0 * (max - typical_min) } else { f64::MIN };
-    let min = scores.iter().copied().find(|&score| score >= cutoff).unwrap_or(typical_min).min(typical_min);
-    let margin = ((max - min) * 0.08).max(max.abs() * 1e-3).max(1e-9);
-    Axis { min: min - margin, max: max + margin, min_pixel: BOTTOM, max_pixel: TOP }
-}
-
-/// Draws `points`, which are sorted by number. `number_name` labels the horizontal axis.
-pub fn render_score_chart(number_name: &str, points: &[Point], best_plant_score: Option<f64>) -> Markup {
-    let (Some(first), Some(last)) = (points.first(), points.last()) else {
-        return html! { p.note { "No policy has been scored yet." } };
+pub fn render_chart(Chart { x_label, x_scale, y_label, mut layers }: Chart) -> Markup {
+    layers.retain(|(.., shape)| !shape.list_vertices().is_empty());
+    let vertices: Vec<_> = layers.iter().flat_map(|(.., shape)| shape.list_vertices()).collect();
+    let [Some(x_axis), Some(y_axis)] = [0, 1].map(|index| Axis::from_values(vertices.iter().map(|point| point[index])))
+    else {
+        return html! { p.note { "There is nothing to plot yet." } };
     };
-    let x = Axis { min: first.number as f64 - 0.5, max: last.number as f64 + 0.5, min_pixel: LEFT, max_pixel: RIGHT };
-    let y = create_score_axis(points, best_plant_score);
-    let format_vertex = |point: &Point| format!("{},{} ", x.get_pixel(point.number as f64), y.get_pixel(point.score));
-    let vertices: String = points.iter().filter(|point| !point.is_refused).map(format_vertex).collect();
+    let format_x = |x| format!("{:.2}", x_axis.compute_percent(x));
+    let format_y = |y| format!("{:.2}", 100.0 - y_axis.compute_percent(y));
+    let format_tick = |x: f64| match Timestamp::from_second((x * SECONDS_PER_DAY) as i64) {
+        Ok(time) if x_scale == Scale::Date => time.strftime("%-d %b %y").to_string(),
+        _ => (x as f32).to_string(),
+    };
+    let x_tick_count = if x_scale == Scale::Date { 4.0 } else { 7.0 };
     html! {
-        svg.chart viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label={ "Score by " (number_name) } {
-            @for tick in y.list_ticks(0.0) {
-                line.grid x1=(LEFT) x2=(RIGHT) y1=(y.get_pixel(tick)) y2=(y.get_pixel(tick)) {}
-                text x=(LEFT - 8.0) y=(y.get_pixel(tick)) dy="4" text-anchor="end" { (tick as f32) }
-            }
-            @for tick in x.list_ticks(1.0) {
-                text x=(x.get_pixel(tick)) y=(BOTTOM + 18.0) text-anchor="middle" { (tick) }
-            }
-            text x=((LEFT + RIGHT) / 2.0) y=(HEIGHT - 6.0) text-anchor="middle" { (number_name) }
-            @if let Some(score) = best_plant_score {
-                line.benchmark x1=(LEFT) x2=(RIGHT) y1=(y.get_pixel(score)) y2=(y.get_pixel(score)) {}
-                text x=(RIGHT) y=(y.get_pixel(score)) dy="15" text-anchor="end" {
-                    "best plant's operator: " (format_score(score))
+        figure {
+            .legend {
+                b { (y_label) }
+                @for (label, class, shape) in layers.iter().filter(|(label, ..)| !label.is_empty()) {
+                    span { i class={ (class) " " (shape.get_class()) } {} (label) }
                 }
             }
-            polyline.series points=(vertices) {}
-            @for point in points {
-                circle.refused[point.is_refused].clamped[point.score < y.min]
-                    cx=(x.get_pixel(point.number as f64)) cy=(y.get_pixel(point.score)) r="3.5" {
-                    title { (number_name) " " (point.number) ": " (format_score(point.score)) }
+            svg.chart role="img" aria-label={ (y_label) " by " (x_label) } {
+                @for tick in y_axis.list_ticks(7.0, 0.0) {
+                    @let y = format_y(tick) + "%";
+                    line x2="100%" y1=(y) y2=(y) {}
+                    text x="-8" y=(y) dy="4" text-anchor="end" { (tick as f32) }
+                }
+                @for tick in x_axis.list_ticks(x_tick_count, f64::from(x_scale != Scale::Real)) {
+                    text x={ (format_x(tick)) "%" } y="100%" dy="18" text-anchor="middle" { (format_tick(tick)) }
+                }
+                @for (_, class, shape) in &layers {
+                    g class={ (class) " " (shape.get_class()) } {
+                        @if let Shape::Points(points) = shape {
+                            @for &[x, y] in points { circle cx={ (format_x(x)) "%" } cy={ (format_y(y)) "%" } r="3" {} }
+                        } @else {
+                            @let points = html! { @for [x, y] in shape.list_vertices() { (format_x(x)) "," (format_y(y)) " " } };
+                            svg viewBox="0 0 100 100" preserveAspectRatio="none" {
+                                @if let Shape::Band(_) = shape { polygon points=(points) {} } @else { polyline points=(points) {} }
+                            }
+                        }
+                    }
                 }
             }
-        }
-        p.note {
-            "Score on the reference check; higher is better."
-            @if points.iter().any(|point| point.is_refused) { " Red points were refused." }
-            @if points.iter().any(|point| point.score < y.min) { " Hollow points lie below the axis." }
+            figcaption { (x_label) }
         }
     }
 }
@@ -100,23 +133,18 @@ pub fn render_score_chart(number_name: &str, points: &[Point], best_plant_score:
 mod tests {
     use super::*;
 
-    fn create_points(scores: &[f64]) -> Vec<Point> {
-        (1..).zip(scores).map(|(number, &score)| Point { number, score, is_refused: false }).collect()
+    #[test]
+    fn ticks_are_round_values() {
+        let axis = Axis::from_values([-120.0, f64::INFINITY, -105.0].into_iter()).unwrap();
+        assert_eq!(axis.list_ticks(7.0, 0.0), [-120.0, -115.0, -110.0, -105.0]);
     }
 
     #[test]
-    fn score_axis_omits_outliers_and_includes_the_best_plant() {
-        let axis = create_score_axis(&create_points(&[-9000.0, -120.0, -115.0, -112.0, -110.0]), Some(-105.0));
-        assert!((-125.0..-120.0).contains(&axis.min), "{}", axis.min);
-        assert!((-105.0..-100.0).contains(&axis.max), "{}", axis.max);
-        assert_eq!(axis.list_ticks(0.0), [-120.0, -115.0, -110.0, -105.0]);
-    }
-
-    #[test]
-    fn constant_scores_have_finite_coordinates() {
-        for scores in [&[0.0][..], &[-3.0, -3.0]] {
-            let svg = render_score_chart("round", &create_points(scores), None).into_string();
-            assert_eq!(svg.matches("cy=\"135.0\"").count(), scores.len(), "{svg}");
+    fn constant_values_are_centered() {
+        for y in [0.0, -3.0, 1e20] {
+            let layers = vec![("", "", Shape::Points(vec![[1.0, y]]))];
+            let svg = render_chart(Chart { x_label: "", x_scale: Scale::Integer, y_label: "", layers }).into_string();
+            assert!(svg.contains(r#"cx="50.00%" cy="50.00%""#), "{svg}");
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use pessimist_ledger::{MergedUpload, Round, Run, Version};
-use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
+use pessimist_protocol::{Client, ClientError};
 
 /// Returns the rounds of `run`, oldest first.
 pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
@@ -20,8 +20,14 @@ pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
 
 /// Returns the verified upload list of `version`, or `None` for a version that sites handed back after a restore.
 pub async fn fetch_upload_list(client: &Client, version: &Version) -> Result<Option<Vec<MergedUpload>>> {
-    match client.get_upload_list_bytes(version.manifest.version).await {
+    let bytes = convert_not_found(client.get_upload_list_bytes(version.manifest.version).await)?;
+    Ok(bytes.map(|bytes| version.parse_upload_list(&bytes)).transpose()?)
+}
+
+/// Converts the error `NotFound` to `None`.
+pub(crate) fn convert_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
         Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
-        bytes => Ok(Some(version.parse_upload_list(&bytes?)?)),
+        result => result.map(Some),
     }
 }

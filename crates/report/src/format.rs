@@ -1,6 +1,6 @@
 //! Text forms of the values in the pages.
 
-use pessimist_protocol::wire::NodeHealth;
+use pessimist_protocol::wire::GainInterval;
 use serde::Serialize;
 
 /// Stands for an absent value in a table.
@@ -14,12 +14,13 @@ pub fn format_score(score: f64) -> String {
 
 pub fn format_time(time_ms: u64) -> String {
     let timestamp = jiff::Timestamp::from_millisecond(time_ms as i64);
-    format_optional(timestamp.ok(), |timestamp| timestamp.strftime("%Y-%m-%d %H:%M:%S UTC").to_string())
+    timestamp.map_or(ABSENT.into(), |timestamp| timestamp.strftime("%Y-%m-%d %H:%M:%S UTC").to_string())
 }
 
 pub fn format_interval(start_ms: u64, end_ms: u64) -> String {
     match end_ms.saturating_sub(start_ms) as f64 / 1000.0 {
-        seconds if seconds < 120.0 => format!("{seconds:.1} s"),
+        seconds if seconds < 10.0 => format!("{seconds:.1} s"),
+        seconds if seconds < 120.0 => format!("{seconds:.0} s"),
         seconds if seconds < 7200.0 => format!("{:.0} min", seconds / 60.0),
         seconds => format!("{:.0} h", seconds / 3600.0),
     }
@@ -29,21 +30,39 @@ pub fn format_gigabytes(byte_count: u64) -> String {
     format!("{:.1} GB", byte_count as f64 / 1e9)
 }
 
-pub fn describe_node_state(health: &NodeHealth) -> String {
-    match (health.is_ready, health.leader.as_ref() == Some(&health.name)) {
-        (true, true) => "leader".into(),
-        (true, false) => "ready".into(),
-        (false, _) => format!("not ready: {}", health.detail.as_deref().unwrap_or(ABSENT)),
+/// Formats `value` with three significant digits, or as a whole number with thousands separators.
+pub fn format_number(value: impl Into<f64>) -> String {
+    let value = value.into();
+    if value.abs() >= 100.0 {
+        let sign = if value < 0.0 { "-" } else { "" };
+        return format!("{sign}{}", format_count(value.abs().round() as usize));
     }
+    format!("{value:.2e}").parse().map_or_else(|_| ABSENT.into(), |rounded: f64| (rounded + 0.0).to_string())
+}
+
+pub fn format_count(count: usize) -> String {
+    if count < 1000 { count.to_string() } else { format!("{},{:03}", format_count(count / 1000), count % 1000) }
+}
+
+/// Returns `count` with the singular or plural of `noun`.
+pub fn format_quantity(count: usize, noun: &str) -> String {
+    format!("{} {noun}{}", format_count(count), if count == 1 { "" } else { "s" })
+}
+
+pub fn format_percent_interval(GainInterval { mean, lower, upper }: GainInterval) -> String {
+    format!("{mean:.1}% ({lower:.1} to {upper:.1})")
+}
+
+/// Describes a gain in percent as a saving or a loss. `source` is "measured" or "estimated".
+pub fn describe_gain(percent: GainInterval, source: &str) -> String {
+    let noun = if percent.mean < 0.0 { "loss" } else { "saving" };
+    let qualifier = if (percent.lower..=percent.upper).contains(&0.0) { ", not yet significant" } else { "" };
+    format!("{:.1}% {source} {noun}{qualifier}", percent.mean.abs())
 }
 
 /// Returns the API's name of an enum's unit variant, with spaces.
 pub fn format_variant(variant: impl Serialize) -> String {
     serde_json::to_value(variant).unwrap_or_default().as_str().unwrap_or(ABSENT).replace('_', " ")
-}
-
-pub fn format_optional<T>(value: Option<T>, format_value: impl FnOnce(T) -> String) -> String {
-    value.map_or_else(|| ABSENT.to_owned(), format_value)
 }
 
 #[cfg(test)]
@@ -54,5 +73,18 @@ mod tests {
     fn scores_keep_five_significant_digits_at_any_scale() {
         let texts = [-117.654_3, 0.001_234_56, 1_234_567.8, 0.0].map(format_score);
         assert_eq!(texts, ["-117.65", "0.0012346", "1234568", "0.0000"]);
+    }
+
+    #[test]
+    fn numbers_keep_three_significant_digits() {
+        let texts = [-1_002_034.6, 99.96, 0.012_345, -0.0, f64::from(0.8_f32)].map(format_number);
+        assert_eq!(texts, ["-1,002,035", "100", "0.0123", "0", "0.8"]);
+    }
+
+    #[test]
+    fn gain_names_its_sign_and_significance() {
+        let texts = [-3.0, 1.0]
+            .map(|mean| describe_gain(GainInterval { mean, lower: mean - 2.0, upper: mean + 2.0 }, "measured"));
+        assert_eq!(texts, ["3.0% measured loss", "1.0% measured saving, not yet significant"]);
     }
 }

@@ -1,19 +1,22 @@
-//! The HTML report of a run, and the dashboard of a cluster.
+//! The HTML report of a run, the dashboard of a cluster, and the page of a plant.
 //!
-//! Both are rendered from the operator's API into pages without external resources. `maud` escapes every value, so a
-//! site's or a reference command's text stays text.
+//! `cluster` renders from the operator's API, and `plant` from a site's own files. No page has external resources.
+//! `maud` escapes every value, so a site's or a reference command's text stays text.
 
 mod chart;
-mod dashboard;
+mod cluster;
 mod diagnosis;
 mod fetch;
 mod format;
-mod night;
+mod nodes;
 mod page;
-mod sites;
+mod plant;
+mod server;
 
-pub use dashboard::create_dashboard_router;
+pub use cluster::{Benchmarks, Night, render_report};
 pub use diagnosis::find_site_problem;
 pub use fetch::{fetch_rounds, fetch_upload_list};
-pub use format::{describe_node_state, format_gigabytes, format_score, format_variant};
-pub use night::{Benchmarks, Night, render_report};
+pub use format::{format_gigabytes, format_score, format_variant};
+pub use nodes::{NodeReport, describe_node_state, inspect_cluster, inspect_nodes};
+pub use plant::{PLANT_PAGE_FILE, render_plant_page};
+pub use server::{create_dashboard_router, create_plant_router};

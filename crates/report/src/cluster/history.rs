@@ -1,0 +1,68 @@
+//! The tables of runs, releases and versions.
+
+use maud::{Markup, html};
+use pessimist_ledger::{MergedUpload, Release, Run, Version};
+
+use super::links::Links;
+use super::runs::{classify_run, describe_score};
+use super::sites::format_weight;
+use crate::format::format_variant;
+use crate::page::{render_cells, render_optional, render_table, render_time};
+
+pub fn render_runs(runs: &[Run], links: &Links) -> Markup {
+    let rows = runs.iter().map(|run| {
+        let (severity, outcome) = classify_run(run);
+        render_cells![
+            links.link_record("run", run.run),
+            render_time(run.started_at_ms),
+            severity.render_text(outcome),
+            format!("{} of {}", run.published_count, run.round_count),
+            render_optional(run.released_version.map(|version| links.link_record("version", version))),
+        ]
+    });
+    render_table(["Run", "Started", "Outcome", "Rounds published", "Released"], rows)
+}
+
+pub fn render_releases(releases: &[Release], links: &Links) -> Markup {
+    let rows = releases.iter().map(|release| {
+        let origin = html! {
+            @match (release.restored_release, release.run) {
+                (Some(target), _) => { "rollback to " (links.link_record("release", target)) }
+                (_, Some(run)) => (links.link_record("run", run)),
+                _ => "operator",
+            }
+        };
+        let version =
+            html! { @if release.is_withdrawal { "withdrawal of " } (links.link_record("version", release.version)) };
+        [links.link_record("release", release.release), render_time(release.released_at_ms), version, origin]
+    });
+    render_table(["Release", "Time", "Version", "Origin"], rows)
+}
+
+pub fn render_versions(versions: &[Version], links: &Links) -> Markup {
+    let rows = versions.iter().map(|Version { manifest, .. }| {
+        render_cells![
+            links.link_record("version", manifest.version),
+            render_time(manifest.published_at_ms),
+            links.link_record("run", manifest.run),
+            if manifest.is_releasable() { format_variant(manifest.kind) } else { "untrained".into() },
+            describe_score(&manifest.check_id, manifest.score),
+            format!("{} of {}", manifest.upload_count, manifest.roster_size),
+            render_optional(manifest.parent_version.map(|version| links.link_record("version", version))),
+        ]
+    });
+    render_table(["Version", "Published", "Run", "Kind", "Score", "Sites", "Parent"], rows)
+}
+
+pub fn render_merged_uploads(uploads: &[MergedUpload], links: &Links) -> Markup {
+    let rows = uploads.iter().map(|upload| {
+        render_cells![
+            html! { (links.link_site(&upload.site)) @if upload.evidence.flagged { span.error { " (flagged)" } } },
+            upload.round,
+            links.link_record("version", upload.base_version),
+            format_weight(upload.evidence),
+            html! { code { (upload.hash) } },
+        ]
+    });
+    render_table(["Plant", "Round", "Trained from", "Weight", "Hash"], rows)
+}

@@ -1,0 +1,45 @@
+//! `report.html`, which `local` writes.
+
+use maud::{Markup, html};
+
+use super::answers::render_answers;
+use super::links::Links;
+use super::night::Night;
+use super::runs::{render_rounds, render_scores};
+use super::sites::render_sites;
+use crate::page::{render_cells, render_optional, render_page, render_section, render_table};
+
+/// Results that only a simulator can give.
+pub struct Benchmarks {
+    /// The best plant's operator on the reference check.
+    pub best_plant_reference_score: f64,
+    /// Named scores on held-out conditions. The first is today's operation.
+    pub held_out_scores: Vec<(&'static str, f64)>,
+}
+
+pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchmarks>) -> String {
+    let links = &Links::Report;
+    let content = html! {
+        (render_answers(night, &[], links))
+        @if let Some(benchmarks) = benchmarks { (render_benchmarks(benchmarks)) }
+        (render_section("sites", "Plants", render_sites(night, &night.sites, links)))
+        (render_scores(night, benchmarks.map(|benchmarks| benchmarks.best_plant_reference_score)))
+        (render_rounds(night, links, usize::MAX))
+    };
+    render_page(&format!("Pessimist report: {task_name}"), html! {}, false, content)
+}
+
+fn render_benchmarks(Benchmarks { held_out_scores, .. }: &Benchmarks) -> Markup {
+    let rows = held_out_scores.iter().map(|(name, score)| {
+        let today = held_out_scores[0].1;
+        render_cells![name, render_optional(Some(format!("{:.1}%", 100.0 * (score - today) / today.abs())))]
+    });
+    let content = html! {
+        (render_table(["Controller", "Saving"], rows))
+        p.note {
+            "These plants are simulated, so their true costs are known. They cover all plants, adopting or not, on "
+            "held-out weather and without a trial, so they differ from the figures above."
+        }
+    };
+    render_section("benchmarks", "True savings on the simulator", content)
+}

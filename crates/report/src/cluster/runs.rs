@@ -1,0 +1,225 @@
+//! A run: its outcome, its scores and its rounds.
+
+use maud::{Markup, html};
+use pessimist_ledger::{FLEET_BASELINE_SCORE, RefusalReason, Round, RoundStatus, Run, RunStatus, is_fleet_check};
+
+use super::links::Links;
+use super::night::{Night, lacks_quorum};
+use crate::chart::{Chart, Scale, Shape, render_chart};
+use crate::format::{format_interval, format_quantity, format_score, format_variant};
+use crate::page::{
+    Severity, render_answer, render_cells, render_optional, render_section, render_sentence, render_table, render_time,
+};
+
+/// Only a run that released a version, and published at least half of its rounds, is a success.
+pub fn classify_run(run: &Run) -> (Severity, String) {
+    let (closed_count, refused_count) = (run.count_closed_rounds(), run.refused_count);
+    let is_mostly_refused = 2 * refused_count > closed_count;
+    match (run.status, run.released_version) {
+        (RunStatus::Running, _) => (
+            if is_mostly_refused { Severity::Warning } else { Severity::Neutral },
+            format!("Running: {closed_count} of {} rounds are done", run.round_count),
+        ),
+        (_, Some(_)) if is_mostly_refused => {
+            (Severity::Warning, format!("Released, but {refused_count} of {closed_count} rounds were refused"))
+        }
+        (_, Some(_)) => (Severity::Success, "A new policy was released".into()),
+        (RunStatus::Cancelled, _) => (Severity::Warning, "Cancelled: nothing was released".into()),
+        _ if run.best.is_some() && run.status != RunStatus::Failed => {
+            (Severity::Warning, "The run released nothing new".into())
+        }
+        _ => (Severity::Error, "Failed: nothing was released".into()),
+    }
+}
+
+/// Returns the estimated saving in percent under the fleet check, whose scores are relative to the logged operation.
+fn convert_score(check_id: &str, score: f64) -> f64 {
+    if is_fleet_check(check_id) { 100.0 * (score - FLEET_BASELINE_SCORE) } else { score }
+}
+
+pub fn describe_score(check_id: &str, score: f64) -> String {
+    match is_fleet_check(check_id) {
+        true => format!("{} (estimated saving {:.1}%)", format_score(score), convert_score(check_id, score)),
+        false => format_score(score),
+    }
+}
+
+fn get_check_id(night: &Night) -> &str {
+    night.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
+}
+
+pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
+    let question = "Did the night work?";
+    let Some(run) = &night.status.run else {
+        return render_answer("night", question, Severity::Neutral, "No run has started", footer);
+    };
+    let (mut severity, answer) = classify_run(run);
+    let quorum_failures: Vec<_> = night.rounds.iter().filter(|round| lacks_quorum(round)).collect();
+    if !quorum_failures.is_empty() && severity != Severity::Error {
+        severity = Severity::Warning;
+    }
+    let details = html! {
+        @if run.finished_at_ms.is_some() && run.released_version.is_none() { p { (render_sentence(&run.describe_outcome())) } }
+        p {
+            "In " (links.link_record("run", run.run)) ", " (run.published_count) " of " (run.round_count)
+            " rounds were published and " (run.refused_count) " refused. It started on " (render_time(run.started_at_ms))
+            @if let Some(end_ms) = run.finished_at_ms { " and took " (format_interval(run.started_at_ms, end_ms)) }
+            @if run.status == RunStatus::DeadlineReached { ", until its deadline" } "."
+        }
+        @if let Some((best, earlier)) = run.best.zip(run.released_baseline) {
+            p {
+                "Its best, " (links.link_record("version", best.version)) ", scores " (format_score(best.score))
+                " against " (format_score(earlier.score)) " for the earlier release, "
+                (links.link_record("version", earlier.version)) ". Higher is better."
+            }
+        }
+        @if let Some(round) = quorum_failures.last() {
+            .line.warning #missing-sites {
+                (format_quantity(quorum_failures.len(), "round")) " had no quorum. Missing in round " (round.round) ": "
+                (links.link_sites(&night.missing_sites))
+            }
+        }
+        (footer)
+    };
+    render_answer("night", question, severity, answer, details)
+}
+
+pub fn render_live_round(night: &Night, links: &Links) -> Markup {
+    let round = night.rounds.last().filter(|round| round.closed_at_ms.is_none());
+    let Some((round, run)) = round.zip(night.status.run.as_ref()) else { return html! {} };
+    let is_open = round.status == RoundStatus::Open;
+    let format_remainder =
+        |start_ms: u64, timeout_ms| format_interval(night.fetched_at_ms, start_ms.saturating_add(timeout_ms));
+    let content = html! {
+        progress value=(round.reported_count) max=(round.roster_size) aria-label="Sites that have reported" {}
+        p {
+            (round.reported_count) " of " (round.roster_size) " sites have reported. The quorum is " (round.quorum_size) ". "
+            @match round.quorum_at_ms.filter(|_| round.has_quorum()) {
+                _ if !is_open => {}
+                Some(time_ms) => { "The round waits at most " (format_remainder(time_ms, run.timing.straggler_cap_ms)) " more." }
+                None => { "Without it, the round is refused in " (format_remainder(round.opened_at_ms, run.timing.quorum_timeout_ms)) "." }
+            }
+        }
+        .line { @if !night.awaited_sites.is_empty() { "Waiting for " (links.link_sites(&night.awaited_sites)) } }
+    };
+    render_section(
+        "live-round",
+        format!("Round {} is {}", round.round, if is_open { "open" } else { "merging" }),
+        content,
+    )
+}
+
+/// An untrained policy can score orders of magnitude below a trained one. Returns the lowest score to plot.
+fn find_score_cutoff(mut scores: Vec<f64>) -> f64 {
+    scores.sort_by(f64::total_cmp);
+    match scores.get(scores.len() / 4).zip(scores.last()) {
+        Some((quartile, max)) if quartile < max => max - 6.0 * (max - quartile),
+        _ => f64::NEG_INFINITY,
+    }
+}
+
+pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
+    let check_id = get_check_id(night);
+    let is_fleet = is_fleet_check(check_id);
+    let levels = [
+        ("Today's operation", "neutral", is_fleet.then_some(FLEET_BASELINE_SCORE)),
+        (
+            "The earlier release",
+            "warning",
+            night.status.run.as_ref().and_then(|run| Some(run.released_baseline?.score)),
+        ),
+        ("The best plant's operator", "success", best_plant_score),
+    ];
+    let scores = night.rounds.iter().filter_map(|round| round.candidate_score);
+    let cutoff = find_score_cutoff(scores.clone().chain(levels.iter().filter_map(|level| level.2)).collect());
+    let omitted_count = scores.filter(|&score| score < cutoff).count();
+    let list_points = |status| {
+        let create_point = |round: &Round| {
+            let score = round.candidate_score.filter(|&score| round.status == status && score >= cutoff)?;
+            Some([round.round as f64, convert_score(check_id, score)])
+        };
+        night.rounds.iter().filter_map(create_point).collect()
+    };
+    let mut layers = vec![
+        ("", "policy", Shape::Line(list_points(RoundStatus::Published))),
+        ("Published", "policy", Shape::Points(list_points(RoundStatus::Published))),
+        ("Refused", "error", Shape::Points(list_points(RoundStatus::Refused))),
+    ];
+    layers.extend(
+        levels
+            .into_iter()
+            .filter_map(|(label, class, score)| Some((label, class, Shape::Level(convert_score(check_id, score?))))),
+    );
+    let y_label = if is_fleet { "Estimated saving (%)" } else { "Score" };
+    let content = html! {
+        (render_chart(Chart { x_label: "Round", x_scale: Scale::Integer, y_label, layers }))
+        p.note {
+            @if is_fleet {
+                "The fleet check estimates each candidate from the plants' summaries, to choose the release. Each plant "
+                "then makes its own estimate from its whole log, so the two differ."
+            } @else {
+                "Scores are from the task's reference check, and higher is better. A rise from the first rounds, in "
+                "which a new policy is untrained, is not a saving."
+            }
+            @if omitted_count > 0 { " Far below the chart: " (format_quantity(omitted_count, "round")) "." }
+        }
+    };
+    render_section("scores", "Training progress", content)
+}
+
+fn describe_refusal(round: &Round) -> Option<Markup> {
+    let rule = match round.reason? {
+        RefusalReason::NoQuorum => format!("no quorum: {} sites are needed, 60% of the roster", round.quorum_size),
+        RefusalReason::BelowPrevious => "more than 2% below the previous version".into(),
+        RefusalReason::BelowBest => "more than 2% below the best version".into(),
+        RefusalReason::CheckFailed => "the reference check failed".into(),
+        RefusalReason::MergeFailed => "the merge failed".into(),
+        RefusalReason::RunFinished => "the run ended first".into(),
+    };
+    Some(html! { (rule) @if let Some(detail) = &round.detail { .note.message { (detail) } } })
+}
+
+/// Lists the last `max_count` rounds, newest first.
+pub fn render_rounds(night: &Night, links: &Links, max_count: usize) -> Markup {
+    let rows = night.rounds.iter().rev().take(max_count).map(|round| {
+        render_cells![
+            round.round,
+            html! { span.error[round.status == RoundStatus::Refused] { (format_variant(round.status)) } },
+            render_optional(round.version.map(|version| links.link_record("version", version))),
+            render_optional(round.candidate_score.map(|score| describe_score(get_check_id(night), score))),
+            format!("{} of {}", round.reported_count, round.roster_size),
+            render_optional(round.closed_at_ms.map(|end_ms| format_interval(round.opened_at_ms, end_ms))),
+            render_optional(describe_refusal(round)),
+        ]
+    });
+    let content = html! {
+        (render_table(["Round", "Outcome", "Version", "Score", "Sites", "Duration", "Reason"], rows))
+        @if night.rounds.len() > max_count { p { "All rounds are in " (links.link_record("run", night.rounds[0].run)) "." } }
+    };
+    render_section("rounds", "Rounds", content)
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_ledger::ScoredVersion;
+
+    use super::*;
+
+    #[test]
+    fn completed_run_is_a_success_only_with_a_release_and_few_refusals() {
+        let get_severity = |published_count: u32, released_version| {
+            let best = (published_count > 0).then_some(ScoredVersion { version: 1, score: 0.0 });
+            let (status, refused_count) = (RunStatus::Completed, 12 - published_count);
+            classify_run(&Run { status, published_count, refused_count, best, released_version, ..Run::default() }).0
+        };
+        assert_eq!(get_severity(12, Some(1)), Severity::Success);
+        assert_eq!(get_severity(12, None), Severity::Warning);
+        assert_eq!(get_severity(1, Some(1)), Severity::Warning);
+        assert_eq!(get_severity(0, None), Severity::Error);
+    }
+
+    #[test]
+    fn chart_omits_only_outliers() {
+        assert_eq!(find_score_cutoff(vec![-9000.0, -120.0, -115.0, -112.0, -110.0]), -170.0);
+    }
+}
