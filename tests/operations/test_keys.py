@@ -18,6 +18,7 @@ def test_revoked_operator_monitor_and_node_stay_out(fleet):
     assert "is revoked" in fleet.run_process("status", "--credentials", "copied").stderr
     assert "is revoked" in fleet.run_process("nodes", "add", f"c={fleet.addresses['c']}").stderr
     fleet.complete_run()
+    assert "node c" in (fleet.root / "north/credentials/revoked.toml").read_text()
     assert fleet.run_process("backup", "backup", "--config", "coordinator.toml", machine="c").returncode == 1
     fleet.run_command("backup", "backup", "--config", "coordinator.toml", machine="a")
 
