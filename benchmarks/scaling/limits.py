@@ -4,9 +4,12 @@ It fails unless every input is refused with a message that names the limit, or i
 """
 
 import argparse
+import gzip
+import random
 import struct
 import sys
 import tempfile
+import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -44,11 +47,32 @@ def write_oversized_files(directory: Path) -> None:
     (directory / "hold.toml").write_text("format.hold_seconds = 1e12\n")
 
 
+def write_oversized_archives(directory: Path) -> None:
+    header = ",".join(pyarrow.parquet.read_schema(directory / "task/reference.parquet").names).encode() + b"\n"
+    blank_lines = (b" " * 1023 + b"\n") * 1024
+    (directory / "expansion.gz").write_bytes(gzip.compress(header) + gzip.compress(blank_lines) * 1024)
+    nested = header
+    for _ in range(4):
+        nested = gzip.compress(nested)
+    (directory / "nested.gz").write_bytes(nested)
+    with zipfile.ZipFile(directory / "strings.xlsx", "w", zipfile.ZIP_DEFLATED) as workbook:
+        # The incompressible part keeps the workbook below the expansion limit.
+        workbook.writestr("[Content_Types].xml", random.Random(0).randbytes(MEBIBYTE))
+        workbook.writestr("xl/sharedStrings.xml", blank_lines * 129)
+    tags = "".join(f"0,tag{index},1\n" for index in range(1_000_000))
+    (directory / "tags.csv").write_text(f"timestamp,tag,value\n{tags}")
+
+
 def check_commands(runner: Runner) -> Results:
+    write_oversized_archives(runner.directory)
     write_oversized_files(runner.directory)
     for command, expected in [
-        ("check-log task/task.toml columns.csv", "100 lines and 1 MiB"),
+        ("check-log task/task.toml columns.csv", "line 1 is longer than 1 MiB"),
         ("check-log task/task.toml row.csv", "longer than 1 MiB"),
+        ("check-log task/task.toml expansion.gz", "over 200 times"),
+        ("check-log task/task.toml nested.gz", "nested more than 3 deep"),
+        ("check-log task/task.toml strings.xlsx", "over 128 MiB"),
+        ("init tags.csv --output drafts", "over 2000 tags"),
         ("check-log task/task.toml title.csv", "first 100 lines"),
         ("check-log task/task.toml rows.parquet", "over 2000000000 rows"),
         ("check-log task/task.toml compressed.parquet", "the memory is full"),

@@ -142,6 +142,15 @@ impl<'a> CsvSource<'a> {
         if resembles_timestamp(cell) || cell.is_empty() && self.record.list_cells().any(has_clock_time) {
             return false;
         }
+        // Matching a line against the tags takes 100 times as long as reading a row, so these skip it.
+        let number_count = self.record.list_cells().filter(|cell| is_number(cell)).count();
+        if 2 * number_count > self.record.count_cells() && !self.settings.tags.iter().any(|tag| is_number(&tag.tag)) {
+            return false;
+        }
+        if self.record.list_cells().eq(self.layout.names.iter()) {
+            (self.unusable_header_line, self.has_rows) = (None, false);
+            return true;
+        }
         match parse_header(&self.lines, self.settings, self.format) {
             Ok((mut layout, record)) => {
                 // A header that is repeated on each page need not repeat the units.

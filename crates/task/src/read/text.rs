@@ -15,6 +15,8 @@ use super::source::trim_cell;
 pub(crate) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Bounds the memory that a file without line ends can take.
 pub(crate) const MAX_LINE_BYTES: usize = 1 << 20;
+/// A power loss can leave a block of zeros in a line. A longer one ends the file, so that it is refused quickly.
+const MAX_DAMAGE_BYTES: usize = 16 << 20;
 /// A quoted cell may span this many lines. It bounds the work that each stray quote causes.
 const MAX_RECORD_LINE_COUNT: usize = 100;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -155,7 +157,12 @@ impl<'a> LineReader<'a> {
             return Ok(None);
         }
         if bytes.pop_if(|byte| *byte == b'\n').is_none() && bytes.len() > MAX_LINE_BYTES {
-            self.input.skip_until(b'\n')?;
+            if (&mut self.input).take(MAX_DAMAGE_BYTES as u64).skip_until(b'\n')? == MAX_DAMAGE_BYTES {
+                let line = self.line + self.lookahead.len() as u64 + 1;
+                return Err(io::Error::other(format!(
+                    "line {line} is longer than 1 MiB, and does not end within 16 MiB more"
+                )));
+            }
         } else if bytes.starts_with("\u{feff}".as_bytes()) {
             // Concatenated exports keep their byte-order marks.
             bytes.drain(..3);

@@ -70,7 +70,7 @@ fn every_entry_of_a_directory_is_read_or_reported() {
 
 #[test]
 fn expansion_is_bounded() {
-    let padding = " ".repeat(17 << 20);
+    let padding = format!("{:1023}\n", "").repeat(17 << 10);
     assert_refused(compress_gzip(format!("{CLEAN_CSV}{padding}")), "", &["over 200 times"]);
     let workbook = compress_zip(&[("[Content_Types].xml", b""), ("xl/sharedStrings.xml", padding.as_bytes())]);
     assert_refused(workbook, "", &["over 200 times"]);

@@ -130,6 +130,7 @@ fn damaged_rows_are_skipped_with_their_line() {
 
 #[test]
 fn damage_to_most_rows_is_an_error() {
+    assert_refused(CLEAN_CSV.replace("1300", &"\0".repeat(18 << 20)), "", &["line 3 is longer than 1 MiB"]);
     assert_refused(CLEAN_CSV.replace('.', ","), "", &["4 of 4 rows", "line 2", "line 5", "quote values"]);
     assert_refused(CLEAN_CSV.replace('T', "@"), "", &["4 of 4 rows", "format.timestamp_format"]);
 }
