@@ -49,7 +49,7 @@ pub struct Coordinator {
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
     /// The last (run, round) in which this node passed the leadership on, and how often it did.
-    pub handovers: Mutex<((u64, u64), u32)>,
+    pub leadership_transfers: Mutex<((u64, u64), u32)>,
     pub metrics: Metrics,
 }
 
@@ -92,7 +92,7 @@ impl Coordinator {
             heartbeats: Heartbeats::default(),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
-            handovers: Mutex::default(),
+            leadership_transfers: Mutex::default(),
             metrics: Metrics::default(),
         })
     }

@@ -16,7 +16,7 @@ use pessimist_protocol::wire::ErrorCode;
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
-use crate::driver::TrialRequest;
+use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
@@ -28,7 +28,7 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_versions))
         .route("/v1/internal/scores", post(compute_scores))
-        .route("/v1/internal/trial", post(run_trial))
+        .route("/v1/internal/trial", post(run_health_check))
 }
 
 async fn answer_ping(
@@ -101,10 +101,10 @@ async fn compute_scores(
     })
 }
 
-async fn run_trial(
+async fn run_health_check(
     State(coordinator): CoordinatorState,
     _: NodeCaller,
-    Json(request): Json<TrialRequest>,
+    Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
-    coordinator.run_trial(request).await.map(Json)
+    coordinator.run_health_check(request).await.map(Json)
 }

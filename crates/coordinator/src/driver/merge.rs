@@ -13,7 +13,7 @@ use pessimist_task::Task;
 use tokio::sync::oneshot;
 
 use super::baselines::use_check;
-use super::{Driver, TrialRequest};
+use super::{Driver, HealthCheckRequest};
 use crate::error::{Error, Result};
 
 impl Driver {
@@ -60,7 +60,7 @@ impl Driver {
         let decision = decision?;
         if let Some(cause) = decision.get_check_error().filter(|_| is_external_check) {
             let model_hash = Some(Hash::digest_bytes(&decision.list_blobs()[0]));
-            self.try_handover(TrialRequest { run, model_hash }, cause).await?;
+            self.try_leadership_transfer(HealthCheckRequest { run, model_hash }, cause).await?;
         }
         self.set_phase(DriverPhase::Publishing);
         Ok(decision.into_command(&blobs?, get_now_ms()))

@@ -4,7 +4,7 @@
 //! therefore continues in any phase, and a deposed one can only propose commands that are valid or refused.
 
 mod baselines;
-mod handover;
+mod leadership_transfer;
 mod merge;
 mod upgrade;
 
@@ -17,7 +17,7 @@ use pessimist_ledger::{
 use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
-pub use self::handover::TrialRequest;
+pub use self::leadership_transfer::HealthCheckRequest;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
 use crate::scoring::ScoreCollector;
@@ -89,7 +89,8 @@ impl Driver {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
                 if error.get_code() == ErrorCode::InvalidRequest {
-                    self.try_handover(TrialRequest { run, model_hash: None }, &error.to_string()).await?;
+                    self.try_leadership_transfer(HealthCheckRequest { run, model_hash: None }, &error.to_string())
+                        .await?;
                 }
                 let detail = Some(format!("on node {}: {error}", self.coordinator.config.name));
                 self.commit_command(Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() })

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClockReading, Peer};
 use crate::blob::BlobKey;
-use crate::driver::TrialRequest;
+use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::scoring::{ScoreOutcome, ScoreRequest};
@@ -85,7 +85,7 @@ impl Peer {
     }
 
     /// Returns the score that the node's own reference check gives.
-    pub async fn request_trial(&self, request: &TrialRequest) -> Result<f64> {
+    pub async fn request_health_check(&self, request: &HealthCheckRequest) -> Result<f64> {
         self.fetch_json(self.build_request(Method::POST, "trial", WORK_TIMEOUT).json(request)).await
     }
 

@@ -14,22 +14,22 @@ use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 /// A check that fails only for a leader, such as one near its timeout, must not pass one round around forever.
-const MAX_HANDOVER_COUNT: u32 = 3;
+const MAX_TRANSFER_COUNT: u32 = 3;
 /// After this time, a replica that fails a ping is no longer awaited.
-const MIN_TRIAL_WAIT: Duration = Duration::from_secs(10);
+const MIN_HEALTH_CHECK_WAIT: Duration = Duration::from_secs(10);
 /// The driver is cancelled as soon as the transfer succeeds.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks a replica to load a run's reference files and to score a model.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct TrialRequest {
+pub struct HealthCheckRequest {
     pub run: u64,
     /// Without it, the run's untrained model is scored.
     pub model_hash: Option<Hash>,
 }
 
 impl Coordinator {
-    pub async fn run_trial(&self, request: TrialRequest) -> Result<f64> {
+    pub async fn run_health_check(&self, request: HealthCheckRequest) -> Result<f64> {
         self.wait_for_read_barrier().await?;
         let context = self.get_run_context(request.run).await?;
         let (_, check) = (context.get_reference_log().await?, context.get_reference_check().await?);
@@ -42,30 +42,30 @@ impl Coordinator {
 }
 
 impl Driver {
-    /// Returns `Ok` if no other replica passes the trial, so that the failure that `cause` describes is final.
-    pub(super) async fn try_handover(&self, request: TrialRequest, cause: &str) -> Result<()> {
+    /// Returns `Ok` if no other replica passes the health check, so that the failure that `cause` describes is final.
+    pub(super) async fn try_leadership_transfer(&self, request: HealthCheckRequest, cause: &str) -> Result<()> {
         let coordinator = &self.coordinator;
         let position = (request.run, coordinator.read_ledger(|ledger| ledger.get_state())?.last_round);
-        let (last_position, count) = *coordinator.handovers.lock();
+        let (last_position, count) = *coordinator.leadership_transfers.lock();
         let count = if last_position == position { count } else { 0 };
-        if count == MAX_HANDOVER_COUNT {
+        if count == MAX_TRANSFER_COUNT {
             return Ok(());
         }
         let (mut voters, request) = (coordinator.consensus.get_status().get_voters(), &request);
         voters.retain(|voter| voter.peer.name != coordinator.config.name);
-        let trials = voters.into_iter().map(async |voter| {
+        let health_checks = voters.into_iter().map(async |voter| {
             let peer = coordinator.peers.get_peer(&voter.peer.name, &voter.peer.api_address);
             tokio::select! {
-                result = peer.request_trial(request) => result.is_ok().then_some(voter),
-                () = tokio::time::sleep(MIN_TRIAL_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
+                result = peer.request_health_check(request) => result.is_ok().then_some(voter),
+                () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
             }
         });
-        let trials: FuturesUnordered<_> = trials.collect();
-        let Some(successor) = trials.filter_map(std::future::ready).next().await else { return Ok(()) };
+        let health_checks: FuturesUnordered<_> = health_checks.collect();
+        let Some(successor) = health_checks.filter_map(std::future::ready).next().await else { return Ok(()) };
 
         let name = successor.peer.name;
         tracing::error!(cause, successor = name, "the reference check fails only on this node; passing the leadership");
-        *coordinator.handovers.lock() = (position, count + 1);
+        *coordinator.leadership_transfers.lock() = (position, count + 1);
         coordinator.consensus.transfer_leadership(successor.id).await?;
         tokio::time::sleep(TRANSFER_TIMEOUT).await;
         Err(Error::new(ErrorCode::Unavailable, format!("node {name} has not taken over the leadership")))
