@@ -3,20 +3,13 @@
 import json
 import math
 import subprocess
-import time
 from collections import Counter
 
 import psutil
 
+from tools.harness.cluster import wait_until
+
 TIMEOUT_SECONDS = 900
-
-
-def wait_until(condition, description):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"timed out waiting until {description}"
-        time.sleep(0.05)
-    return value
 
 
 def generate_fleet(binary, directory, site_count=5):

@@ -17,8 +17,10 @@ import onnxruntime
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
-from local_night import Night, check_ledger, generate_fleet, run_night, wait_until
+from local_night import Night, check_ledger, generate_fleet, run_night
 from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log
+
+from tools.harness.cluster import wait_until
 
 
 @pytest.fixture(scope="module")

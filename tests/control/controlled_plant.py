@@ -7,7 +7,9 @@ import subprocess
 import time
 
 import heating_plant
-from deployment import TIMEOUT_SECONDS, find_free_address
+
+from tools.harness.cluster import find_free_address
+from tools.harness.https import TIMEOUT_SECONDS
 
 
 class ControlledPlant:

@@ -8,9 +8,11 @@ import shutil
 import pytest
 from asyncua import ua
 from controlled_plant import ControlledPlant
-from deployment import SITES, Deployment, wait_until, write_log
+from deployment import SITES, Deployment, write_log
 from heating_plant import LIMITS, STEPS_PER_DAY, TASK, HeatingPlant, format_time
 from servers import ModbusServer, OpcUaServer
+
+from tools.harness.cluster import wait_until
 
 pytestmark = pytest.mark.anyio
 SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'

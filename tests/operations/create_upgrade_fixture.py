@@ -6,7 +6,9 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from deployment import SITES, TASK, Deployment, wait_until
+from deployment import SITES, TASK, Deployment
+
+from tools.harness.cluster import wait_until
 
 RELEASED_SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'
 RELEASED_SETTINGS = {

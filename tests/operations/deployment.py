@@ -1,16 +1,13 @@
-"""A small cluster on loopback, driven only through the command line."""
+"""A small task on a loopback cluster, driven only through the command line."""
 
 import contextlib
 import csv
-import http.client
 import json
-import os
 import random
-import shutil
-import socket
-import ssl
-import subprocess
 import time
+
+from tools.harness.cluster import Cluster, find_free_address, wait_until
+from tools.harness.https import send_request
 
 TASK = """\
 name = "tank"
@@ -54,7 +51,6 @@ logs = ["logs"]
 shared_columns = ["timestamp", "series", "level", "inflow", "outflow", "reward"]
 """
 SITES = ["north", "south", "west"]
-TIMEOUT_SECONDS = 240
 
 
 def create_rows(seed, row_count=600, first_row=0):
@@ -90,82 +86,15 @@ def write_task_directory(directory):
     (directory / "check.sh").write_text("echo 1.0\n")
 
 
-def find_free_address():
-    """Returns a loopback address whose port and next port are free, below the ephemeral range."""
-    while True:
-        port = random.SystemRandom().randrange(10000, 32000, 2)
-        with socket.socket() as first, socket.socket() as second:
-            try:
-                first.bind(("127.0.0.1", port))
-                second.bind(("127.0.0.1", port + 1))
-            except OSError:
-                continue
-        return f"127.0.0.1:{port}"
-
-
-def wait_until(get_value, description):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := get_value()):
-        assert time.monotonic() < deadline, f"timeout while waiting for {description}"
-        time.sleep(0.1)
-    return value
-
-
-class Deployment:
-    """Each machine is a directory under `root`. The operator's is `root` itself."""
-
+class Deployment(Cluster):
     def __init__(self, binary, root):
-        self.binary, self.root = binary, root
-        self.addresses, self.processes, self.environments = {}, {}, {}
+        super().__init__(binary, root)
         self.settings = dict(SETTINGS)
         write_task_directory(root / "task")
 
-    def run_process(self, *arguments, machine="."):
-        command = [self.binary, *map(str, arguments)]
-        return subprocess.run(command, cwd=self.root / machine, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
-    def run_command(self, *arguments, machine="."):
-        """Returns the JSON result. The command must succeed."""
-        result = self.run_process(*arguments, "--json", machine=machine)
-        assert result.returncode == 0, result.stdout + result.stderr
-        return json.loads(result.stdout)
-
-    def start_process(self, machine, *arguments, binary=None):
-        with (self.root / f"{machine}.log").open("a") as log:
-            command = [binary or self.binary, *arguments]
-            options = {"cwd": self.root / machine, "env": os.environ | self.environments.get(machine, {})}
-            self.processes[machine] = subprocess.Popen(command, stdout=log, stderr=log, **options)
-
-    def stop_process(self, machine):
-        process = self.processes.pop(machine)
-        process.terminate()
-        process.wait(TIMEOUT_SECONDS)
-
-    def kill_processes(self):
-        while self.processes:
-            _, process = self.processes.popitem()
-            process.kill()
-            process.wait()
-
-    def read_output(self, machine):
-        return (self.root / f"{machine}.log").read_text()
-
-    def copy_node_directory(self, name):
-        shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
-
-    def start_node(self, name, *options, binary=None):
-        self.start_process(name, "coordinator", "--config", "coordinator.toml", *options, binary=binary)
-
-    def restart_node(self, name):
-        self.stop_process(name)
-        self.start_node(name)
-
     def start_cluster(self, *options, names="abc", network=None):
-        self.addresses = {name: find_free_address() for name in names}
-        replicas = [f"{name}={address}" for name, address in self.addresses.items()]
-        self.run_command("cluster", "create", "--task", "task", *replicas, *options)
-        for name in self.addresses:
-            self.copy_node_directory(name)
+        self.create_cluster(*options, names=names)
+        for name in names:
             if network:
                 self.insert_relays(name, network)
             self.start_node(name, "--bootstrap")
@@ -181,14 +110,8 @@ class Deployment:
 
     def call_node(self, name, path, credentials="cluster/monitor"):
         """Returns the status and the body of a GET request."""
-        directory = self.root / credentials
-        context = ssl.create_default_context(cafile=directory / "ca.pem")
-        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
-        connection = http.client.HTTPSConnection(self.addresses[name], context=context, timeout=TIMEOUT_SECONDS)
-        with contextlib.closing(connection):
-            connection.request("GET", path)
-            response = connection.getresponse()
-            return response.status, response.read().decode()
+        reply = send_request(self.addresses[name], self.root / credentials, "GET", path)
+        return reply.status, reply.body.decode()
 
     def wait_for_problem(self, name, kind):
         """Returns the message of the node's problem of this kind."""
@@ -200,23 +123,9 @@ class Deployment:
 
         return wait_until(find_message, f"{kind} on {name}")
 
-    def wait_for_nodes(self, voter_count):
-        def count_ready_voters():
-            nodes = [node for node in self.run_command("nodes", "list") if node["member"] and node["health"]]
-            return sum(node["member"]["role"] == "voter" and node["health"]["is_ready"] for node in nodes)
-
-        wait_until(lambda: count_ready_voters() == voter_count, f"{voter_count} ready replicas")
-
     def prepare_site(self, name, extra_config=""):
         write_log(self.root / name / "logs/log.csv", create_rows(name))
-        (self.root / name / "site.toml").write_text(SITE_CONFIG + extra_config)
-        (self.root / name / "site.token").write_text(self.run_command("sites", "invite", name)["token"])
-
-    def enrol_site(self, name):
-        return self.run_process("enrol", "--config", "site.toml", "--token-file", "site.token", machine=name)
-
-    def start_agent(self, name):
-        self.start_process(name, "site", "--config", "site.toml")
+        self.invite_site(name, SITE_CONFIG + extra_config)
 
     def add_site(self, name, extra_config=""):
         self.prepare_site(name, extra_config)

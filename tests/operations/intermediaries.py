@@ -1,16 +1,13 @@
-"""Servers on loopback that stand between a client and a replica."""
+"""A server that decrypts the requests between a client and a replica."""
 
-import base64
-import contextlib
 import http.client
 import http.server
-import socket
 import socketserver
 import ssl
 import threading
-import time
 
-from deployment import wait_until
+from tools.harness.cluster import wait_until
+from tools.harness.https import create_tls_context, send_request
 
 
 class Server(socketserver.ThreadingTCPServer):
@@ -32,68 +29,12 @@ class Server(socketserver.ThreadingTCPServer):
         """Tests kill clients and replicas, so broken connections are expected."""
 
 
-class Proxy(Server):
-    """A CONNECT proxy with a login. It connects only to the addresses in `routes`, under the names given there."""
-
-    def __init__(self, routes, login, bytes_per_second=float("inf")):
-        super().__init__(ProxyHandler)
-        self.routes, self.bytes_per_second = routes, bytes_per_second
-        self.authorization = "Basic " + base64.b64encode(login.encode()).decode()
-        self.link = threading.Lock()
-        self.uploaded_byte_count = 0
-        self.stalled_at = 0
-
-    def stall_tunnels(self):
-        """The open tunnels discard all further data. New ones work."""
-        self.stalled_at = time.monotonic()
-
-
-class ProxyHandler(http.server.BaseHTTPRequestHandler):
-    def do_CONNECT(self):
-        if self.headers["Proxy-Authorization"] != self.server.authorization:
-            return self.send_error(407)
-        if self.path not in self.server.routes:
-            return self.send_error(403)
-        host, port = self.server.routes[self.path].split(":")
-        with socket.create_connection((host, int(port))) as upstream:
-            self.opened_at = time.monotonic()
-            self.send_response(200)
-            self.end_headers()
-            threading.Thread(target=self.copy_bytes, args=(upstream, self.connection), daemon=True).start()
-            self.copy_bytes(self.connection, upstream)
-
-    def copy_bytes(self, source, target):
-        with contextlib.suppress(OSError):
-            while chunk := source.recv(16384):
-                if source is self.connection:
-                    with self.server.link:
-                        time.sleep(len(chunk) / self.server.bytes_per_second)
-                        self.server.uploaded_byte_count += len(chunk)
-                if self.opened_at > self.server.stalled_at:
-                    target.sendall(chunk)
-            target.shutdown(socket.SHUT_WR)
-
-
-def create_tls_context(purpose, credentials_directory):
-    context = ssl.create_default_context(purpose, cafile=credentials_directory / "ca.pem")
-    context.load_cert_chain(credentials_directory / "certificate.pem", credentials_directory / "key.pem")
-    return context
-
-
-def send_request(address, credentials_directory, method, path, body, content_type=None):
-    context = create_tls_context(ssl.Purpose.SERVER_AUTH, credentials_directory)
-    with contextlib.closing(http.client.HTTPSConnection(address, context=context)) as connection:
-        connection.request(method, path, body, {"Content-Type": content_type} if content_type else {})
-        response = connection.getresponse()
-        return response.status, response.read()
-
-
 class Relay(Server):
     """Poses as replica a with that replica's own key, records each decrypted request, and may alter replies."""
 
     def __init__(self, deployment, client_credentials_directory):
         super().__init__(RelayHandler)
-        context = create_tls_context(ssl.Purpose.CLIENT_AUTH, deployment.root / "a/credentials")
+        context = create_tls_context(deployment.root / "a/credentials", ssl.Purpose.CLIENT_AUTH)
         self.socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
         self.upstream = (deployment.addresses["a"], client_credentials_directory)
         self.requests = []
@@ -119,9 +60,9 @@ class RelayHandler(http.server.BaseHTTPRequestHandler):
         self.server.requests.append((f"{self.requestline}\n{self.headers}", body))
         if self.command in self.server.refused_methods:
             return self.send_error(503)
-        status, reply = send_request(*self.server.upstream, self.command, self.path, body, self.headers["Content-Type"])
-        reply = self.server.alter_reply(self.path, reply)
-        self.send_response_only(status)
+        upstream_reply = send_request(*self.server.upstream, self.command, self.path, body)
+        reply = self.server.alter_reply(self.path, upstream_reply.body)
+        self.send_response_only(upstream_reply.status)
         self.send_header("Content-Length", str(len(reply)))
         self.end_headers()
         self.wfile.write(reply)

@@ -7,7 +7,9 @@ import time
 from pathlib import Path
 
 from create_upgrade_fixture import RELEASED_SETTINGS, add_released_sites, wait_for_release
-from deployment import SETTINGS, SITES, Deployment, wait_until
+from deployment import SETTINGS, SITES, Deployment
+
+from tools.harness.cluster import wait_until
 
 
 def upgrade_replicas(fleet, new_binary):

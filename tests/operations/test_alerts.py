@@ -9,7 +9,8 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from deployment import find_free_address, wait_until
+
+from tools.harness.cluster import find_free_address, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 ALERTS = REPOSITORY / "deploy/alerts.yml"

@@ -4,8 +4,10 @@ import json
 import shutil
 
 from blake3 import blake3
-from deployment import SITE_CONFIG, wait_until
+from deployment import SITE_CONFIG
 from intermediaries import Relay
+
+from tools.harness.cluster import wait_until
 
 
 def alter_manifest(version, rewrites_chain=False):

@@ -3,9 +3,10 @@
 import time
 
 import pytest
-from deployment import SITES, wait_until
+from deployment import SITES
 
 from tools.fault_test.processes import FAKETIME_LIBRARY
+from tools.harness.cluster import wait_until
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="needs libfaketime")
 

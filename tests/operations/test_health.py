@@ -4,9 +4,10 @@ import re
 import shlex
 
 import pytest
-from deployment import SITES, wait_until
+from deployment import SITES
 
 from tools.fault_test.relay import NetworkManager, list_all_flows
+from tools.harness.cluster import wait_until
 
 
 @pytest.fixture

@@ -4,7 +4,9 @@ import os
 import shutil
 
 import pytest
-from deployment import SITES, wait_until
+from deployment import SITES
+
+from tools.harness.cluster import wait_until
 
 
 def test_revoked_operator_monitor_and_node_stay_out(fleet):

@@ -9,7 +9,10 @@ import subprocess
 import zoneinfo
 from pathlib import Path
 
-from deployment import SITES, TIMEOUT_SECONDS, create_rows, find_free_address, wait_until, write_log
+from deployment import SITES, create_rows, write_log
+
+from tools.harness.cluster import find_free_address, wait_until
+from tools.harness.https import TIMEOUT_SECONDS
 
 DOCS = Path(__file__).resolve().parents[2] / "docs"
 MACHINES = {

@@ -1,7 +1,8 @@
 """Set-up errors, restarts and workers."""
 
 import pytest
-from deployment import find_free_address, wait_until
+
+from tools.harness.cluster import find_free_address, wait_until
 
 
 def test_replicas_are_restarted_one_at_a_time_during_a_run(fleet):

@@ -8,8 +8,11 @@ import numpy as np
 import psutil
 import safetensors.numpy
 from blake3 import blake3
-from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, wait_until, write_log
-from intermediaries import Relay, send_request
+from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
+from intermediaries import Relay
+
+from tools.harness.cluster import wait_until
+from tools.harness.https import send_request
 
 # The first two rows hold the log's extremes, which exact ranges would reveal. The third is an ordinary row.
 CANARY_ROWS = {

@@ -3,7 +3,9 @@
 import shutil
 
 import pytest
-from deployment import SITES, wait_until
+from deployment import SITES
+
+from tools.harness.cluster import wait_until
 
 CONFIG = ("--config", "coordinator.toml")
 REPLICAS = "abc"

@@ -3,8 +3,10 @@
 import json
 
 import onnxruntime
-from deployment import create_rows, wait_until, write_log
+from deployment import create_rows, write_log
 from test_upgrade import released_fleet  # noqa: F401
+
+from tools.harness.cluster import wait_until
 
 
 def run_policy_command(cluster, *arguments):

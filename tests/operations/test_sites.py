@@ -5,8 +5,11 @@ import re
 import shutil
 import time
 
-from deployment import SITES, TIMEOUT_SECONDS, create_rows, wait_until, write_log
-from intermediaries import Proxy
+from deployment import SITES, create_rows, write_log
+
+from tools.harness.cluster import wait_until
+from tools.harness.https import TIMEOUT_SECONDS
+from tools.harness.proxy import SiteProxy
 
 
 def test_token_works_once_and_a_new_enrolment_invalidates_the_old_key(cluster):
@@ -28,7 +31,7 @@ def test_token_works_once_and_a_new_enrolment_invalidates_the_old_key(cluster):
 def create_proxy_config(cluster, login, bytes_per_second=float("inf")):
     """The site gets host names that only the proxy can resolve, so it cannot bypass the proxy."""
     routes = {f"{name}.invalid:443": address for name, address in cluster.addresses.items()}
-    proxy = Proxy(routes, login, bytes_per_second)
+    proxy = SiteProxy(routes, login, bytes_per_second)
     return proxy, f'proxy = "http://{login}@{proxy.address}"\nreplica_addresses = {json.dumps(list(routes))}\n'
 
 

@@ -14,7 +14,9 @@ import pytest
 from create_upgrade_fixture import RELEASED_SETTINGS, wait_for_release
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from deployment import SITES, find_free_address, wait_until
+from deployment import SITES
+
+from tools.harness.cluster import find_free_address, wait_until
 
 ARCHIVE = Path(__file__).parent.parent / "fixtures/deployment-0.1.0.tar.xz"
 
