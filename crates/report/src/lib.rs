@@ -17,6 +17,6 @@ pub use cluster::{Benchmarks, Night, render_report};
 pub use diagnosis::find_site_problem;
 pub use fetch::{fetch_rounds, fetch_upload_list};
 pub use format::{format_gigabytes, format_score, format_variant};
-pub use nodes::{NodeReport, describe_node_state, inspect_cluster, inspect_nodes};
+pub use nodes::{NodeReport, inspect_cluster, inspect_nodes};
 pub use plant::{PLANT_PAGE_FILE, render_plant_page};
 pub use server::{create_dashboard_router, create_plant_router};

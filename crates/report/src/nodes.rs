@@ -48,7 +48,7 @@ impl NodeReport {
     }
 }
 
-pub fn describe_node_state(health: &NodeHealth) -> String {
+fn describe_node_state(health: &NodeHealth) -> String {
     match (health.is_ready, health.leader.as_ref() == Some(&health.name)) {
         (true, true) => "leader".into(),
         (true, false) => "ready".into(),

@@ -15,8 +15,7 @@ use super::task_directory::TaskDirectory;
 pub struct NightEvaluation {
     pub shared_policy: Evaluation,
     pub site_policies: Evaluation,
-    /// Present if the reference check is the simulator.
-    pub benchmarks: Option<Benchmarks>,
+    pub benchmarks: Benchmarks,
 }
 
 impl NightEvaluation {
@@ -35,22 +34,21 @@ impl NightEvaluation {
         let policies: Vec<_> = evaluator.get_sites().iter().map(load_policy).collect::<Result<_>>()?;
         let site_policies =
             evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?;
-        let mut benchmarks = None;
+        let mut best_plant_reference_score = None;
         if Fleet::is_generated(path) && task.reference.get_builtin().is_some_and(|name| name.starts_with("heating")) {
             let fleet = Fleet::load_directory(path)?;
             let best_operator = &fleet.sites[evaluator.get_best_site_index()].operator;
-            benchmarks = Some(Benchmarks {
-                best_plant_reference_score: ReferenceSimulator::new(fleet.settings.form).score_operator(best_operator),
-                held_out_scores: vec![
-                    ("Each plant's own operator", shared_policy.own_operators),
-                    ("The best plant's operator", shared_policy.best_logging_policy),
-                    ("The site policies", site_policies.score),
-                    ("The released policy", shared_policy.score),
-                    ("Ceiling: a controller optimised on the simulator", shared_policy.ceiling),
-                ],
-            });
+            best_plant_reference_score =
+                Some(ReferenceSimulator::new(fleet.settings.form).score_operator(best_operator));
         }
-        Ok(Self { shared_policy, site_policies, benchmarks })
+        let cost_changes = vec![
+            ("The site policies, which the plants run", site_policies.cost_change_percent),
+            ("The site policy at the worst plant", site_policies.worst_plant_cost_change_percent),
+            ("The shared policy, without safeguards", shared_policy.cost_change_percent),
+            ("The best plant's operator", shared_policy.best_operator_cost_change_percent),
+            ("A controller tuned on the simulator", shared_policy.ceiling_cost_change_percent),
+        ];
+        Ok(Self { shared_policy, site_policies, benchmarks: Benchmarks { best_plant_reference_score, cost_changes } })
     }
 
     pub fn format_costs(&self) -> String {

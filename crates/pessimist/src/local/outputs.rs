@@ -1,7 +1,7 @@
 //! The files that `local` leaves in OUT, and the night's outcome.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -9,8 +9,9 @@ use futures::future::try_join_all;
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
-use pessimist_report::{Night, format_score, format_variant, render_report};
-use pessimist_site::POLICY_FILE;
+use pessimist_report::{Night, PLANT_PAGE_FILE, format_score, format_variant, render_plant_page, render_report};
+use pessimist_site::{POLICY_FILE, SiteConfig};
+use rayon::prelude::*;
 
 use super::evaluation::NightEvaluation;
 use super::layout::Layout;
@@ -29,6 +30,7 @@ pub struct Outputs {
     upload_bytes_max: u64,
     /// The number of uploads that were rejected for their contents.
     rejection_counts: BTreeMap<(SiteId, String), usize>,
+    site_config_paths: Vec<PathBuf>,
     pub sites: Vec<SiteResult>,
     /// Set by [`Self::write_files`] for a generated fleet.
     pub evaluation: Option<NightEvaluation>,
@@ -65,7 +67,17 @@ impl Outputs {
             }
         }
         let sites = read_site_results(layout, &night.sites, release)?;
-        Ok(Self { night, ledger, released_policy, upload_bytes_max, rejection_counts, sites, evaluation: None })
+        let site_config_paths = layout.sites.iter().map(|process| process.config_path.clone()).collect();
+        Ok(Self {
+            night,
+            ledger,
+            released_policy,
+            upload_bytes_max,
+            rejection_counts,
+            site_config_paths,
+            sites,
+            evaluation: None,
+        })
     }
 
     pub fn write_files(
@@ -89,7 +101,15 @@ impl Outputs {
         } else if self.night.status.release.is_none() && output_directory.join(POLICY_FILE).exists() {
             std::fs::remove_file(output_directory.join(POLICY_FILE)).context("cannot remove the withdrawn policy")?;
         }
-        let benchmarks = self.evaluation.as_ref().and_then(|evaluation| evaluation.benchmarks.as_ref());
+        // The pages read every log again, which would delay the exit after a signal.
+        if self.night.status.run.as_ref().is_some_and(|run| run.status != RunStatus::Cancelled) {
+            self.site_config_paths.par_iter().for_each(|path| {
+                if let Err(error) = write_plant_page(path) {
+                    eprintln!("warning: cannot write the plant's page for {}: {error:#}", path.display());
+                }
+            });
+        }
+        let benchmarks = self.evaluation.as_ref().map(|evaluation| &evaluation.benchmarks);
         Ok(write_file("report.html", render_report(&task_directory.task.name, &self.night, benchmarks).as_bytes())?)
     }
 
@@ -165,4 +185,10 @@ impl Outputs {
             }
         }
     }
+}
+
+fn write_plant_page(config_path: &Path) -> Result<()> {
+    let config = SiteConfig::load_file(config_path)?;
+    let path = config.get_released_directory().join(PLANT_PAGE_FILE);
+    Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PUBLIC_MODE)?)
 }

@@ -53,7 +53,7 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
             format_option(report.seen_at_ms.map(format_time)),
             format_option(health.and_then(|health| health.transition_count)),
             statistics.merged_count.to_string(),
-            statistics.rejected_count.to_string(),
+            (statistics.rejected_count - statistics.unused_count).to_string(),
             format_option(statistics.last_evidence.map(|evidence| format!("{:.3}", evidence.weight))),
             format_option(health.and_then(|health| health.release)),
             format_option(find_site_problem(report, &status)),

@@ -2,15 +2,14 @@
 
 use std::fmt::Write;
 
-use anyhow::anyhow;
 use pessimist_ledger::SiteId;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
-use pessimist_report::{find_site_problem, format_score};
+use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
 use serde::Serialize;
 use serde_json::json;
 
-use super::nodes::{NodeReport, format_nodes, inspect_nodes, wait_for_outage};
+use super::nodes::format_nodes;
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
 use crate::output::{Output, format_table};
@@ -33,16 +32,7 @@ struct SiteProblem {
 }
 
 pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
-    let (result, node_health) = tokio::select! {
-        result = client.get_status() => {
-            let members = result.as_ref().map_or(&[][..], |status| &status.nodes);
-            let node_health = inspect_nodes(client, members).await?;
-            (result.map_err(Into::into), node_health)
-        }
-        node_health = wait_for_outage(client) => {
-            (Err(anyhow!("the cluster has no quorum, so no round can finish; the nodes' states name the cause")), node_health?)
-        }
-    };
+    let (result, node_health) = inspect_cluster(client, &[]).await?;
     if result.is_err() {
         output.print_result(&json!({"node_health": node_health}), || format_nodes(&node_health))?;
     }

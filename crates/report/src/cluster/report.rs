@@ -7,14 +7,14 @@ use super::links::Links;
 use super::night::Night;
 use super::runs::{render_rounds, render_scores};
 use super::sites::render_sites;
-use crate::page::{render_cells, render_optional, render_page, render_section, render_table};
+use crate::page::{render_cells, render_page, render_section, render_table};
 
 /// Results that only a simulator can give.
 pub struct Benchmarks {
-    /// The best plant's operator on the reference check.
-    pub best_plant_reference_score: f64,
-    /// Named scores on held-out conditions. The first is today's operation.
-    pub held_out_scores: Vec<(&'static str, f64)>,
+    /// The best plant's operator on the reference check, if that is the simulator.
+    pub best_plant_reference_score: Option<f64>,
+    /// Each controller's change of the cost on held-out conditions, in percent of today's operation.
+    pub cost_changes: Vec<(&'static str, f64)>,
 }
 
 pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchmarks>) -> String {
@@ -23,17 +23,15 @@ pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchma
         (render_answers(night, &[], links))
         @if let Some(benchmarks) = benchmarks { (render_benchmarks(benchmarks)) }
         (render_section("sites", "Plants", render_sites(night, &night.sites, links)))
-        (render_scores(night, benchmarks.map(|benchmarks| benchmarks.best_plant_reference_score)))
+        (render_scores(night, benchmarks.and_then(|benchmarks| benchmarks.best_plant_reference_score)))
         (render_rounds(night, links, usize::MAX))
     };
     render_page(&format!("Pessimist report: {task_name}"), html! {}, false, content)
 }
 
-fn render_benchmarks(Benchmarks { held_out_scores, .. }: &Benchmarks) -> Markup {
-    let rows = held_out_scores.iter().map(|(name, score)| {
-        let today = held_out_scores[0].1;
-        render_cells![name, render_optional(Some(format!("{:.1}%", 100.0 * (score - today) / today.abs())))]
-    });
+fn render_benchmarks(benchmarks: &Benchmarks) -> Markup {
+    let rows =
+        benchmarks.cost_changes.iter().map(|(name, percent)| render_cells![name, format!("{:.1}%", 0.0 - percent)]);
     let content = html! {
         (render_table(["Controller", "Saving"], rows))
         p.note {
