@@ -7,11 +7,12 @@ import ssl
 import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import aiohttp
 from blake3 import blake3
+
+from tools.harness.https import create_tls_context as create_tls_context
 
 from .history import Json, Recorder
 
@@ -21,12 +22,6 @@ REQUEST_TIMEOUT_SECONDS = 5.0
 
 def compute_hash(data: bytes) -> str:
     return blake3(data).hexdigest()
-
-
-def create_tls_context(credentials_directory: Path) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
-    context.load_cert_chain(credentials_directory / "certificate.pem", credentials_directory / "key.pem")
-    return context
 
 
 @dataclass

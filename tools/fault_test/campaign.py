@@ -7,6 +7,8 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
+import onnxruntime
+
 from .checker import Verdict, check_history
 from .deployment import Deployment, enrol_sites
 from .disasters import DISASTER_SCENARIOS
@@ -125,9 +127,16 @@ async def audit_cluster(injector: Injector) -> None:
         for agent in deployment.agents.values():
             await run_command(deployment.binary, agent.directory, "audit", "--config", "site.toml")
     if release := (await workload.get_status()).get("release"):
-        policy = await workload.operator.call_cluster("GET", f"/v1/versions/{release['version']}/policy.onnx")
         for agent in deployment.agents.values():
-            path = agent.directory / "data/released/policy.onnx"
             async with injector.expect_completion("P4", f"release {release['release']} on {agent.name}"):
-                while not path.exists() or path.read_bytes() != policy.data:
+                while read_installed_hash(agent.directory) != release["hash"]:
                     await asyncio.sleep(0.2)
+
+
+def read_installed_hash(site_directory: Path) -> str | None:
+    """Returns the hash of the manifest that the site policy was derived from."""
+    try:
+        data = (site_directory / "data/released/policy.onnx").read_bytes()
+    except FileNotFoundError:
+        return None
+    return str(onnxruntime.InferenceSession(data).get_modelmeta().custom_metadata_map["version_hash"])

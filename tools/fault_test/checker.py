@@ -120,7 +120,7 @@ class Checker:
     def _process_restore(self, saved_at: float) -> None:
         """Forgets what was first seen after `saved_at`, except for the versions and round numbers that sites hold."""
         self.verdict.counts["restores"] += 1
-        self._operator_checker.process_restore(saved_at)
+        self._operator_checker.process_restore(saved_at, self._event["time"])
         del self._announcement_times[bisect.bisect_left(self._announcement_times, saved_at) :]
         self._restores.process_restore(first_unsaved_version=len(self._announcement_times))
         for (kind, key), seen_at in list(self._fact_times.items()):

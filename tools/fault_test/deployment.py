@@ -10,6 +10,8 @@ from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
 
+from tools.harness.cluster import Cluster
+
 from .history import Json, Recorder
 from .processes import Process, Replica, run_command
 from .relay import NetworkManager
@@ -66,14 +68,15 @@ class Deployment:
         self.addresses: dict[str, str] = {}
         self._hosts: dict[str, str] = {}
         self._recorder = recorder
+        self._cluster = Cluster(binary, directory)
         self._network_manager = NetworkManager(ctx=multiprocessing.get_context("spawn"))
         self._network_manager.start()
         self.network = self._network_manager.Network()
         self._names = (f"replica-{index}" for index in itertools.count())
 
     async def start_cluster(self, replica_count: int, score_sign: int) -> None:
-        (self.directory / "logs").mkdir(parents=True)
-        self.control_directory.mkdir()
+        self.control_directory.mkdir(parents=True)
+        (self.directory / "logs").symlink_to("cluster/nodes")
         write_task(self.directory / "task", self.control_directory, score_sign)
         hosts = {next(self._names): allocate_host() for _ in range(replica_count)}
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
@@ -159,13 +162,11 @@ class Deployment:
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
         self._hosts[name] = host
-        return Replica(name, directory, self.binary, self.directory / "logs" / f"{name}.log")
+        return Replica(self._cluster, name)
 
     def start_agent(self, name: str) -> None:
-        directory = self.directory / "sites" / name
-        write_site_log(directory / "log.csv")
-        command = [str(self.binary), "site", "--config", "site.toml"]
-        self.agents[name] = Process(name, directory, command, self.directory / "logs" / f"{name}.log")
+        self.agents[name] = Process(self._cluster, f"sites/{name}", "site", "--config", "site.toml")
+        write_site_log(self.agents[name].directory / "log.csv")
         self.agents[name].start_process()
 
     async def run_operator_command(self, *arguments: str) -> str:

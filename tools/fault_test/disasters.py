@@ -81,7 +81,7 @@ async def complete_restore(injector: Injector) -> None:
 
 
 async def resume_operation(injector: Injector) -> None:
-    """Notes what the restore has lost, and repeats the release, which it may have lost too."""
+    """Notes what the restore has lost, repeats the release, which it may have lost too, and ends the hold."""
     workload = injector.workload
     async with injector.expect_completion("restore", "every replica ready, and a release", 60):
         await workload.wait_until_ready()
@@ -89,6 +89,7 @@ async def resume_operation(injector: Injector) -> None:
         state = (await workload.get_status())["state"]
         request = {"release": state["last_release"] + 1, "version": state["best_version"]}
         await workload.operator.call_cluster("POST", "/v1/releases", request=request)
+        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": False})
 
 
 async def kill_all_sites(injector: Injector) -> None:

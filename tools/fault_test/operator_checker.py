@@ -61,9 +61,10 @@ class OperatorChecker:
         for path, value in event["changes"].items():
             self._writes[path].append(Access(event["started"], event["time"], value, event["is_acknowledged"]))
 
-    def process_restore(self, saved_at: float) -> None:
+    def process_restore(self, saved_at: float, time: float) -> None:
         """Forgets the runs and releases after `saved_at`. The number of a release that a site saw stays in use."""
         self._restore_count += 1
+        self._writes["/v1/release-hold"].append(Access(time, time, True))
         self._started_runs = [start for start in self._started_runs if start.finished < saved_at]
         saved_count = bisect.bisect(self._release_times, saved_at)
         # An agent can have seen one release more than the recording clients.

@@ -8,6 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+from tools.harness.cluster import Cluster
+
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 DISK_SIZE_BYTES = 2 << 30
 
@@ -22,30 +24,25 @@ async def run_command(binary: Path, directory: Path, *arguments: str, input_text
     return output.decode()
 
 
-def kill_child(child: subprocess.Popen[bytes]) -> None:
-    child.kill()
-    child.wait()
-    # libfaketime removes these only at a normal exit.
-    for prefix in ("faketime_shm", "sem.faketime_sem"):
-        Path(f"/dev/shm/{prefix}_{child.pid}").unlink(missing_ok=True)
-
-
 class Process:
-    def __init__(self, name: str, directory: Path, command: list[str], log_path: Path) -> None:
-        self.name = name
-        self.directory = directory
-        self.environment = dict(os.environ)
-        self.child: subprocess.Popen[bytes] | None = None
+    """One machine of `cluster`."""
+
+    def __init__(self, cluster: Cluster, machine: str, *arguments: str) -> None:
+        self.directory = cluster.root / machine
+        self.name = self.directory.name
+        self.binary = cluster.binary
+        self.environment = cluster.environments.setdefault(machine, {})
         # If true, an exit is a violation.
         self.is_supervised = True
-        self._command = command
-        self._log_path = log_path
+        self._cluster, self._machine, self._arguments = cluster, machine, arguments
+
+    @property
+    def child(self) -> subprocess.Popen[bytes] | None:
+        return self._cluster.processes.get(self._machine)
 
     def start_process(self, *extra_arguments: str) -> None:
         self.kill_process()
-        with self._log_path.open("ab") as log:
-            command = [*self._command, *extra_arguments]
-            self.child = subprocess.Popen(command, cwd=self.directory, env=self.environment, stdout=log, stderr=log)
+        self._cluster.start_process(self._machine, *self._arguments, *extra_arguments, binary=self.binary)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self.child:
@@ -53,19 +50,22 @@ class Process:
 
     def kill_process(self) -> None:
         if self.child:
-            kill_child(self.child)
-            self.child = None
+            self._cluster.kill_process(self._machine)
 
     async def stop_with_signal(self, signal_number: signal.Signals) -> None:
         """Raises `RuntimeError` unless the exit code is 0."""
-        child, self.child = self.child, None
-        assert child
-        child.send_signal(signal_number)
+        assert self.child
+        self.is_supervised = False
+        self.child.send_signal(signal_number)
         try:
-            if exit_code := await asyncio.to_thread(child.wait):
+            if exit_code := await asyncio.to_thread(self.child.wait):
                 raise RuntimeError(f"{self.name} exited with {exit_code}")
         finally:
-            kill_child(child)
+            self.kill_process()
+            self.is_supervised = True
+
+    def read_output(self) -> str:
+        return self._cluster.read_output(self._machine)
 
     def has_exited(self) -> bool:
         """Returns true if the process ended without a call of `kill_process`."""
@@ -73,8 +73,9 @@ class Process:
 
 
 class Replica(Process):
-    def __init__(self, name: str, directory: Path, binary: Path, log_path: Path) -> None:
-        super().__init__(name, directory, [str(binary), "coordinator", "--config", "coordinator.toml"], log_path)
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        super().__init__(cluster, f"cluster/nodes/{name}", "coordinator", "--config", "coordinator.toml")
+        directory = self.directory
         self.disk = directory / "disk"
         self.data_directory = self.disk / "data"
         self.snapshot_directory = directory / "snapshot"

@@ -5,68 +5,52 @@ import contextlib
 import os
 import socket
 import struct
-import threading
-from collections.abc import Callable, Coroutine, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
 from multiprocessing.managers import BaseManager
 from pathlib import Path
-from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from tools.harness.proxy import Connection, Endpoint, Proxy
 
 # A node that opened a connection, the node that accepted it, and `request` or `reply`.
 Flow = tuple[str, str, str]
-Endpoint = tuple[str, int]
-T = TypeVar("T")
 
 NETLINK_SOCK_DIAG = 4
 SOCK_DIAG_BY_FAMILY = 20
 NLM_F_REQUEST = 1
 
 
-@dataclass(eq=False)
-class Connection:
-    # The local and remote address of the dialling socket.
-    endpoints: tuple[Endpoint, Endpoint]
-    destination: str
-    writers: list[asyncio.StreamWriter]
-    # `None` until a partition needs it.
-    source: str | None = None
-
-
-class Network:
+class Network(Proxy):
     """Runs in the process of a `NetworkManager`, which calls the public methods from its own threads."""
 
     def __init__(self) -> None:
         if not Path("/proc/thread-self/children").exists():
             raise RuntimeError("this kernel lacks /proc/PID/task/TID/children, so a partition would block nothing")
-        self._servers: list[asyncio.Server] = []
-        self._connections: set[Connection] = set()
+        super().__init__()
+        # The node behind each relay, and the port that it listens on.
+        self._routes: dict[Endpoint, tuple[str, int]] = {}
+        self._sources: WeakKeyDictionary[Connection, str] = WeakKeyDictionary()
         self._blocked_flows: set[Flow] = set()
         self._delay_seconds = 0.0
         self._healed = asyncio.Event()
         self._socket_owners: dict[str, str] = {}
-        self._loop = asyncio.new_event_loop()
-        threading.Thread(target=self._loop.run_forever, daemon=True).start()
-
-    def _run_coroutine(self, coroutine: Coroutine[None, None, T]) -> T:
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     def add_relay(self, node: str, host: str, public_port: int, listen_port: int) -> None:
-        async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            connection = Connection((writer.get_extra_info("peername"), (host, public_port)), node, [writer])
-            self._connections.add(connection)
-            try:
-                node_reader, node_writer = await asyncio.open_connection(host, listen_port)
-                connection.writers.append(node_writer)
-                await asyncio.gather(
-                    self._copy_bytes(connection, "request", reader, node_writer),
-                    self._copy_bytes(connection, "reply", node_reader, writer),
-                )
-            except OSError:
-                writer.close()
-            finally:
-                self._connections.discard(connection)
+        self._routes[host, public_port] = node, listen_port
+        self.start_listener(host, public_port)
 
-        self._servers.append(self._run_coroutine(asyncio.start_server(relay_connection, host, public_port)))
+    async def open_upstream(
+        self, connection: Connection, reader: asyncio.StreamReader
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        endpoint = connection.endpoints[1]
+        return await asyncio.open_connection(endpoint[0], self._routes[endpoint][1])
+
+    async def admit_chunk(self, connection: Connection, direction: str, data: bytes) -> bool:
+        if self._delay_seconds:
+            await asyncio.sleep(self._delay_seconds)
+        while self._is_blocked(connection, direction):
+            await self._healed.wait()
+        return True
 
     def block_flows(self, flows: list[Flow]) -> None:
         """Holds the bytes of `flows` back, without closing any connection."""
@@ -75,44 +59,31 @@ class Network:
             self._blocked_flows.update(flows)
             self._healed.clear()
 
-        self._run_coroutine(block_in_loop())
+        self.run_coroutine(block_in_loop())
 
     def heal_partition(self, drops_held_bytes: bool) -> None:
         """Delivers the held bytes late, or closes their connections."""
 
         async def heal_in_loop() -> None:
-            for connection in self._connections:
+            for connection in self.connections:
                 if drops_held_bytes and any(self._is_blocked(connection, side) for side in ("request", "reply")):
                     for writer in connection.writers:
                         writer.transport.abort()
             self._blocked_flows.clear()
             self._healed.set()
 
-        self._run_coroutine(heal_in_loop())
+        self.run_coroutine(heal_in_loop())
 
     def set_delay(self, delay_seconds: float) -> None:
         """Delays each chunk of up to 64 KiB, in each direction."""
         self._delay_seconds = delay_seconds
 
     def _is_blocked(self, connection: Connection, direction: str) -> bool:
-        if self._blocked_flows and connection.source is None:
-            connection.source = self._identify_source(connection)
-        return (connection.source, connection.destination, direction) in self._blocked_flows
-
-    async def _copy_bytes(
-        self, connection: Connection, direction: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.suppress(OSError), contextlib.closing(writer):
-            while True:
-                data = await reader.read(1 << 16)
-                if self._delay_seconds:
-                    await asyncio.sleep(self._delay_seconds)
-                while self._is_blocked(connection, direction):
-                    await self._healed.wait()
-                if not data or writer.is_closing():
-                    return
-                writer.write(data)
-                await writer.drain()
+        if not self._blocked_flows:
+            return False
+        if connection not in self._sources:
+            self._sources[connection] = self._identify_source(connection)
+        return (self._sources[connection], self._routes[connection.endpoints[1]][0], direction) in self._blocked_flows
 
     def _identify_source(self, connection: Connection) -> str:
         """All nodes dial the same address and TLS hides their names, so the socket's owner identifies the source."""

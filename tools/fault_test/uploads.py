@@ -6,7 +6,9 @@ import safetensors.numpy
 from .history import Json
 
 # Each defect is named after the rejection reason that it must get.
-DEFECTS = ("malformed", "non_finite", "wrong_task")
+DEFECTS = ("malformed", "non_finite", "wrong_task", "wrong_learner_version")
+# An upload may lack it.
+OPTIONAL_TENSOR_NAME = "policy"
 
 
 def create_upload(description: Json, site: str, round_record: Json, seed: int, defect: str | None = None) -> bytes:
@@ -24,12 +26,16 @@ def create_upload(description: Json, site: str, round_record: Json, seed: int, d
         "task_hash": description["spec"]["task_hash"],
     }
     name = str(generator.choice(sorted(tensors)))
-    if defect == "malformed":
+    if defect == "malformed" and name == OPTIONAL_TENSOR_NAME:
+        tensors[name] = tensors[name][1:]
+    elif defect == "malformed":
         del tensors[name]
     elif defect == "non_finite":
         tensors[name].flat[-1] = generator.choice([np.nan, np.inf, -np.inf])
     elif defect == "wrong_task":
         metadata["task_hash"] = "0" * 64
+    elif defect == "wrong_learner_version":
+        metadata["learner_version"] = "0"
     return bytes(safetensors.numpy.save(tensors, metadata))
 
 

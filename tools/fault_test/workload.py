@@ -10,7 +10,9 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
-from .api import Client, create_tls_context
+from tools.harness.https import create_tls_context
+
+from .api import Client
 from .hand_back import SiteHistory
 from .history import FORMAT_VERSION, Json, Recorder
 from .sites import Site
