@@ -12,6 +12,7 @@ from typing import Any
 from .api import compute_hash
 from .history import FORMAT_VERSION, Json
 from .operator_checker import OperatorChecker
+from .release_checker import RELEASE_PATHS, ReleaseChecker
 from .restore_checker import RestoreChecker
 from .task import compute_default_score
 from .uploads import DEFECTS
@@ -50,6 +51,7 @@ class Checker:
     def __init__(self) -> None:
         self.verdict = Verdict()
         self._operator_checker = OperatorChecker(self._require)
+        self._releases = ReleaseChecker(self._require)
         self._setup: Json = {}
         self._audit: Json | None = None
         self._event: Json = {}
@@ -102,7 +104,7 @@ class Checker:
             case "force":
                 self.verdict.counts["restores forced"] += 1
                 self._restores.process_force()
-                self._operator_checker.process_force()
+                self._releases.process_force()
             case "fault":
                 self.verdict.faults_by_name[event["name"]] += 1
                 self.verdict.faults_by_phase[event["phase"]] += 1
@@ -121,6 +123,7 @@ class Checker:
         """Forgets what was first seen after `saved_at`, except for the versions and round numbers that sites hold."""
         self.verdict.counts["restores"] += 1
         self._operator_checker.process_restore(saved_at, self._event["time"])
+        self._releases.process_restore(saved_at)
         del self._announcement_times[bisect.bisect_left(self._announcement_times, saved_at) :]
         self._restores.process_restore(first_unsaved_version=len(self._announcement_times))
         for (kind, key), seen_at in list(self._fact_times.items()):
@@ -136,6 +139,7 @@ class Checker:
     def _process_call(self, call: Json) -> None:
         self.verdict.counts["requests"] += 1
         self._operator_checker.process_call(call)
+        self._releases.process_call(call)
         path, status, body = call["path"], call["status"], call["body"]
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
@@ -147,7 +151,7 @@ class Checker:
             self._process_upload_call(call, (match[1], int(match[2])))
         elif match := re.fullmatch(r"/v1/versions/(\d+)/(.+)", path):
             self._process_download(call, int(match[1]), match[2])
-        elif status >= 400 and (path, status) != ("/v1/releases", 409):
+        elif status >= 400 and not (path in RELEASE_PATHS and status in (400, 409)):
             self._require(False, "api", f"a valid request got {status}: {body}")
         elif status == 200 and body is None:
             self._require(False, "api", "the reply is not valid JSON")
@@ -321,8 +325,11 @@ class Checker:
         self._check_chain(manifests)
         self._check_upload_lists(manifests, ledger)
         self._check_outcomes(ledger)
-        self._check_gate(manifests, self._audit["scores"])
-        self._operator_checker.check_final_state(ledger)
+        scores = self._compute_true_scores(manifests, self._audit["scores"])
+        self._check_gate(manifests, scores)
+        self._operator_checker.check_runs(ledger)
+        self._releases.check_final_state(ledger, manifests, lost_versions=set(manifests) - set(scores))
+        self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance=0)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
 
     def _was_lost(self, kind: str, version: int) -> bool:
@@ -395,18 +402,24 @@ class Checker:
             elif reason:
                 self._require(reason in VALID_UPLOAD_REASONS, "P3", f"valid upload {key} was rejected as {reason}")
 
-    def _check_gate(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> None:
-        """Uses the score of the policy that each version serves, not the score that its manifest claims."""
+    def _compute_true_scores(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> dict[int, float]:
+        """Returns the score of the policy that each version serves, not the score that its manifest claims."""
+        scores = {}
+        for version in manifests:
+            if digest := self._facts["policy digest"].get(version):
+                text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
+                scores[version] = math.nan if text == "hang" else float(text)
+        return scores
+
+    def _check_gate(self, manifests: dict[int, Json], scores: dict[int, float]) -> None:
         # The best score up to each version. A version whose model a restore has lost does not count.
         best_scores: dict[int, float] = {}
         best = math.nan
         for version, manifest in manifests.items():
             best_scores[version] = best
             # `_check_chain` reports a version that has no policy although no restore can have lost it.
-            if not (digest := self._facts["policy digest"].get(version)):
+            if (score := scores.get(version)) is None:
                 continue
-            text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
-            score = math.nan if text == "hang" else float(text)
             self._require(
                 score == manifest["score"], "P5", f"version {version} scores {score}, not {manifest['score']}"
             )

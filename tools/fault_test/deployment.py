@@ -76,7 +76,7 @@ class Deployment:
 
     async def start_cluster(self, replica_count: int, score_sign: int) -> None:
         self.control_directory.mkdir(parents=True)
-        (self.directory / "logs").symlink_to("cluster/nodes")
+        (self.directory / "logs").symlink_to(".")
         write_task(self.directory / "task", self.control_directory, score_sign)
         hosts = {next(self._names): allocate_host() for _ in range(replica_count)}
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
@@ -149,7 +149,8 @@ class Deployment:
         await self._record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
 
     def _install_replica(self, name: str, host: str) -> Replica:
-        directory = self.directory / "cluster/nodes" / name
+        self._cluster.copy_node_directory(name)
+        directory = self.directory / name
         config = (directory / "coordinator.toml").read_text()
         for key, value in [
             ("api_listen_address", f"{host}:{LISTEN_PORT}"),

@@ -86,10 +86,9 @@ async def resume_operation(injector: Injector) -> None:
     async with injector.expect_completion("restore", "every replica ready, and a release", 60):
         await workload.wait_until_ready()
         await workload.find_lost_versions()
-        state = (await workload.get_status())["state"]
-        request = {"release": state["last_release"] + 1, "version": state["best_version"]}
-        await workload.operator.call_cluster("POST", "/v1/releases", request=request)
-        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": False})
+        if versions := await workload.list_trained_versions():
+            await workload.request_release(version=versions[-1])
+        await workload.set_release_hold(False)
 
 
 async def kill_all_sites(injector: Injector) -> None:

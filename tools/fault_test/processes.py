@@ -74,7 +74,7 @@ class Process:
 
 class Replica(Process):
     def __init__(self, cluster: Cluster, name: str) -> None:
-        super().__init__(cluster, f"cluster/nodes/{name}", "coordinator", "--config", "coordinator.toml")
+        super().__init__(cluster, name, "coordinator", "--config", "coordinator.toml")
         directory = self.directory
         self.disk = directory / "disk"
         self.data_directory = self.disk / "data"

@@ -6,6 +6,8 @@ import random
 import shutil
 from pathlib import Path
 
+from .history import Json
+
 LEARNER_SETTINGS = {
     "policy_widths": [8],
     "critic_widths": [8, 8],
@@ -55,6 +57,10 @@ def write_site_log(path: Path) -> None:
         rows.append(f"2026-01-01T00:{second // 60:02}:{second % 60:02}Z,{position},{force},{-(position**2)}")
         position = 0.8 * position + force
     path.write_text("\n".join(rows) + "\n")
+
+
+def count_observations(run_description: Json) -> int:
+    return str(run_description["spec"]["task_text"]).count("[[observations]]")
 
 
 def compute_policy_digest(policy: bytes) -> str:

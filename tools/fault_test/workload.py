@@ -12,9 +12,10 @@ from pathlib import Path
 
 from tools.harness.https import create_tls_context
 
-from .api import Client
+from .api import Client, Reply
 from .hand_back import SiteHistory
 from .history import FORMAT_VERSION, Json, Recorder
+from .release_checker import is_trained
 from .sites import Site
 from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest
 
@@ -152,6 +153,19 @@ class Workload:
     async def cancel_run(self) -> None:
         run = (await self.get_status())["state"]["last_run"]
         await self.operator.call_cluster("POST", f"/v1/runs/{run}/cancel")
+
+    async def request_release(self, path: str = "/v1/releases", **fields: int) -> Reply:
+        request = {"release": (await self.get_status())["state"]["last_release"] + 1, **fields}
+        return await self.operator.call_cluster("POST", path, request=request)
+
+    async def set_release_hold(self, is_held: bool) -> None:
+        await self.operator.call_cluster("PUT", "/v1/release-hold", request={"held": is_held})
+
+    async def list_trained_versions(self) -> list[int]:
+        """Returns those of the current policy whose model exists."""
+        first_version = (await self.get_status())["state"]["first_policy_version"]
+        versions = {manifest["version"] for manifest in await self.list_manifests() if is_trained(manifest)}
+        return sorted(version for version in versions - self.lost_versions if version >= first_version)
 
     async def stop_sites(self) -> Counter[str]:
         """Returns the counts of the client-side faults."""
