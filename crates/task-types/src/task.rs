@@ -26,6 +26,8 @@ pub enum TaskError {
 pub struct Task {
     pub name: String,
     pub description: Option<String>,
+    /// Labels savings in the pages, such as "EUR".
+    pub reward_unit: Option<String>,
     pub step_seconds: f64,
     pub discount: f64,
     /// An expression that is 0 while the plant is shut down. Such rows are not trained on and get no advice.
