@@ -7,7 +7,7 @@ from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
-import openpyxl  # type: ignore[import-untyped]
+import openpyxl
 from fleet import STEP_SECONDS, STEPS_PER_DAY, Plant
 from network import Network, State
 
