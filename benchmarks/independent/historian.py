@@ -1,5 +1,6 @@
 """Sensors with noise and outages, and raw exports in the styles of six historians."""
 
+import json
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -174,3 +175,17 @@ def write_export(plant: Plant, rows: list[Row], output_directory: Path) -> None:
         return
     encoding = {"nordic": "windows-1252", "wincc_trend": "utf-16"}.get(plant.export_style, "utf-8")
     path.write_text("\r\n".join(format_lines(plant.export_style, channels, rows)) + "\r\n", encoding)
+
+
+def format_live_row(style: str, row: Row) -> str:
+    """A live row names its time and quality as the site's exports do."""
+    time = row.time.isoformat()
+    fields: dict[str, dict[str, str]] = {
+        "ignition": {"t_stamp": time},
+        "wincc_long": {"TimeString": time, "Validity": "1"},
+        "pi": {"Timestamp": time},
+        "nordic": {"Dato": time[:10], "Tid": time[11:]},
+        "wincc_trend": {"timestamp": time},
+        "spreadsheet": {"Time": time},
+    }
+    return json.dumps(fields[style] | row.values) + "\n"

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 from fleet import STEPS_PER_HOUR, Array, Plant, Scenario
-from historian import Row, Sensors, list_channels
+from historian import Row, Sensors, format_live_row, list_channels
 from network import Network
 
 Advisor = Callable[[Row], dict[str, Any]]
@@ -28,14 +28,14 @@ class Record:
 
 
 @contextmanager
-def open_advisor(binary: Path, site_options: list[str | Path]) -> Iterator[Advisor]:
+def open_advisor(binary: Path, export_style: str, site_options: list[str | Path]) -> Iterator[Advisor]:
     command: list[str | Path] = [binary, "advise", "--live", "--json", *site_options]
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, bufsize=1) as process:
 
         def request_advice(row: Row) -> dict[str, Any]:
             assert process.stdin and process.stdout and process.stderr
-            process.stdin.write(json.dumps({"timestamp": row.time.isoformat(), **row.values}) + "\n")
+            process.stdin.write(format_live_row(export_style, row))
             if not (line := process.stdout.readline()):
                 raise RuntimeError(f"{command} exited: {process.stderr.read()}")
             advice: dict[str, Any] = json.loads(line)

@@ -80,7 +80,7 @@ class Benchmark:
         replay = Operation(plant, network.scenario)
         cycle_steps, control_steps = CYCLE_DAYS * STEPS_PER_DAY, CONTROL_DAYS * STEPS_PER_DAY
         actual, baseline = [], []
-        with open_advisor(self.binary, self.list_site_options(plant, snapshot)) as advisor:
+        with open_advisor(self.binary, plant.export_style, self.list_site_options(plant, snapshot)) as advisor:
             for start in range(0, network.step_index - cycle_steps + 1, cycle_steps):
                 own_outcomes = site.baseline[start : start + cycle_steps]
                 outcomes = replay.run_steps(control_steps, advisor, is_logged=False).outcomes
@@ -97,7 +97,7 @@ class Benchmark:
         plant = site.operation.plant
         exports = self.directory / "task/sites" / plant.name
         enable_trial(exports.with_suffix(".toml"), plant)
-        with open_advisor(self.binary, self.list_site_options(plant)) as advisor:
+        with open_advisor(self.binary, plant.export_style, self.list_site_options(plant)) as advisor:
             record = site.operation.run_steps(day_count * STEPS_PER_DAY, advisor)
         write_export(plant, record.rows, exports)
         site.trial_outcomes.append(record.outcomes)
