@@ -98,7 +98,9 @@ class OperatorChecker:
             roles = {f"/v1/nodes/{node['name']}": node["role"] for node in body["nodes"]}
             self._memberships.append(Access(call["started"], call["time"], roles))
             start_time = (body.get("schedule") or {}).get("start_time")
-            self._observe_view(call, {"/v1/release-hold": body["state"]["release_held"], "/v1/schedule": start_time})
+            # Nothing is released during a restore, and its end starts the hold.
+            is_held = body["state"]["release_held"] or bool(body["state"]["restore"])
+            self._observe_view(call, {"/v1/release-hold": is_held, "/v1/schedule": start_time})
             if body["run"] and body["run"]["status"] == "deadline_reached":
                 deadline = self._deadlines.get(body["run"]["trigger"].get("manual", {}).get("request_id"), math.inf)
                 is_due = call["time"] + CLOCK_ERROR_SECONDS >= deadline
