@@ -11,11 +11,12 @@ from pathlib import Path
 
 import pytest
 
-from tools.fault_test.api import Client, compute_hash, create_tls_context
+from tools.fault_test.api import Client, compute_hash
 from tools.fault_test.deployment import Deployment, enrol_sites
 from tools.fault_test.history import Recorder
 from tools.fault_test.task import LEARNER_SETTINGS
 from tools.fault_test.uploads import create_upload, get_upload_path
+from tools.harness.https import create_tls_context
 
 OPERATIONS = [
     (method.upper(), re.sub(r"\{(site|name)\}", "north", re.sub(r"\{(run|round|version)\}", "1", path)), item["tags"])
@@ -113,7 +114,7 @@ class Cluster:
     def assert_healthy(self):
         for replica in self.deployment.replicas.values():
             assert not replica.has_exited()
-            assert "panicked" not in (self.deployment.directory / "logs" / f"{replica.name}.log").read_text()
+            assert "panicked" not in replica.read_output()
 
     def stop_processes(self):
         async def stop_in_loop():

@@ -197,7 +197,10 @@ impl ClusterDirectory {
         let addresses = Credentials::load_directory(&self.path.join("operator"))?.get_replica_addresses();
         let mut nodes = Vec::new();
         for entry in fs::read_dir(self.path.join("nodes"))? {
-            nodes.push(CoordinatorConfig::load_file(&entry?.path().join("coordinator.toml"))?.get_own_node()?.clone());
+            let path = entry?.path();
+            if path.is_dir() {
+                nodes.push(CoordinatorConfig::load_file(&path.join("coordinator.toml"))?.get_own_node()?.clone());
+            }
         }
         nodes.retain(|node| addresses.contains(&node.api_address));
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
