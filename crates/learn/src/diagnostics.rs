@@ -4,22 +4,20 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A finding about one site. It is displayed and serialized in snake case.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A finding about one site, from the most serious to the least. It is displayed and serialized in snake case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Diagnosis {
-    /// An action's effect on the reward has the opposite sign to that at most sites, as with a miswired meter.
-    ReversedEffect,
     /// The values of a column are far outside those of the other sites.
     WrongUnit,
-    /// The rewards are a multiple of those of otherwise similar sites.
-    GainError,
+    /// The uploaded networks cannot have been trained on a log like the other sites'.
+    InconsistentUpload,
+    /// An action's effect on the reward has the opposite sign to that at most sites, as with a miswired meter.
+    ReversedEffect,
     /// The reward for equal states and actions changes gradually over the log.
     Drift,
     /// The reward for equal states and actions changes at one time in the log.
     StepChange,
-    /// The uploaded networks cannot have been trained on a log like the other sites'.
-    InconsistentUpload,
     /// The actions vary too little to identify their effects. This is not a fault.
     LowVariation,
     /// The site's best actions differ from those of most sites. This is not a fault.
@@ -27,6 +25,11 @@ pub enum Diagnosis {
 }
 
 impl Diagnosis {
+    /// Returns whether the site gets no weight in the merge. A change of the reward's gain moves the best action little.
+    pub(crate) fn is_excluded(self) -> bool {
+        matches!(self, Self::ReversedEffect | Self::WrongUnit | Self::InconsistentUpload)
+    }
+
     /// Returns whether the site's log or upload needs a correction.
     pub fn is_fault(self) -> bool {
         !matches!(self, Self::LowVariation | Self::UnusualPlant)

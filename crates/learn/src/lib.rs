@@ -1,41 +1,43 @@
-//! The site learner and the ensemble merge. Bytes go in and out; nothing here opens a socket or a file.
-//!
-//! One round is [`SiteLearner::train_round`] at each site, then [`EvaluationStates::new`], [`evaluate_upload`] for each upload and
-//! [`merge_contributions`] at the coordinator. `docs/method.md` explains the method.
+//! Federated offline reinforcement learning. Bytes go in and out; nothing here opens a socket or a file.
 
-mod combination;
+mod baselines;
+mod constants;
 mod diagnostics;
 mod encoding;
 mod error;
-mod estimate;
+mod evaluation;
 mod merge;
 mod mixture;
 mod model;
-
-mod probes;
+mod normalization;
 mod profile;
 mod random;
-mod scaling;
+mod roles;
 mod schedule;
-mod scores;
 mod settings;
 mod site;
+mod states;
 mod statistics;
-mod step;
 mod training;
 mod upload;
+mod version_1;
 
+pub use baselines::read_local_policy;
 pub use diagnostics::{Diagnosis, MergeMetrics, SiteDiagnostics, SiteMetrics};
 pub use error::Error;
-pub use merge::{Candidate, Contribution, MergeInput, MergeState, ScoreFunction, merge_contributions};
+pub use evaluation::{CriticEvaluation, evaluate_upload};
+pub use merge::{
+    AggregateEstimate, Candidate, Contribution, MergeInput, MergeState, ScoreFunction, estimate_action_gradients,
+    merge_contributions,
+};
 pub use model::GlobalModel;
-pub use probes::EvaluationStates;
 pub use profile::SiteProfile;
+pub use roles::infer_roles;
 pub use schedule::RoundPosition;
-pub use scores::{CriticEvaluation, evaluate_upload};
-pub use settings::{Ablation, Method, Settings};
-pub use site::{SiteLearner, infer_roles};
-pub use upload::{UploadLayout, get_upload_layout, read_local_policy, validate_upload};
+pub use settings::{Method, Settings};
+pub use site::SiteLearner;
+pub use states::EvaluationStates;
+pub use upload::{UploadLayout, get_upload_layout, validate_upload};
 pub use {
     CriticEvaluation as Scores, EvaluationStates as Probes, SiteDiagnostics as SiteEvidence,
     evaluate_upload as score_upload,

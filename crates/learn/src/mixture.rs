@@ -6,8 +6,8 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use serde::{Deserialize, Serialize};
 
+use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
-use crate::scaling::Scaling;
 use crate::statistics::compute_squared_distance;
 
 const MAX_COMPONENT_COUNT: usize = 16;
@@ -36,7 +36,8 @@ impl Component {
         let mean = samples.row_mean();
         samples.row_iter_mut().for_each(|mut row| row -= &mean);
         let factor = factorize_covariance(samples.tr_mul(&samples) / rows.len() as f64, 1e-3)?;
-        let factor = (0..mean.len()).flat_map(|row| (0..=row).map(move |column| (row, column))).map(|at| factor[at]);
+        let factor =
+            (0..mean.len()).flat_map(|row| (0..=row).map(move |column| (row, column))).map(|index| factor[index]);
         let (factor, mean) = (factor.map(|value| value as f32), mean.iter().map(|&value| value as f32));
         Some(Self { weight, mean: mean.collect(), factor: factor.collect() })
     }
@@ -120,13 +121,22 @@ impl Mixture {
         Self { components: rows.map(read_component).collect() }
     }
 
-    /// Returns the distribution of the states that `scaling` normalizes.
-    pub fn normalize_states(mut self, scaling: &Scaling) -> Self {
+    /// Returns whether the mean square of the states is near 1 or less, as it is in a site's own coordinates.
+    pub fn is_standardized(&self) -> bool {
+        let get_mean_square = |component: &Component| {
+            let sum: f32 = component.mean.iter().chain(&component.factor).map(|value| value * value).sum();
+            component.weight * sum / component.mean.len() as f32
+        };
+        self.components.iter().map(get_mean_square).sum::<f32>() < 4.0
+    }
+
+    /// Returns the distribution of the states that `normalization` normalizes.
+    pub fn normalize_states(mut self, normalization: &Normalization) -> Self {
         for component in &mut self.components {
-            scaling.normalize_rows(&mut component.mean);
-            let deviations = scaling.deviation.iter().enumerate();
-            let deviations = deviations.flat_map(|(row, deviation)| std::iter::repeat_n(deviation, row + 1));
-            component.factor.iter_mut().zip(deviations).for_each(|(value, deviation)| *value /= deviation);
+            normalization.normalize_rows(&mut component.mean);
+            let scales = normalization.scale.iter().enumerate();
+            let scales = scales.flat_map(|(row, scale)| std::iter::repeat_n(scale, row + 1));
+            component.factor.iter_mut().zip(scales).for_each(|(value, scale)| *value /= scale);
         }
         self
     }

@@ -1,22 +1,36 @@
 //! The contents of a version: what sites download.
 
-use pessimist_nn::{Architecture, Mlp, Policy, TensorMap};
+use pessimist_nn::{Architecture, Matrix, Mlp, Policy, TensorMap, round_to_half_precision};
 use pessimist_task::{Coverage, Log, Role, Task, Variable};
 use serde::{Deserialize, Serialize};
 
+use crate::normalization::{Normalization, Normalizations, replace_inputs};
+use crate::profile::SizeScaling;
 use crate::random::create_generator;
-use crate::scaling::{Coordinates, Scaling};
+use crate::roles::complete_roles;
 use crate::training::{create_architecture, create_network};
-use crate::{Error, Settings};
+use crate::{Error, Settings, SiteProfile, version_1};
 
-const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION: &str = "2";
 
-/// The global policy and what the fleet has agreed on. Its size does not depend on the number of sites.
+/// The global policy and the fleet's statistics. Its size does not depend on the number of sites.
 #[derive(Clone, Debug, PartialEq)]
 pub struct GlobalModel {
-    /// Works in `header.coordinates`.
+    /// Maps the rows of [`Self::encode_states`] to normalized actions.
     pub(crate) network: Mlp,
+    /// An imitation of `network` without the size-dependent observations, if there are any.
+    pub(crate) size_independent_network: Option<Mlp>,
     pub(crate) header: Header,
+}
+
+/// What the next merge does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Phase {
+    /// Fit the first policy to the logged actions.
+    Initialization,
+    /// Move the policy along the critics' action gradients.
+    Improvement,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,63 +38,43 @@ pub(crate) struct Header {
     pub task_hash: String,
     pub observations: Vec<Variable>,
     pub actions: Vec<Variable>,
-    pub coordinates: Coordinates,
-    /// Whether `coordinates` come from data. Until then they come from the task's limits.
-    pub is_calibrated: bool,
-    /// Whether the policy has been initialized from the sites' behavior.
-    pub is_started: bool,
-    /// How much each action influences each observation, row-major `[observations, actions]`. The first merge sets it.
-    pub influences: Option<Vec<f32>>,
+    pub phase: Phase,
+    /// Applies to a site of size 1, as `coverage` does.
+    pub normalizations: Normalizations,
+    pub size_scaling: SizeScaling,
+    /// The partial R-squared of each action for each observation, row-major `[observations, actions]`.
+    pub partial_r_squared: Option<Vec<f32>>,
     /// The range of the states that the fleet has logged.
     pub coverage: Option<Coverage>,
-    /// Whether rollouts are penalized near the ends of `coverage` too, and not only beyond them.
-    pub has_margin: bool,
-}
-
-impl Header {
-    /// Returns the roles that the task declares.
-    pub fn list_roles(&self) -> Vec<Option<Role>> {
-        self.observations.iter().map(|observation| observation.role).collect()
-    }
 }
 
 impl GlobalModel {
     /// Returns version 0, whose policy is constant.
     pub fn create_initial(task: &Task, reference_log: Option<&Log>, settings: &Settings) -> Result<Self, Error> {
         settings.validate_fields()?;
-        let mut coordinates = Coordinates::from_limits(task);
+        let mut normalizations = Normalizations::from_limits(task);
         if let Some(log) = reference_log {
-            check_log(log, task.observations.len(), task.actions.len())?;
-            coordinates = coordinates.fit_log(log);
+            validate_log(log, task.observations.len(), task.actions.len())?;
+            normalizations = Normalizations::measure_moments(log).replace_zero_scales();
         }
-        let architecture = create_architecture(task.observations.len(), &settings.policy_widths, task.actions.len());
         let header = Header {
             task_hash: task.compute_hash(),
             observations: task.observations.clone(),
             actions: task.actions.clone(),
-            coordinates,
-            is_calibrated: reference_log.is_some(),
-            is_started: false,
-            influences: None,
+            phase: Phase::Initialization,
+            normalizations,
+            size_scaling: SizeScaling::default(),
+            partial_r_squared: None,
             coverage: None,
-            has_margin: true,
         };
-        Ok(Self { network: create_network(architecture, &mut create_generator(settings.seed, "policy", 0)), header })
-    }
-
-    /// Returns the policy in raw units. Its metadata holds `task_hash` and, after the first merge, `coverage`.
-    pub fn get_policy(&self) -> Policy {
-        self.create_policy(&self.network).expect("a model is validated when it is created")
-    }
-
-    /// Returns the policy in the raw units of the site that `profile` describes.
-    pub fn get_site_policy(&self, _profile: &crate::SiteProfile) -> Policy {
-        self.get_policy()
+        let architecture = create_architecture(header.count_inputs(), &settings.policy_widths, task.actions.len());
+        let network = create_network(architecture, &mut create_generator(settings.seed, "policy", 0));
+        Ok(Self { network, size_independent_network: None, header })
     }
 
     /// Returns whether the policy has been fitted to logs. An untrained policy is constant and must not be released.
     pub fn is_trained(&self) -> bool {
-        self.header.is_started
+        self.header.phase == Phase::Improvement
     }
 
     /// Returns [`Task::compute_hash`] of the task that the model is for.
@@ -88,23 +82,83 @@ impl GlobalModel {
         &self.header.task_hash
     }
 
-    /// Wraps `network`, which works in this model's coordinates.
-    pub(crate) fn create_policy(&self, network: &Mlp) -> Result<Policy, Error> {
-        let Header { actions, coordinates, .. } = &self.header;
-        let mut network = network.clone();
-        coordinates.action.convert_output_layer(&mut network, &Scaling::from_limits(actions));
+    /// Returns the shared policy in raw units, for a plant of any size that has every observation. Its metadata holds
+    /// `task_hash` and, after the first merge, `coverage`.
+    pub fn get_policy(&self) -> Policy {
+        let network = self.size_independent_network.as_ref().unwrap_or(&self.network);
+        self.create_shared_policy(network).expect("a model is validated when it is created")
+    }
+
+    /// Returns the policy in the raw units of the site that `profile` describes. It ignores absent observations.
+    pub fn get_site_policy(&self, profile: &SiteProfile) -> Policy {
+        let policy = self.create_policy(self.remove_absent_inputs(profile), &self.get_site_normalizations(profile));
+        // Only a false profile can overflow the normalization.
+        policy.unwrap_or_else(|_| self.get_policy())
+    }
+
+    /// Returns the site's policy as a network in the coordinates of `target`.
+    pub(crate) fn get_site_network(&self, profile: &SiteProfile, target: &Normalizations) -> Mlp {
+        self.get_site_normalizations(profile).convert_policy(&self.remove_absent_inputs(profile), target)
+    }
+
+    /// Inverts [`Self::get_site_network`].
+    pub(crate) fn convert_site_network(&self, network: &Mlp, profile: &SiteProfile, source: &Normalizations) -> Mlp {
+        let network = source.convert_policy(network, &self.get_site_normalizations(profile));
+        replace_inputs(&network, self.header.count_inputs(), |_| None)
+    }
+
+    /// Returns the map from a site's raw values to the model's coordinates.
+    pub(crate) fn get_site_normalizations(&self, profile: &SiteProfile) -> Normalizations {
+        self.header.normalizations.scale_observations(|index| self.header.size_scaling.get_factor(profile, index))
+    }
+
+    fn remove_absent_inputs(&self, profile: &SiteProfile) -> Mlp {
+        let (count, optional) = (self.count_observations(), self.header.list_optional_observations());
+        replace_inputs(&self.network, count, |input| match input.checked_sub(count) {
+            Some(flag) => Some(f32::from(profile.is_absent(optional[flag]))),
+            None => profile.is_absent(input).then_some(0.0),
+        })
+    }
+
+    /// Wraps `network`, which has the inputs and outputs of `self.network`.
+    pub(crate) fn create_shared_policy(&self, network: &Mlp) -> Result<Policy, Error> {
+        let count = self.count_observations();
+        let is_zero = |input| input >= count || self.header.size_scaling.observations.contains(&input);
+        let network = replace_inputs(network, count, |input| is_zero(input).then_some(0.0));
+        self.create_policy(network, &self.header.normalizations)
+    }
+
+    pub(crate) fn create_policy(&self, mut network: Mlp, normalizations: &Normalizations) -> Result<Policy, Error> {
+        let Header { actions, observations, coverage, size_scaling, .. } = &self.header;
+        normalizations.action.convert_output_layer(&mut network, &Normalization::from_limits(actions));
         let mut policy = Policy::new(
             network,
-            coordinates.observation.mean.clone(),
-            coordinates.observation.deviation.iter().map(|deviation| deviation.recip()).collect(),
+            normalizations.observation.mean.clone(),
+            normalizations.observation.scale.iter().map(|scale| scale.recip()).collect(),
             actions.iter().map(|action| action.min).collect(),
             actions.iter().map(|action| action.max).collect(),
-        )?;
+        )?
+        .with_action_steps(actions.iter().map(|action| action.step.unwrap_or(0.0)).collect())?;
         policy.metadata.insert("task_hash".into(), self.header.task_hash.clone());
-        if let Some(coverage) = &self.header.coverage {
-            policy.metadata.insert(Coverage::METADATA_KEY.into(), coverage.to_json());
+        if let Some(mut bounds) = coverage.as_ref().map(Coverage::to_values) {
+            for &index in &size_scaling.observations {
+                bounds[index] = observations[index].min;
+                bounds[observations.len() + index] = observations[index].max;
+            }
+            policy.metadata.insert(Coverage::METADATA_KEY.into(), Coverage::from_values(&bounds).to_json());
         }
         Ok(policy)
+    }
+
+    /// Returns the network's inputs for normalized `states`, in which an absent observation is NaN: the observations
+    /// with 0 for NaN, then an absence flag for each optional one.
+    pub(crate) fn encode_states(&self, states: &Matrix) -> Matrix {
+        let (count, optional) = (self.count_observations(), self.header.list_optional_observations());
+        Matrix::from_fn(states.get_row_count(), count + optional.len(), |row, input| match input.checked_sub(count) {
+            Some(flag) => f32::from(states[(row, optional[flag])].is_nan()),
+            None if states[(row, input)].is_nan() => 0.0,
+            None => states[(row, input)],
+        })
     }
 
     pub(crate) fn count_observations(&self) -> usize {
@@ -115,68 +169,120 @@ impl GlobalModel {
         self.header.actions.len()
     }
 
-    /// Returns each action's minimum and maximum, normalized by `scaling`.
-    pub(crate) fn get_action_limits(&self, scaling: &Scaling) -> Vec<[f32; 2]> {
-        scaling.normalize_limits(&self.header.actions)
+    /// Returns the declared roles, completed by the fleet's measurements, or `None` before the first merge.
+    pub(crate) fn get_roles(&self) -> Option<Vec<Role>> {
+        Some(complete_roles(&self.header.observations, self.header.partial_r_squared.as_ref()?))
     }
 
-    /// Returns the range of each observation that both the task and the fleet's logs allow, normalized by `scaling`.
-    /// The fleet's logs include those of `own_coverage`.
-    pub(crate) fn get_observation_limits(&self, scaling: &Scaling, own_coverage: Option<&Coverage>) -> Vec<[f32; 2]> {
-        let (count, coverage) = (
-            self.count_observations(),
-            Coverage::compute_union(self.header.coverage.iter().chain(own_coverage)).map(|union| union.to_values()),
-        );
-        let get_limits = |(index, &Variable { min, max, .. }): (usize, &Variable)| {
-            let [low, high] = coverage.as_ref().map_or([min, max], |bounds| [bounds[index], bounds[count + index]]);
-            [low, high.max(low)].map(|raw| scaling.normalize_value(index, raw.min(max).max(min)))
-        };
-        self.header.observations.iter().enumerate().map(get_limits).collect()
+    /// Returns each action's normalized minimum and maximum.
+    pub(crate) fn get_action_ranges(&self) -> Vec<[f32; 2]> {
+        self.header.normalizations.action.normalize_limits(&self.header.actions)
+    }
+
+    /// Returns the normalized range of each observation in the fleet's logs, or `None` before the first merge.
+    pub(crate) fn get_observation_ranges(&self) -> Option<Vec<[f32; 2]>> {
+        Some(self.header.normalizations.observation.normalize_coverage(self.header.coverage.as_ref()?))
+    }
+
+    /// Rounds the parameters, so that [`Self::to_bytes`] stores them in 16 bits.
+    pub(crate) fn round_parameters(&mut self) {
+        for network in [&mut self.network].into_iter().chain(&mut self.size_independent_network) {
+            let rounded = round_to_half_precision(network.get_parameters());
+            let pairs = network.get_parameters_mut().iter_mut().zip(rounded);
+            pairs.filter(|(_, rounded)| rounded.is_finite()).for_each(|(parameter, rounded)| *parameter = rounded);
+        }
     }
 
     /// Writes a safetensors file.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
-        tensors.insert_vector("policy", self.network.get_parameters());
+        let networks = [&self.network].into_iter().chain(&self.size_independent_network);
+        for (name, parameters) in
+            ["policy", "size_independent_policy"].into_iter().zip(networks.map(Mlp::get_parameters))
+        {
+            match round_to_half_precision(parameters) == parameters {
+                true => tensors.insert_half_precision_vector(name, parameters),
+                false => tensors.insert_vector(name, parameters),
+            }
+        }
         let description = serde_json::to_string(&(self.network.get_architecture(), &self.header));
         tensors.metadata.insert("description".into(), description.expect("plain data serializes"));
         tensors.metadata.insert("format_version".into(), FORMAT_VERSION.into());
         tensors.to_bytes()
     }
 
+    /// Reads a model of this or any earlier learner version, and ignores tensors that others have added.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
         let tensors = TensorMap::from_bytes(bytes)?;
-        let version = tensors.get_metadata("format_version")?;
-        if version != FORMAT_VERSION {
-            return Err(Error::Malformed(format!("model has format_version {version:?}, expected {FORMAT_VERSION}")));
-        }
-        let (architecture, header): (Architecture, Header) = serde_json::from_str(tensors.get_metadata("description")?)
-            .map_err(|error| Error::Malformed(format!("invalid model description: {error}")))?;
-        let parameters = tensors.get_network("policy", &architecture)?.get_parameters().to_vec();
-        let model = Self { network: Mlp::from_parameters(architecture, parameters)?, header };
+        let description = tensors.get_metadata("description")?;
+        let description = match tensors.get_metadata("format_version")? {
+            FORMAT_VERSION => serde_json::from_str(description),
+            "1" => version_1::parse_description(description),
+            version => {
+                return Err(Error::Malformed(format!(
+                    "model has format_version {version:?}, expected 1 to {FORMAT_VERSION}"
+                )));
+            }
+        };
+        let (architecture, header): (Architecture, Header) =
+            description.map_err(|error| Error::Malformed(format!("invalid model description: {error}")))?;
+        let read_network = |name| -> Result<Mlp, Error> {
+            let parameters = tensors.get_network(name, &architecture)?.get_parameters().to_vec();
+            Ok(Mlp::from_parameters(architecture.clone(), parameters)?)
+        };
+        let has_sizes = !header.size_scaling.observations.is_empty();
+        let size_independent_network = has_sizes.then(|| read_network("size_independent_policy")).transpose()?;
+        let model = Self { network: read_network("policy")?, size_independent_network, header };
         model.validate_fields()?;
         Ok(model)
     }
 
     pub(crate) fn validate_fields(&self) -> Result<(), Error> {
-        let (architecture, coordinates) = (self.network.get_architecture(), &self.header.coordinates);
-        let is_consistent = [
-            (&coordinates.observation, self.count_observations(), architecture.input_width),
-            (&coordinates.action, self.count_actions(), architecture.output_width),
-        ]
-        .iter()
-        .all(|&(scaling, count, width)| {
-            scaling.is_valid() && [scaling.mean.len(), scaling.deviation.len(), width] == [count; 3]
-        });
-        if !is_consistent {
-            return Err(Error::Malformed("the model's scaling does not match its policy".into()));
+        let Header { normalizations, size_scaling, partial_r_squared, coverage, .. } = &self.header;
+        let Normalizations { observation, action } = normalizations;
+        let (observation_count, action_count) = (self.count_observations(), self.count_actions());
+        let architecture = self.network.get_architecture();
+        for (name, actual, expected) in [
+            ("policy inputs", Some(architecture.input_width), self.header.count_inputs()),
+            ("policy outputs", Some(architecture.output_width), action_count),
+            ("observation means", Some(observation.mean.len()), observation_count),
+            ("action means", Some(action.mean.len()), action_count),
+            ("partial_r_squared values", partial_r_squared.as_ref().map(Vec::len), observation_count * action_count),
+        ] {
+            if let Some(actual) = actual.filter(|&actual| actual != expected) {
+                return Err(Error::Malformed(format!("the model has {actual} {name}, expected {expected}")));
+            }
         }
-        self.create_policy(&self.network).map(drop)
+        if let Some(coverage) = coverage {
+            Coverage::from_json(&coverage.to_json(), observation_count).map_err(Error::Malformed)?;
+        }
+        if !observation.is_valid() || !action.is_valid() {
+            return Err(Error::Malformed(format!("the model has invalid {normalizations:?}")));
+        }
+        if size_scaling.observations.iter().any(|&index| index >= observation_count) {
+            return Err(Error::Malformed(format!(
+                "the model has {observation_count} observations, but {size_scaling:?}"
+            )));
+        }
+        [&self.network]
+            .into_iter()
+            .chain(&self.size_independent_network)
+            .try_for_each(|network| self.create_shared_policy(network).map(drop))
+    }
+}
+
+impl Header {
+    fn list_optional_observations(&self) -> Vec<usize> {
+        (0..self.observations.len()).filter(|&index| self.observations[index].optional).collect()
+    }
+
+    fn count_inputs(&self) -> usize {
+        self.observations.len() + self.list_optional_observations().len()
     }
 }
 
 /// Refuses a log that is empty or belongs to another task.
-pub(crate) fn check_log(log: &Log, observation_count: usize, action_count: usize) -> Result<(), Error> {
+pub(crate) fn validate_log(log: &Log, observation_count: usize, action_count: usize) -> Result<(), Error> {
     if (log.observation_count, log.action_count) != (observation_count, action_count) {
         return Err(Error::InvalidLog(format!(
             "{} observations and {} actions, expected {observation_count} and {action_count}",

@@ -42,52 +42,6 @@ impl fmt::Display for Method {
     }
 }
 
-/// A part of the method that a benchmark can turn off.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Ablation {
-    /// Weighting a site by how near the policy's action is to its logged actions.
-    SupportWeights,
-    /// Weighting a site by how near a probe is to its logged states.
-    StateWeights,
-    /// Weighting a site by the agreement of its twins.
-    PrecisionWeights,
-    /// Excluding sites that differ from their peers.
-    Trust,
-    /// Moving toward the logged actions where the fleet has no data.
-    Fallback,
-    /// EvaluationStates away from the states that the policy visits.
-    WideProbes,
-    /// Repeating part of the last step.
-    Momentum,
-    /// Ranking several steps on the reference check after a refusal.
-    StepSearch,
-    /// Past observations and actions as inputs of the dynamics models.
-    Memory,
-    /// Whitening the inputs of the dynamics models.
-    Whitening,
-    /// Limiting actions at the bounds of the observations that they drive.
-    Saturation,
-    /// Subtracting the part of the reward that the disturbances predict.
-    RewardBaseline,
-    /// The penalty on rollouts that leave the fleet's logged range.
-    Barrier,
-    /// Trying without the penalty's margin in each run.
-    MarginTrial,
-    /// Correcting slopes for the distance from each site's logged actions.
-    ExtrapolationCorrection,
-    /// Shortening the step while the sites that have logged the policy's actions are absent.
-    Presence,
-    /// A row's age as an input of the dynamics models.
-    Recency,
-    /// Noise on the critics' inputs.
-    CriticJitter,
-    /// Learning the critics' curvatures anew in each round.
-    CurvatureReset,
-    /// Discarding dynamics fits that overfit a small log.
-    Validation,
-}
-
 /// The defaults serve every task: each scale comes from the data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -125,10 +79,6 @@ pub struct Settings {
     /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
-    /// Parts of the method to turn off, in order to measure them. Each helps on some task, so leave this empty
-    /// otherwise. `journal/ensemble-merge.md`, `journal/dynamics-model.md` and `journal/critic-targets.md` have the
-    /// figures.
-    pub ablations: Vec<Ablation>,
 }
 
 impl Default for Settings {
@@ -140,18 +90,17 @@ impl Default for Settings {
             critic_widths: vec![64, 64],
             dynamics_widths: vec![96, 96],
             max_row_count: 160_000,
-            dynamics_step_count: 800,
-            rollout_count: 64,
+            dynamics_step_count: 1600,
+            rollout_count: 128,
             rollout_length: 256,
-            critic_step_count: 300,
+            critic_step_count: 600,
             policy_step_count: 2000,
             probe_count: 4096,
             support_limit: 3.0,
-            step_size: 0.2,
+            step_size: 0.5,
             pessimism: 0.6,
             value_temperature: 2.0,
             horizon_factor: 3.0,
-            ablations: Vec::new(),
         }
     }
 }
@@ -164,25 +113,12 @@ impl Settings {
         Ok(settings)
     }
 
-    /// Converts the complete settings that learner version 1 stored into the operator's overrides: it drops the keys
-    /// that held that version's defaults, and those that no longer exist.
-    pub fn migrate_version_1(json: &str) -> Result<String, Error> {
-        let defaults = serde_json::json!({
-            "method": "ensemble", "seed": 0, "policy_widths": [64, 64], "critic_widths": [64, 64],
-            "dynamics_widths": [96, 96], "max_row_count": 160_000, "dynamics_step_count": 800, "rollout_count": 64,
-            "rollout_length": 256, "critic_step_count": 300, "policy_step_count": 2000, "probe_count": 4096,
-            "support_limit": 3.0, "step_size": 0.2, "pessimism": 0.6, "value_temperature": 2.0, "horizon_factor": 3.0,
-        });
-        let mut overrides: serde_json::Map<String, serde_json::Value> =
-            serde_json::from_str(json).map_err(|error| Error::InvalidSettings(error.to_string()))?;
-        overrides.retain(|key, value| defaults.get(key).is_some_and(|default| default != value));
-        Ok(serde_json::Value::Object(overrides).to_string())
+    /// Returns the discount that the critics use for a task with `task_discount`.
+    pub fn compute_effective_discount(&self, task_discount: f32) -> f32 {
+        1.0 - (1.0 - task_discount) / self.horizon_factor
     }
 
-    pub(crate) fn is_ablated(&self, part: Ablation) -> bool {
-        self.ablations.contains(&part)
-    }
-
+    /// Checks that every value is within its range.
     pub fn validate_fields(&self) -> Result<(), Error> {
         let refuse_settings = |message| Err(Error::InvalidSettings(message));
         for (name, widths) in [

@@ -73,10 +73,10 @@ pub fn compute_squared_distance(left: &[f32], right: &[f32]) -> f32 {
     left.iter().zip(right).map(|(left, right)| (left - right).powi(2)).sum()
 }
 
-/// Returns `None` if a vector is zero.
-pub fn compute_cosine(left: &[f32], right: &[f32]) -> Option<f32> {
-    let norms = compute_root_mean_square(left.iter().copied()) * compute_root_mean_square(right.iter().copied());
-    (norms > 0.0).then(|| compute_mean(left.iter().zip(right).map(|(left, right)| left * right)) / norms)
+/// Returns the median and the median absolute deviation from it.
+pub fn compute_median_and_deviation(values: &[f32]) -> (f32, f32) {
+    let median = compute_median(values.iter().copied());
+    (median, compute_median(values.iter().map(|value| (value - median).abs())))
 }
 
 pub fn compute_norm(values: &[f32]) -> f32 {

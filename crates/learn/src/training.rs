@@ -4,8 +4,8 @@ use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, create_trai
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use crate::normalization::Normalization;
 use crate::random::Generator;
-use crate::scaling::Scaling;
 
 const BATCH_SIZE: usize = 128;
 /// Adam starts without moments in each fit, so its first steps are shortened.
@@ -23,7 +23,7 @@ pub fn scale_learning_rate(learning_rate: f32, network: &Architecture) -> f32 {
 
 /// Returns a random network whose output starts at zero.
 pub fn create_network(architecture: Architecture, generator: &mut Generator) -> Mlp {
-    let mut network = Mlp::new(architecture, generator).expect("`Settings::validate` checked the widths");
+    let mut network = Mlp::new(architecture, generator).expect("`Settings::validate_fields` checked the widths");
     network.scale_output_layer(0.0);
     network
 }
@@ -35,15 +35,20 @@ fn count_threads() -> usize {
 
 /// The budget of one fit. The learning rate falls linearly to zero, which removes the minibatch noise.
 #[derive(Clone, Copy)]
-pub struct Fit<'a> {
+pub struct TrainingOptions<'a> {
     pub step_count: usize,
     pub learning_rate: f32,
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
-impl Fit<'_> {
+impl TrainingOptions<'_> {
     pub fn new(step_count: usize, learning_rate: f32) -> Self {
         Self { step_count, learning_rate, should_stop: &|| false }
+    }
+
+    /// Returns the options of a small network's only fit. A small log gets fewer steps, against overfitting.
+    pub fn from_row_count(row_count: usize) -> Self {
+        Self::new((row_count / 2).clamp(300, 2000), 1e-2)
     }
 
     /// Trains `network` on uniformly drawn rows of `inputs`. `write_gradient(row, output, gradient)` writes the
@@ -94,26 +99,46 @@ impl Fit<'_> {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ScaledNetwork {
     pub network: Mlp,
-    pub output_scaling: Scaling,
+    pub output_normalization: Normalization,
 }
 
 impl ScaledNetwork {
     pub fn new(architecture: Architecture, generator: &mut Generator) -> Self {
-        let output_scaling = Scaling::create_identity(architecture.output_width);
-        Self { network: create_network(architecture, generator), output_scaling }
+        let output_normalization = Normalization::create_identity(architecture.output_width);
+        Self { network: create_network(architecture, generator), output_normalization }
     }
 
     /// Changes the output scaling and keeps the function.
-    pub fn set_output_scaling(&mut self, output_scaling: Scaling) {
-        self.output_scaling.convert_output_layer(&mut self.network, &output_scaling);
-        self.output_scaling = output_scaling;
+    pub fn set_output_normalization(&mut self, output_normalization: Normalization) {
+        self.output_normalization.convert_output_layer(&mut self.network, &output_normalization);
+        self.output_normalization = output_normalization;
     }
 
     /// Returns the network with the scaling folded into its last layer.
     pub fn get_raw_network(&self) -> Mlp {
         let mut network = self.network.clone();
-        let identity = Scaling::create_identity(self.output_scaling.mean.len());
-        self.output_scaling.convert_output_layer(&mut network, &identity);
+        let identity = Normalization::create_identity(self.output_normalization.mean.len());
+        self.output_normalization.convert_output_layer(&mut network, &identity);
         network
     }
+}
+
+/// Clamps each column of `values` to its `[min, max]`.
+pub fn clamp_columns(values: &mut Matrix, ranges: &[[f32; 2]]) {
+    for row in values.iterate_rows_mut() {
+        row.iter_mut().zip(ranges).for_each(|(value, &[min, max])| *value = value.clamp(min, max));
+    }
+}
+
+/// Evaluates `policy` and clamps its outputs to `action_ranges`.
+pub fn compute_actions(policy: &Mlp, inputs: &Matrix, action_ranges: &[[f32; 2]]) -> Matrix {
+    let mut actions = policy.predict_rows(inputs);
+    clamp_columns(&mut actions, action_ranges);
+    actions
+}
+
+/// Returns the derivative of a policy's squared error. An `output` beyond a limit already gives that limit, so it gets
+/// only a small weight, which keeps it near enough to return.
+pub fn compute_action_error(output: f32, target: f32, [min, max]: [f32; 2]) -> f32 {
+    (output - target) * if output.clamp(min, max) == target { 0.02 } else { 1.0 }
 }

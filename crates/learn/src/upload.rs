@@ -2,136 +2,218 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_nn::{Architecture, Mlp, Policy, TensorMap};
+use pessimist_nn::{Architecture, Mlp, TensorMap};
 use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::estimate::{create_behavior_architecture, create_critic_architecture};
 use crate::mixture::Mixture;
-use crate::scaling::{Coordinates, Scaling};
+use crate::normalization::{Normalization, Normalizations};
 use crate::training::create_architecture;
-use crate::{Error, GlobalModel, Settings};
+use crate::{Error, Settings, SiteMetrics, SiteProfile};
 
-const CRITIC_NAMES: [&str; 2] = ["critic_0", "critic_1"];
+/// The only tensor that an upload may lack.
+const POLICY_NAME: &str = "policy";
 /// Room for the safetensors header and its metadata.
 const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
+/// Bounds the hidden widths of a behavior cloning policy, since the leader holds that of every site.
+const MAX_CLONING_WIDTH: usize = 64;
 
-/// The aggregate statistics in an upload.
+/// The statistics of a site's log, which stay the same during a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogStatistics {
+    pub profile: SiteProfile,
+    /// With zero scales replaced, these define the site's coordinates, in which its networks and mixtures work.
+    pub moments: Normalizations,
+    pub coverage: Coverage,
+    /// Row-major, `[observations, actions]`.
+    pub partial_r_squared: Vec<f32>,
+    /// Each action's typical standard deviation under the behavior model, in raw units.
+    pub action_variations: Vec<f32>,
+    pub reward_change: RewardChange,
+}
+
+/// How the reward for equal states and actions changes over a log, as a fraction of itself. At most one is not 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RewardChange {
+    pub drift: f32,
+    pub step: f32,
+}
+
+/// The part of an upload that is not a network.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Summary {
-    /// The site's coordinates, in which its networks and mixtures work.
-    pub coordinates: Coordinates,
-    /// How much each action influences each observation, row-major `[observations, actions]`.
-    pub influences: Vec<f32>,
-    pub coverage: Coverage,
+    pub statistics: LogStatistics,
     pub logged_states: Mixture,
     /// The states that the evaluated policy visits in the site's rollouts.
     pub visited_states: Mixture,
-    /// The discounted return of the logged behavior.
-    pub logged_value: f32,
-    /// The discounted return that the critics expect from the evaluated policy.
+    /// The mean return of the rollouts, in the site's reward scale. Only [`crate::Method::Fedora`] reads it.
     pub policy_value: f32,
+    pub metrics: SiteMetrics,
 }
 
-pub(crate) struct Upload<Parameters> {
-    pub critics: [Mlp<Parameters>; 2],
-    pub behavior: Mlp<Parameters>,
-    pub policy: Mlp<Parameters>,
-    /// The reward that one unit of the critics' outputs stands for.
-    pub critic_scale: f32,
+/// Everything that a site sends in one round.
+pub(crate) struct Upload {
+    /// The critic of the evaluated policy.
+    pub critic: Mlp,
+    /// The critic of the logged actions, which does not depend on the policy.
+    pub behavior_critic: Mlp,
+    /// For each action of `critic`, then of `behavior_critic`, the gradient that an output of 1 stands for.
+    pub critic_scales: Vec<f32>,
+    pub behavior: Mlp,
+    /// The behavior cloning policy until the global policy is trained, or a baseline's local policy.
+    pub policy: Option<Mlp>,
     pub summary: Summary,
 }
 
-impl Upload<Vec<f32>> {
-    pub fn into_tensors(self) -> TensorMap<'static> {
-        let Self { critics, behavior, policy, critic_scale, summary } = self;
-        let Coordinates { observation, action } = summary.coordinates;
-        let mut tensors = TensorMap::default();
-        for (name, network) in CRITIC_NAMES.into_iter().zip(critics).chain([("behavior", behavior), ("policy", policy)])
-        {
-            tensors.insert_vector(name, network.get_parameters().to_vec());
+/// The architectures of an upload's networks. Each maps the observations to one or more values per action.
+pub(crate) struct Architectures {
+    pub critic: Architecture,
+    pub behavior_critic: Architecture,
+    /// The outputs are each action's mean, then the logarithm of each standard deviation.
+    pub behavior: Architecture,
+    pub policy: Architecture,
+}
+
+impl Architectures {
+    pub fn new(observation_count: usize, action_count: usize, settings: &Settings) -> Self {
+        let max_width = if settings.method.has_local_policies() { usize::MAX } else { MAX_CLONING_WIDTH };
+        let policy_widths: Vec<usize> = settings.policy_widths.iter().map(|&width| width.min(max_width)).collect();
+        Self {
+            critic: create_architecture(observation_count, &settings.critic_widths, 3 * action_count),
+            behavior_critic: create_architecture(observation_count, &[32; 2], 3 * action_count),
+            behavior: create_architecture(observation_count, &[24 * action_count; 2], 2 * action_count),
+            policy: create_architecture(observation_count, &policy_widths, action_count),
         }
-        let width = observation.mean.len();
-        for (name, mixture) in [("logged_states", summary.logged_states), ("visited_states", summary.visited_states)] {
-            tensors.insert_tensor(name, &Mixture::get_shape(width), mixture.to_values(width));
-        }
-        for (name, values) in [
-            ("critic_scale", vec![critic_scale]),
-            ("observation_mean", observation.mean),
-            ("observation_deviation", observation.deviation),
-            ("action_mean", action.mean),
-            ("action_deviation", action.deviation),
-            ("influences", summary.influences),
-            ("coverage", summary.coverage.to_values()),
-            ("logged_value", vec![summary.logged_value]),
-            ("policy_value", vec![summary.policy_value]),
-        ] {
-            tensors.insert_vector(name, values);
-        }
-        tensors
     }
 }
 
-impl<'a> Upload<&'a [f32]> {
-    /// Borrows the networks from `tensors`. Any finite values are accepted.
-    pub fn from_tensors(tensors: &'a TensorMap, model: &GlobalModel, settings: &Settings) -> Result<Self, Error> {
-        let (width, action_count) = (model.count_observations(), model.count_actions());
-        let [critic, behavior, policy] = create_architectures(width, action_count, settings);
-        let read_vector = |name: &str, length| tensors.get_values(name, &[length]).map(<[f32]>::to_vec);
-        let read_scaling = |name: &str, fleet: &Scaling| -> Result<Scaling, Error> {
-            let mut deviation = read_vector(&format!("{name}_deviation"), fleet.mean.len())?;
-            let pairs = deviation.iter_mut().zip(&fleet.deviation);
-            pairs.filter(|(site, _)| **site < f32::MIN_POSITIVE).for_each(|(site, fleet)| *site = *fleet);
-            Ok(Scaling { mean: read_vector(&format!("{name}_mean"), fleet.mean.len())?, deviation })
+/// Returns the standard deviation of `action` in an `output` row of the behavior model.
+#[inline]
+pub(crate) fn read_standard_deviation(output: &[f32], action: usize) -> f32 {
+    output[output.len() / 2 + action].clamp(-6.0, 6.0).exp()
+}
+
+/// Returns the length of each part of the tensor `statistics`, in the order of [`Upload::to_tensors`].
+fn list_statistics_lengths(observation_count: usize, action_count: usize) -> [usize; 4] {
+    [observation_count, observation_count * action_count, action_count, 6]
+}
+
+impl Upload {
+    pub fn to_tensors(&self) -> TensorMap<'static> {
+        let Summary { statistics, logged_states, visited_states, policy_value, metrics } = &self.summary;
+        let Normalizations { observation, action } = &statistics.moments;
+        let mut tensors = TensorMap::default();
+        let networks =
+            [("critic", &self.critic), ("behavior_critic", &self.behavior_critic), ("behavior", &self.behavior)];
+        for (name, network) in networks.into_iter().chain(self.policy.iter().map(|policy| (POLICY_NAME, policy))) {
+            tensors.insert_half_precision_vector(name, network.get_parameters());
+        }
+        let observation_count = observation.mean.len();
+        for (name, mixture) in [("logged_states", logged_states), ("visited_states", visited_states)] {
+            tensors.insert_tensor(name, &Mixture::get_shape(observation_count), mixture.to_values(observation_count));
+        }
+        let scalars = [
+            *policy_value,
+            metrics.held_out_state_error,
+            metrics.held_out_reward_error,
+            metrics.critic_loss,
+            statistics.reward_change.drift,
+            statistics.reward_change.step,
+        ];
+        let parts = [
+            &statistics.profile.to_values(),
+            &statistics.partial_r_squared,
+            &statistics.action_variations,
+            &scalars[..],
+        ];
+        tensors.insert_vector("statistics", parts.concat());
+        tensors.insert_vector("critic_scale", self.critic_scales.clone());
+        tensors.insert_vector("observation_moments", [&observation.mean[..], &observation.scale].concat());
+        tensors.insert_vector("action_moments", [&action.mean[..], &action.scale].concat());
+        tensors.insert_vector("coverage", statistics.coverage.to_values());
+        tensors
+    }
+
+    /// Accepts any finite values.
+    pub fn from_tensors(
+        tensors: &TensorMap,
+        observation_count: usize,
+        action_count: usize,
+        settings: &Settings,
+    ) -> Result<Self, Error> {
+        let layout = UploadLayout::new(observation_count, action_count, settings);
+        let architectures = Architectures::new(observation_count, action_count, settings);
+        let read_values = |name: &str| tensors.get_values(name, &layout.shapes[name]);
+        let read_network = |name, architecture| Mlp::from_parameters(architecture, read_values(name)?.to_vec());
+        let read_mixture = |name| read_values(name).map(|values| Mixture::from_values(values, observation_count));
+        let read_moments = |name| -> Result<Normalization, Error> {
+            let (mean, scale) = read_values(name)?.split_at(layout.shapes[name][0] / 2);
+            Ok(Normalization { mean: mean.to_vec(), scale: scale.to_vec() })
         };
-        let read_mixture = |name| {
-            tensors.get_values(name, &Mixture::get_shape(width)).map(|values| Mixture::from_values(values, width))
-        };
+        let mut values = read_values("statistics")?.iter().copied();
+        let [profile, partial_r_squared, action_variations, scalars]: [Vec<f32>; 4] =
+            list_statistics_lengths(observation_count, action_count)
+                .map(|length| values.by_ref().take(length).collect());
         let summary = Summary {
-            coordinates: Coordinates {
-                observation: read_scaling("observation", &model.header.coordinates.observation)?,
-                action: read_scaling("action", &model.header.coordinates.action)?,
+            statistics: LogStatistics {
+                profile: SiteProfile::from_values(&profile),
+                moments: Normalizations {
+                    observation: read_moments("observation_moments")?,
+                    action: read_moments("action_moments")?,
+                },
+                coverage: Coverage::from_values(read_values("coverage")?),
+                partial_r_squared,
+                action_variations,
+                reward_change: RewardChange { drift: scalars[4], step: scalars[5] },
             },
-            influences: read_vector("influences", width * action_count)?,
-            coverage: Coverage::from_values(&read_vector("coverage", Coverage::count_values(width))?),
             logged_states: read_mixture("logged_states")?,
             visited_states: read_mixture("visited_states")?,
-            logged_value: read_vector("logged_value", 1)?[0],
-            policy_value: read_vector("policy_value", 1)?[0],
+            policy_value: scalars[0],
+            metrics: SiteMetrics {
+                held_out_state_error: scalars[1],
+                held_out_reward_error: scalars[2],
+                critic_loss: scalars[3],
+            },
         };
+        let has_policy = tensors.get_tensors().contains_key(POLICY_NAME);
         Ok(Self {
-            critics: [tensors.get_network(CRITIC_NAMES[0], &critic)?, tensors.get_network(CRITIC_NAMES[1], &critic)?],
-            behavior: tensors.get_network("behavior", &behavior)?,
-            policy: tensors.get_network("policy", &policy)?,
-            critic_scale: read_vector("critic_scale", 1)?[0],
+            critic: read_network("critic", architectures.critic)?,
+            behavior_critic: read_network("behavior_critic", architectures.behavior_critic)?,
+            critic_scales: read_values("critic_scale")?.to_vec(),
+            behavior: read_network("behavior", architectures.behavior)?,
+            policy: has_policy.then(|| read_network(POLICY_NAME, architectures.policy)).transpose()?,
             summary,
         })
     }
-
-    /// Returns the local policy in the coordinates of `model`.
-    pub fn convert_policy(&self, model: &GlobalModel) -> Result<Mlp, Error> {
-        let policy =
-            Mlp::from_parameters(self.policy.get_architecture().clone(), self.policy.get_parameters().to_vec())?;
-        Ok(self.summary.coordinates.convert_policy(&policy, &model.header.coordinates))
-    }
 }
 
-/// Returns the architectures of a critic, the behavior model and the local policy.
-fn create_architectures(observation_count: usize, action_count: usize, settings: &Settings) -> [Architecture; 3] {
-    [
-        create_critic_architecture(observation_count, action_count, settings),
-        create_behavior_architecture(observation_count, action_count),
-        create_architecture(observation_count, &settings.policy_widths, action_count),
-    ]
-}
-
-/// The name and shape of every `f32` tensor that an upload must hold.
+/// The tensors that an upload holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UploadLayout {
+    /// The shape of each tensor, by name. Callers may add their own.
     pub shapes: BTreeMap<String, Vec<usize>>,
 }
 
 impl UploadLayout {
+    fn new(observation_count: usize, action_count: usize, settings: &Settings) -> Self {
+        let architectures = Architectures::new(observation_count, action_count, settings);
+        let vectors = [
+            ("critic", architectures.critic.count_parameters()),
+            ("behavior_critic", architectures.behavior_critic.count_parameters()),
+            ("behavior", architectures.behavior.count_parameters()),
+            (POLICY_NAME, architectures.policy.count_parameters()),
+            ("critic_scale", 2 * action_count),
+            ("observation_moments", 2 * observation_count),
+            ("action_moments", 2 * action_count),
+            ("coverage", Coverage::count_values(observation_count)),
+            ("statistics", list_statistics_lengths(observation_count, action_count).iter().sum()),
+        ];
+        let vectors = vectors.map(|(name, length)| (name.into(), vec![length]));
+        let mixtures = ["logged_states", "visited_states"]
+            .map(|name| (name.into(), Mixture::get_shape(observation_count).to_vec()));
+        Self { shapes: vectors.into_iter().chain(mixtures).collect() }
+    }
+
     /// Returns the size above which an upload can be refused unread.
     pub fn get_max_byte_count(&self) -> usize {
         let value_count: usize = self.shapes.values().map(|shape| shape.iter().product::<usize>()).sum();
@@ -139,35 +221,18 @@ impl UploadLayout {
     }
 }
 
+/// Returns the tensors that [`crate::SiteLearner::train_round`] writes.
 pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
-    let (width, action_count) = (task.observations.len(), task.actions.len());
-    let [critic, behavior, policy] =
-        create_architectures(width, action_count, settings).map(|architecture| architecture.count_parameters());
-    let vectors = [
-        (CRITIC_NAMES[0], critic),
-        (CRITIC_NAMES[1], critic),
-        ("behavior", behavior),
-        ("policy", policy),
-        ("critic_scale", 1),
-        ("observation_mean", width),
-        ("observation_deviation", width),
-        ("action_mean", action_count),
-        ("action_deviation", action_count),
-        ("influences", width * action_count),
-        ("coverage", Coverage::count_values(width)),
-        ("logged_value", 1),
-        ("policy_value", 1),
-    ];
-    let vectors = vectors.map(|(name, length)| (name.into(), vec![length]));
-    let mixtures = ["logged_states", "visited_states"].map(|name| (name.into(), Mixture::get_shape(width).to_vec()));
-    UploadLayout { shapes: vectors.into_iter().chain(mixtures).collect() }
+    UploadLayout::new(task.observations.len(), task.actions.len(), settings)
 }
 
-/// Checks that `bytes` hold exactly the tensors of `layout`, with finite values. Returns the file's metadata.
+/// Checks that `bytes` hold the tensors of `layout` and no others, with finite values. Returns the file's metadata.
 pub fn validate_upload(bytes: &[u8], layout: &UploadLayout) -> Result<BTreeMap<String, String>, Error> {
     let tensors = TensorMap::from_bytes(bytes)?;
     for (name, shape) in &layout.shapes {
-        tensors.get_values(name, shape)?;
+        if name != POLICY_NAME || tensors.get_tensors().contains_key(name) {
+            tensors.get_values(name, shape)?;
+        }
     }
     if let Some(name) = tensors.get_tensors().keys().find(|name| !layout.shapes.contains_key(*name)) {
         return Err(Error::Malformed(format!("tensor {name:?} is not part of the upload layout")));
@@ -176,9 +241,4 @@ pub fn validate_upload(bytes: &[u8], layout: &UploadLayout) -> Result<BTreeMap<S
         Some(name) => Err(Error::NonFinite(format!("tensor {name:?}"))),
         None => Ok(tensors.metadata),
     }
-}
-
-/// Returns the local policy of an upload that was trained from `model`.
-pub fn read_local_policy(tensors: &TensorMap, model: &GlobalModel, settings: &Settings) -> Result<Policy, Error> {
-    model.create_policy(&Upload::from_tensors(tensors, model, settings)?.convert_policy(model)?)
 }

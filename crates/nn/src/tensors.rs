@@ -1,8 +1,11 @@
-//! Named `f32` tensors in the safetensors format.
+//! Named `f32` tensors in the safetensors format, stored as `F32` or `F16`.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+use half::vec::HalfFloatVecExt;
 use safetensors::Dtype;
 use safetensors::tensor::Metadata;
 use serde_json::json;
@@ -22,6 +25,7 @@ const METADATA_KEY: &str = "__metadata__";
 pub struct Tensor<'a> {
     shape: Vec<usize>,
     values: Cow<'a, [f32]>,
+    dtype: Dtype,
 }
 
 impl Tensor<'_> {
@@ -47,13 +51,19 @@ impl<'a> TensorMap<'a> {
         let (name, values) = (name.into(), values.into());
         assert_ne!(name, METADATA_KEY, "reserved tensor name");
         assert_eq!(values.len(), shape.iter().product::<usize>(), "value count of tensor {name:?}, shape {shape:?}");
-        self.tensors.insert(name, Tensor { shape: shape.to_vec(), values });
+        self.tensors.insert(name, Tensor { shape: shape.to_vec(), values, dtype: Dtype::F32 });
     }
 
     /// Adds or replaces a tensor of rank 1, such as a network's flat parameters.
     pub fn insert_vector(&mut self, name: impl Into<String>, values: impl Into<Cow<'a, [f32]>>) {
         let values = values.into();
         self.insert_tensor(name, &[values.len()], values);
+    }
+
+    /// Adds or replaces a tensor of rank 1 that is stored in half the bytes: see [`round_to_half_precision`].
+    pub fn insert_half_precision_vector(&mut self, name: impl Into<String>, values: &[f32]) {
+        let (shape, values) = (vec![values.len()], round_to_half_precision(values).into());
+        self.tensors.insert(name.into(), Tensor { shape, values, dtype: Dtype::F16 });
     }
 
     /// The tensors, sorted by name.
@@ -67,7 +77,7 @@ impl<'a> TensorMap<'a> {
 
     /// Returns the values of tensor `name`, which must have `expected_shape`.
     pub fn get_values(&self, name: &str, expected_shape: &[usize]) -> Result<&[f32], Error> {
-        let Tensor { shape, values } = self.get_tensor(name)?;
+        let Tensor { shape, values, .. } = self.get_tensor(name)?;
         if shape != expected_shape {
             return Err(create_error(format!("tensor {name:?} has shape {shape:?}, expected {expected_shape:?}")));
         }
@@ -92,8 +102,9 @@ impl<'a> TensorMap<'a> {
 
     pub fn into_owned(self) -> TensorMap<'static> {
         let tensors = self.tensors.into_iter();
-        let tensors = tensors
-            .map(|(name, Tensor { shape, values })| (name, Tensor { shape, values: values.into_owned().into() }));
+        let tensors = tensors.map(|(name, Tensor { shape, values, dtype })| {
+            (name, Tensor { shape, dtype, values: values.into_owned().into() })
+        });
         TensorMap { metadata: self.metadata, tensors: tensors.collect() }
     }
 
@@ -103,8 +114,8 @@ impl<'a> TensorMap<'a> {
         let mut header = BTreeMap::from([(METADATA_KEY, json!(self.metadata))]);
         let mut data_length = 0;
         for (name, tensor) in &self.tensors {
-            let offsets = [data_length, data_length + size_of_val(tensor.get_values())];
-            header.insert(name, json!({"data_offsets": offsets, "dtype": "F32", "shape": tensor.shape}));
+            let offsets = [data_length, data_length + tensor.values.len() * tensor.dtype.bitsize() / 8];
+            header.insert(name, json!({"data_offsets": offsets, "dtype": tensor.dtype, "shape": tensor.shape}));
             data_length = offsets[1];
         }
         let mut header = json!(header).to_string().into_bytes();
@@ -113,7 +124,12 @@ impl<'a> TensorMap<'a> {
         bytes.extend((header.len() as u64).to_le_bytes());
         bytes.extend(header);
         for tensor in self.tensors.values() {
-            bytes.extend_from_slice(bytemuck::cast_slice(&tensor.values));
+            match tensor.dtype {
+                Dtype::F16 => bytes.extend_from_slice(bytemuck::cast_slice(
+                    Vec::<f16>::from_f32_slice(&tensor.values).reinterpret_cast(),
+                )),
+                _ => bytes.extend_from_slice(bytemuck::cast_slice(&tensor.values)),
+            }
         }
         bytes
     }
@@ -141,12 +157,13 @@ impl<'a> TensorMap<'a> {
         }
         let mut map = Self { metadata: header.metadata().clone().into_iter().flatten().collect(), ..Self::default() };
         for (name, info) in header.tensors() {
-            if info.dtype != Dtype::F32 {
-                return Err(create_error(format!("tensor {name:?} has dtype {}, expected F32", info.dtype)));
-            }
             let data = &data[info.data_offsets.0..info.data_offsets.1];
-            let values = bytemuck::try_cast_slice(data).map_or_else(|_| decode_floats(data).into(), Cow::Borrowed);
-            map.tensors.insert(name, Tensor { shape: info.shape.clone(), values });
+            let values = match info.dtype {
+                Dtype::F32 => bytemuck::try_cast_slice(data).map_or_else(|_| decode_floats(data).into(), Cow::Borrowed),
+                Dtype::F16 => decode_half_precision_floats(data).into(),
+                dtype => return Err(create_error(format!("tensor {name:?} has dtype {dtype}, expected F32 or F16"))),
+            };
+            map.tensors.insert(name, Tensor { shape: info.shape.clone(), values, dtype: info.dtype });
         }
         Ok(map)
     }
@@ -163,4 +180,13 @@ pub(crate) fn decode_floats(bytes: &[u8]) -> Vec<f32> {
 
 pub fn are_all_finite(values: &[f32]) -> bool {
     (get_kernels().are_all_finite)(values)
+}
+
+fn decode_half_precision_floats(bytes: &[u8]) -> Vec<f32> {
+    bytes.as_chunks().0.iter().map(|&bytes| f16::from_le_bytes(bytes)).collect::<Vec<_>>().to_f32_vec()
+}
+
+/// Rounds to 11 significant bits. Magnitudes above 65,504 become infinite.
+pub fn round_to_half_precision(values: &[f32]) -> Vec<f32> {
+    Vec::<f16>::from_f32_slice(values).to_f32_vec()
 }

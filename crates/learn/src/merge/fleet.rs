@@ -1,107 +1,183 @@
-//! Combines the sites' aggregate summaries: coordinates, roles, coverage and the distribution of probes.
+//! Pools the sites' statistics: sizes, normalizations, roles, coverage and the distribution of states.
 
-use pessimist_task::Coverage;
+use pessimist_task::{Coverage, Role};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 
-use super::{Contribution, MergeInput, SiteDiagnostics};
-use crate::GlobalModel;
-use crate::estimate::MAX_INPUT;
+use super::MergeInput;
+use super::ensemble::Participation;
+use crate::constants::*;
 use crate::mixture::{Component, Mixture};
+use crate::normalization::{Normalization, Normalizations};
+use crate::profile::SizeScaling;
 use crate::random::Generator;
-use crate::scaling::{Coordinates, Scaling};
-use crate::statistics::{compute_median, compute_quantile};
-use crate::upload::Summary;
+use crate::roles::complete_roles;
+use crate::statistics::{compute_median, compute_median_and_deviation, compute_quantile};
+use crate::upload::LogStatistics;
+use crate::{GlobalModel, k};
 
 /// Bounds the size of the merge state.
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
 
-/// The share of probes that come from logged states.
-const LOGGED_SHARE: f32 = 0.1;
+/// Finds the observations whose magnitudes differ widely between `sites`, all in the same proportion.
+pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScaling {
+    let roles = complete_roles(&model.header.observations, &pool_partial_r_squared(sites));
+    let get_logarithm = |site: &LogStatistics, index| {
+        site.profile.get_magnitude(index).filter(|&magnitude| magnitude > 0.0).map(f32::ln)
+    };
+    let summarize_sites = |get_value: &dyn Fn(&LogStatistics) -> Option<f32>| {
+        compute_median_and_deviation(&sites.iter().filter_map(|site| get_value(site)).collect::<Vec<_>>())
+    };
+    let get_spread = |index| summarize_sites(&|site| get_logarithm(site, index)).1;
+    // The actions do not move a disturbance, so its magnitude describes the plant and not its operators.
+    let is_size = |&index: &usize| {
+        let is_varying = compute_median(sites.iter().map(|site| site.moments.observation.scale[index])) > 0.0;
+        roles[index] == Role::Disturbance
+            && !model.header.observations[index].optional
+            && is_varying
+            && get_spread(index) > 0.45
+    };
+    let list_proportional = |size: usize| -> Vec<usize> {
+        let is_proportional = |&index: &usize| {
+            let (_, spread) = summarize_sites(&|site| Some(get_logarithm(site, index)? - get_logarithm(site, size)?));
+            index != size && 2.0 * spread < get_spread(index)
+        };
+        [size].into_iter().chain((0..roles.len()).filter(is_proportional)).collect()
+    };
+    let observations = (0..roles.len()).rev().filter(is_size).map(list_proportional).max_by_key(Vec::len);
+    observations.map_or_else(SizeScaling::default, |observations| SizeScaling {
+        unit_magnitude: summarize_sites(&|site| get_logarithm(site, observations[0])).0.exp(),
+        observations,
+    })
+}
 
-pub fn update_header(contributions: &[Contribution], evidence: &[SiteDiagnostics], model: &mut GlobalModel) {
-    let summaries = contributions.iter().zip(evidence).filter(|(_, evidence)| !evidence.flagged);
-    let summaries: Vec<&Summary> = summaries.map(|(contribution, _)| &contribution.scores.summary).collect();
-    if summaries.is_empty() {
+/// A site that never varies its actions measures no effect, so an upper quantile decides.
+pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
+    let pool_values = |index| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), 0.7);
+    (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
+}
+
+/// Returns the moments that `site` would have at size 1, with a mean of NaN for an absent observation.
+pub fn scale_moments(site: &LogStatistics, size_scaling: &SizeScaling) -> Normalizations {
+    site.moments.scale_observations(|index| get_inverse_size(site, size_scaling, index))
+}
+
+fn get_inverse_size(site: &LogStatistics, size_scaling: &SizeScaling, index: usize) -> f32 {
+    if site.profile.is_absent(index) { f32::NAN } else { size_scaling.get_factor(&site.profile, index).recip() }
+}
+
+/// Replaces the statistics in `model` by those of `sites`. Each site's policy stays the same function.
+pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut size_scaling: SizeScaling) {
+    if sites.is_empty() {
         return;
     }
     let header = &mut model.header;
-    if !header.is_calibrated {
-        let coordinates = Coordinates {
-            observation: pool_scalings(&summaries, |summary| &summary.coordinates.observation),
-            action: pool_scalings(&summaries, |summary| &summary.coordinates.action),
-        };
-        model.network = header.coordinates.convert_policy(&model.network, &coordinates);
-        (header.coordinates, header.is_calibrated) = (coordinates, true);
+    if size_scaling.observations.first() == header.size_scaling.observations.first() {
+        size_scaling.unit_magnitude = header.size_scaling.unit_magnitude;
     }
-    // A site that never explores measures no influence, so an upper quantile decides.
-    let get_influence = |index| compute_quantile(summaries.iter().map(|summary| summary.influences[index]), 0.7);
-    header.influences.get_or_insert_with(|| (0..summaries[0].influences.len()).map(get_influence).collect());
-    header.coverage = Coverage::compute_union([&pool_coverages(&summaries)].into_iter().chain(&header.coverage));
-}
-
-/// Returns the union of the sites' ranges, but at most half its width beyond what several sites confirm. Otherwise one
-/// faulty sensor would make every plant's advice accept its values.
-fn pool_coverages(summaries: &[&Summary]) -> Coverage {
-    let sites: Vec<Vec<f32>> = summaries.iter().map(|summary| summary.coverage.to_values()).collect();
-    let (count, width) = (sites.len(), sites[0].len() / 2);
-    let outlier_count = if count < 3 { 0 } else { count.div_ceil(20) };
-    let pool_bounds = |column: usize| {
-        let [lows, highs] = [column, width + column].map(|index| {
-            let mut bounds: Vec<f32> = sites.iter().map(|bounds| bounds[index]).collect();
-            bounds.sort_by(f32::total_cmp);
-            bounds
-        });
-        let (low, high) = (lows[outlier_count], highs[count - 1 - outlier_count]);
-        let allowance = 0.5 * (high - low).max(0.0);
-        (lows[0].max(low - allowance), highs[count - 1].min(high + allowance))
-    };
-    let (lows, highs): (Vec<f32>, Vec<f32>) = (0..width).map(pool_bounds).unzip();
-    Coverage::from_values(&[lows, highs].concat())
+    let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, &size_scaling)).collect();
+    let normalizations = pool_moments(&moments).replace_zero_scales();
+    model.network = header.normalizations.convert_policy(&model.network, &normalizations);
+    model.size_independent_network = model
+        .size_independent_network
+        .as_ref()
+        .map(|network| header.normalizations.convert_policy(network, &normalizations));
+    header.normalizations = normalizations;
+    header.partial_r_squared = Some(pool_partial_r_squared(sites));
+    header.coverage = Some(pool_coverages(sites, &size_scaling));
+    header.size_scaling = size_scaling;
 }
 
 /// Adds the typical variance within a site to the variance between sites, using quantiles against outliers.
-fn pool_scalings(summaries: &[&Summary], get_scaling: impl Fn(&Summary) -> &Scaling) -> Scaling {
-    let iterate_scalings = || summaries.iter().map(|summary| get_scaling(summary));
-    let pool_column = |column: usize| {
-        let mean = compute_median(iterate_scalings().map(|scaling| scaling.mean[column]));
-        let within = compute_quantile(iterate_scalings().map(|scaling| scaling.deviation[column]), 0.7);
-        let between = compute_quantile(iterate_scalings().map(|scaling| (scaling.mean[column] - mean).abs()), 0.7);
-        (mean, within.hypot(between))
+pub fn pool_moments(sites: &[Normalizations]) -> Normalizations {
+    let pool_columns = |get_moments: fn(&Normalizations) -> &Normalization| {
+        let pool_column = |column: usize| {
+            let iterate_sites = || sites.iter().map(get_moments).filter(|site| site.mean[column].is_finite());
+            let mean = compute_median(iterate_sites().map(|site| site.mean[column]));
+            let get_scale = |level| {
+                let within = compute_quantile(iterate_sites().map(|site| site.scale[column]), level);
+                within.hypot(compute_quantile(iterate_sites().map(|site| (site.mean[column] - mean).abs()), level))
+            };
+            (
+                mean,
+                if get_scale(0.7) > 1e-4 * mean.abs() { get_scale(0.7) } else { get_scale(1.0).max(1e-2 * mean.abs()) },
+            )
+        };
+        let (mean, scale) = (0..get_moments(&sites[0]).mean.len()).map(pool_column).unzip();
+        Normalization { mean, scale }
     };
-    let (mean, deviation) = (0..get_scaling(summaries[0]).mean.len()).map(pool_column).unzip();
-    Scaling { mean, deviation }
+    Normalizations { observation: pool_columns(|site| &site.observation), action: pool_columns(|site| &site.action) }
 }
 
-/// Draws the components of the next probes' distribution. Most are states that the policy visits at the sites with
-/// the most weight. The rest are logged states, from which the policy has to recover. Earlier components stand in for
-/// the sites that are absent from this round, in proportion to their support.
-pub fn pool_states(
+/// Returns the union of the sites' ranges, but at most half its width beyond what several sites confirm, so that one
+/// faulty sensor does not widen it.
+fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Coverage {
+    let site_bounds: Vec<Vec<f32>> = sites.iter().map(|site| site.coverage.to_values()).collect();
+    let observation_count = site_bounds[0].len() / 2;
+    let pool_bounds = |column: usize| {
+        let [lows, highs] = [column, observation_count + column].map(|index| {
+            let bounds = sites
+                .iter()
+                .zip(&site_bounds)
+                .map(|(site, bounds)| bounds[index] * get_inverse_size(site, size_scaling, column));
+            bounds.filter(|bound| bound.is_finite()).collect::<Vec<f32>>()
+        });
+        let level = if lows.len() < 3 { 0.0 } else { lows.len().div_ceil(20) as f32 / (lows.len() - 1) as f32 };
+        let [min, low] = [0.0, level].map(|level| compute_quantile(lows.iter().copied(), level));
+        let [max, high] = [1.0, 1.0 - level].map(|level| compute_quantile(highs.iter().copied(), level));
+        let tolerance = 0.5 * (high - low).max(0.0);
+        (min.max(low - tolerance), max.min(high + tolerance))
+    };
+    let (lows, highs): (Vec<f32>, Vec<f32>) = (0..observation_count).map(pool_bounds).unzip();
+    Coverage::from_values(&[lows, highs].concat())
+}
+
+/// Draws the components of the next evaluation states' distribution. Most are states that the policy visits at the
+/// sites with the most weight. The rest are logged states, from which the policy has to recover. Earlier components
+/// represent the sites that are absent from this round.
+pub fn pool_distributions(
     input: MergeInput,
-    evidence: &[SiteDiagnostics],
-    present_share: f32,
+    participations: &[Participation],
+    participation_rate: f32,
     model: &GlobalModel,
     generator: &mut Generator,
 ) -> Mixture {
     let (mut components, mut weights): (Vec<Component>, Vec<f32>) = Default::default();
-    for (contribution, evidence) in input.contributions.iter().zip(evidence) {
+    for (contribution, participation) in input.contributions.iter().zip(participations) {
         let summary = &contribution.scores.summary;
-        let conversion = summary.coordinates.observation.get_conversion(&model.header.coordinates.observation);
-
-        for (mixture, share) in [(&summary.logged_states, LOGGED_SHARE), (&summary.visited_states, 1.0 - LOGGED_SHARE)]
+        let LogStatistics { profile, moments, .. } = &summary.statistics;
+        let conversion = moments
+            .observation
+            .replace_zero_scales()
+            .get_conversion(&model.get_site_normalizations(profile).observation);
+        for (mixture, fraction) in
+            [(&summary.logged_states, k!(LOGGED, 0.1)), (&summary.visited_states, 1.0 - k!(LOGGED, 0.1))]
         {
             let mixture = mixture.clone().normalize_states(&conversion);
             // The square root favors rare states, where a policy can lose the most.
             let total: f32 = mixture.components.iter().map(|component| component.weight.sqrt()).sum();
-            for component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT)) {
-                weights.push(share * (evidence.weight * component.weight).sqrt() / total);
+            for mut component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT))
+            {
+                let means = component.mean.iter_mut().enumerate();
+                means.filter(|(index, _)| profile.is_absent(*index)).for_each(|(_, mean)| *mean = f32::NAN);
+                weights.push(
+                    fraction
+                        * (f32::from(participation.weight > 0.0)
+                            * (participation.weight + k!(FLOOR, 0.05) / participations.len() as f32)
+                            * component.weight)
+                            .sqrt()
+                        / total,
+                );
                 components.push(component);
             }
         }
     }
-    let Ok(distribution) = WeightedIndex::new(weights) else { return input.probes.state.states.clone() };
+    let conversion =
+        input.states.parent.header.normalizations.observation.get_conversion(&model.header.normalizations.observation);
+    let previous = input.states.merge_state.distribution.clone().normalize_states(&conversion);
+    let Ok(distribution) = WeightedIndex::new(weights) else { return previous };
     let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
-    let kept = input.probes.state.states.components.iter().take(((1.0 - present_share) * count as f32) as usize);
+    let kept = previous.components.iter().take(((1.0 - participation_rate) * count as f32) as usize);
     let drawn = (kept.len()..count).map(|_| &components[generator.sample(&distribution)]);
     Mixture { components: drawn.chain(kept).cloned().collect() }
 }

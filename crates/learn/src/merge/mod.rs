@@ -1,161 +1,168 @@
-//! The merge: turns one round's scores into a candidate version.
+//! The merge: turns one round's critic evaluations into a candidate version.
 
-mod baselines;
-mod ensemble;
-mod fleet;
-mod margin;
-mod presence;
-mod start;
-mod trust;
-
-use std::collections::BTreeMap;
+mod diagnosis;
+pub(crate) mod ensemble;
+pub(crate) mod fleet;
+pub(crate) mod initialization;
+mod state;
+pub(crate) mod update;
 
 use pessimist_nn::Policy;
-use serde::{Deserialize, Serialize};
 
+pub use self::ensemble::AggregateEstimate;
 use self::ensemble::Ensemble;
-use self::margin::MarginTrial;
-use self::presence::Presence;
-use self::trust::SiteRecord;
-use crate::encoding::MERGE_STATE;
-use crate::mixture::Mixture;
+pub use self::state::MergeState;
+use crate::model::Phase;
 use crate::random::create_generator;
-use crate::step::{StepState, find_least_share};
-use crate::{CriticEvaluation, Error, EvaluationStates, GlobalModel, Method, RoundPosition};
-use crate::{Diagnosis, MergeMetrics, SiteDiagnostics};
+use crate::{
+    CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, Method, RoundPosition,
+    SiteDiagnostics, baselines,
+};
 
-/// What the coordinator remembers beside a version. Sites never download it. Version 0 has the default.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct MergeState {
-    /// The distribution of the next probes, in the version's coordinates.
-    pub(crate) states: Mixture,
-    step: StepState,
-    sites: BTreeMap<String, SiteRecord>,
-    presence: Presence,
-    margin_trial: MarginTrial,
-}
-
-impl MergeState {
-    /// Returns whether the policy has never followed the critics, so that a local policy may still replace it.
-    pub(crate) fn is_starting(&self) -> bool {
-        self.step.is_initial()
-    }
-
-    pub fn to_bytes(&self) -> Vec<u8> {
-        MERGE_STATE.encode_value(self)
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        MERGE_STATE.decode_value(bytes)
-    }
-
-    /// Returns the default for bytes of another version or damaged ones. One round rebuilds the state.
-    pub fn decode_or_reset(bytes: &[u8]) -> Self {
-        Self::from_bytes(bytes).unwrap_or_default()
-    }
-}
-
-/// One site's scored upload.
+/// One site's evaluated upload.
 #[derive(Clone, Copy)]
 pub struct Contribution<'a> {
+    /// The site's ID.
     pub site: &'a str,
     /// The number of versions between the upload's base and the parent.
     pub staleness: u32,
+    /// The result of [`crate::evaluate_upload`].
     pub scores: &'a CriticEvaluation,
 }
 
-/// CriticEvaluation a whole policy; higher is better, and `None` is a failed check.
+/// Scores a whole policy; higher is better, and `None` is a failed check.
 pub type ScoreFunction<'a> = &'a (dyn Fn(&Policy) -> Option<f64> + Sync);
 
+/// The arguments of [`merge_contributions`].
 #[derive(Clone, Copy)]
 pub struct MergeInput<'a> {
-    /// The probes that `contributions` were scored on.
-    pub probes: &'a EvaluationStates,
+    /// The states at which `contributions` were evaluated.
+    pub states: &'a EvaluationStates,
+    /// At most one for each site.
     pub contributions: &'a [Contribution<'a>],
     /// Shortens the step after refusals; from 0 to 1.
     pub step_scale: f32,
+    /// The round's position in its run.
     pub position: RoundPosition,
-    /// Ranks a few starting policies, and a few steps after a refusal. Nothing is trained on it, and the gate is the caller's.
+    /// Ranks the candidates for the first policy, one call at a time. The gate is the caller's.
     pub check: Option<ScoreFunction<'a>>,
-    /// The parent's score, unless the check was learned from a log and so cannot see a failure that no log shows.
-    pub independent_parent_score: Option<f64>,
 }
 
 impl<'a> MergeInput<'a> {
     /// Returns the input for a full step without a check.
-    pub fn new(probes: &'a EvaluationStates, contributions: &'a [Contribution<'a>], position: RoundPosition) -> Self {
-        Self { probes, contributions, step_scale: 1.0, position, check: None, independent_parent_score: None }
+    pub fn new(states: &'a EvaluationStates, contributions: &'a [Contribution<'a>], position: RoundPosition) -> Self {
+        Self { states, contributions, step_scale: 1.0, position, check: None }
     }
-}
 
-pub struct Candidate {
-    /// The state to continue from if `model` is refused: the parent's, with this round's site records.
-    pub refusal_state: MergeState,
-    pub metrics: MergeMetrics,
-    pub model: GlobalModel,
-    pub merge_state: MergeState,
-    /// In the order of the contributions.
-    pub evidence: Vec<SiteDiagnostics>,
-}
-
-/// Builds the next version. Equal inputs give an equal candidate. In warm-up rounds its policy may be the parent's.
-pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
-    let MergeInput { probes, contributions, .. } = input;
-    if contributions.is_empty() {
-        return Err(Error::NoContributions);
-    }
-    for Contribution { site, scores, .. } in contributions {
-        if (scores.estimates.len(), scores.state_distances.len(), scores.summary.influences.len())
-            != (
-                probes.actions.as_slice().len(),
-                probes.actions.get_row_count(),
-                probes.parent.count_observations() * probes.parent.count_actions(),
-            )
-        {
-            return Err(Error::Malformed(format!("the scores of site {site:?} are for other probes")));
-        }
-    }
-    let generator = &mut create_generator(probes.settings.seed, "merge", probes.round);
-    let (mut model, mut state) = (probes.parent.clone(), probes.state.clone());
-    let create_evidence = |contribution: &Contribution| SiteDiagnostics {
-        site: contribution.site.into(),
-        weight: 1.0 / contributions.len() as f32,
-        disagreement: 0.0,
-        diagnosis: None,
-        metrics: Default::default(),
-        flagged: state.sites.get(contribution.site).is_some_and(SiteRecord::is_flagged),
-    };
-    let mut evidence: Vec<SiteDiagnostics> = contributions.iter().map(create_evidence).collect();
-
-    let mut present_share = 1.0;
-    match probes.settings.method {
-        _ if probes.observations.get_row_count() == 0 => {}
-        Method::SingleSite => baselines::select_local_policy(input, &mut model, &mut evidence),
-        _ if !model.header.is_started => start::start_policy(input, &mut model, generator),
-        Method::Fedavg | Method::Fedora if input.position.is_warmup() => {}
-        Method::Fedavg | Method::Fedora => baselines::average_policies(input, &mut model, &mut evidence),
-        Method::Ensemble | Method::EnsembleMin | Method::EnsembleMean => {
-            let ensemble = Ensemble::new(input, &mut state.sites, &mut evidence);
-            let present_shares = state.presence.update_shares(input, &state.sites);
-            present_share = find_least_share(&present_shares);
-            if !input.position.is_warmup() {
-                ensemble.improve_policy(&mut model, &mut state.step, &present_shares, generator);
+    fn validate_shapes(&self) -> Result<(), Error> {
+        let parent = &self.states.parent;
+        let expected = [self.states.count_states(), parent.count_observations(), parent.count_actions()];
+        for Contribution { site, scores, .. } in self.contributions {
+            let moments = &scores.summary.statistics.moments;
+            let actual = [scores.state_distances.len(), moments.observation.mean.len(), moments.action.mean.len()];
+            if actual != expected {
+                return Err(Error::Malformed(format!(
+                    "site {site:?} was evaluated for {actual:?} states, observations and actions, expected {expected:?}"
+                )));
             }
         }
+        if self.contributions.is_empty() { Err(Error::NoContributions) } else { Ok(()) }
     }
-    if probes.parent.header.is_started && probes.settings.method != Method::SingleSite {
-        if input.position.is_warmup() && state.is_starting() {
-            start::rank_remaining_policies(input, &evidence, &mut model);
+}
+
+/// The result of a merge, which the caller publishes or refuses.
+pub struct Candidate {
+    /// The next version.
+    pub model: GlobalModel,
+    /// The state to continue from if `model` is published.
+    pub merge_state: MergeState,
+    /// The state to continue from if `model` is refused: the parent's, with this round's site records.
+    pub refusal_state: MergeState,
+    /// In the order of the contributions.
+    pub evidence: Vec<SiteDiagnostics>,
+    /// The figures of the policy update.
+    pub metrics: MergeMetrics,
+}
+
+/// Builds the next version. Equal inputs give an equal candidate.
+pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
+    input.validate_shapes()?;
+    let MergeInput { states, contributions, .. } = input;
+    let generator = &mut create_generator(states.settings.seed, "merge", states.round);
+    let mut model = states.parent.clone();
+    let mut state = states.merge_state.clone();
+
+    // 1. Find the faulty sites, with one vote per site, and weight the others by their data.
+    state.record_statistics(input);
+    let size_scaling = fleet::find_size_scaling(&state.list_statistics(), &model);
+    let diagnoses = diagnosis::diagnose_sites(input, &size_scaling);
+    let ensemble = Ensemble::new(input, &diagnoses);
+    let participation_rate = state.record_supports(input, &ensemble);
+
+    // 2. Update the policy. That needs a usable site, and states in which plants of different sizes are comparable.
+    let is_ready = states.count_states() > 0
+        && !ensemble.is_empty()
+        && size_scaling.has_same_observations(&model.header.size_scaling);
+    let mut metrics = MergeMetrics::default();
+    if is_ready {
+        match (model.header.phase, states.settings.method) {
+            (Phase::Initialization, _) => {
+                model.network = initialization::initialize_policy(input, &ensemble, generator)
+            }
+            (Phase::Improvement, Method::Ensemble) => {
+                let step_size = update::compute_step_size(input, participation_rate);
+                metrics = update::improve_policy(
+                    &mut model.network,
+                    states,
+                    &ensemble.aggregate_estimates(participation_rate),
+                    step_size,
+                    generator,
+                );
+            }
+            (Phase::Improvement, _) => model.network = baselines::merge_policies(input, &ensemble, generator),
         }
-        if let Some(policy) = state.margin_trial.update_margin(input, &mut model.header) {
-            state.step.restart_from(&policy);
-            model.network = policy;
-        }
+        model.header.phase = Phase::Improvement;
     }
-    fleet::update_header(contributions, &evidence, &mut model);
-    state.states = fleet::pool_states(input, &evidence, present_share, &model, generator);
+
+    // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
+    fleet::update_statistics(&mut model, &state.list_usable_statistics(), size_scaling);
+    let refusal_state = state.clone();
+    let is_step = is_ready && states.parent.is_trained();
+    state.previous_policy = is_step.then(|| {
+        states.parent.header.normalizations.convert_policy(&states.parent.network, &model.header.normalizations)
+    });
+    let participations = ensemble.measure_participations();
+    state.distribution = fleet::pool_distributions(input, &participations, participation_rate, &model, generator);
+    update::fit_size_independent_policy(&mut model, &state, states, generator)?;
+    model.round_parameters();
     model.validate_fields()?;
-    evidence.iter_mut().for_each(|site| site.diagnosis = site.flagged.then_some(Diagnosis::ReversedEffect));
-    let refusal_state = MergeState { sites: state.sites.clone(), ..probes.state.clone() };
-    Ok(Candidate { refusal_state, metrics: MergeMetrics::default(), model, merge_state: state, evidence })
+
+    let evidence =
+        contributions.iter().zip(diagnoses).zip(participations).map(|((contribution, diagnosis), participation)| {
+            SiteDiagnostics {
+                site: contribution.site.into(),
+                weight: participation.weight,
+                disagreement: participation.disagreement,
+                flagged: diagnosis.is_some_and(Diagnosis::is_fault),
+                diagnosis,
+                metrics: contribution.scores.summary.metrics,
+            }
+        });
+    let evidence: Vec<_> = evidence.collect();
+    if crate::k!(DEBUG, 0.0) > 0.0 {
+        // DEBUG
+        eprintln!("{metrics:.3?} {:?}", model.header.size_scaling); // DEBUG
+        if input.position.index_in_run + 1 == input.position.round_count {
+            eprintln!("{:?}", model.get_roles());
+            evidence.iter().for_each(|e| eprintln!("{} w {:.3} {:?} {:.4?}", e.site, e.weight, e.diagnosis, e.metrics));
+        } // DEBUG
+    } // DEBUG
+    Ok(Candidate { model, merge_state: state, refusal_state, evidence, metrics })
+}
+
+/// Returns the estimates that [`merge_contributions`] would follow, row-major `[states, actions]`, for inspection.
+pub fn estimate_action_gradients(input: MergeInput) -> Result<Vec<AggregateEstimate>, Error> {
+    input.validate_shapes()?;
+    let diagnoses = diagnosis::diagnose_sites(input, &input.states.parent.header.size_scaling);
+    Ok(Ensemble::new(input, &diagnoses).aggregate_estimates(1.0))
 }

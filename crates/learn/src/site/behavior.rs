@@ -1,14 +1,17 @@
 //! Models of the logged actions.
 
-use pessimist_nn::{Matrix, Mlp};
+use pessimist_nn::{Architecture, Matrix, Mlp};
 
+use super::rollout::take_columns;
 use super::transitions::{Columns, Successor, Transitions};
-use crate::Settings;
-use crate::estimate::{create_behavior_architecture, read_behavior_deviation};
+use crate::k;
+use crate::normalization::Normalization;
 use crate::random::Generator;
-use crate::statistics::compute_mean;
-use crate::step::{compute_action_error, compute_actions};
-use crate::training::{Fit, create_architecture, create_network, scale_learning_rate};
+use crate::statistics::{compute_mean, compute_quantile};
+use crate::training::{
+    TrainingOptions, compute_action_error, compute_actions, create_architecture, create_network, scale_learning_rate,
+};
+use crate::upload::read_standard_deviation;
 
 const CLONING_PASS_COUNT: usize = 12;
 
@@ -16,9 +19,14 @@ const CLONING_PASS_COUNT: usize = 12;
 ///
 /// An action's model does not see its `echoes`, or it would call any slow drift of the policy supported. So each
 /// action gets its own network, and the result holds them side by side.
-pub fn fit_behavior(transitions: &Transitions, columns: &Columns, echoes: &[bool], generator: &mut Generator) -> Mlp {
+pub fn fit_behavior_model(
+    transitions: &Transitions,
+    architecture: Architecture,
+    echoes: &[bool],
+    generator: &mut Generator,
+) -> Mlp {
+    let columns = &transitions.columns;
     let Columns { observation_count, action_count, .. } = *columns;
-    let architecture = create_behavior_architecture(observation_count, action_count);
     let mut parameters = vec![0.0; architecture.count_parameters()];
     for action in 0..action_count {
         let visible: Vec<usize> =
@@ -51,17 +59,17 @@ fn fit_action(
     visible: &[usize],
     generator: &mut Generator,
 ) -> Mlp {
-    let mut network = create_network(create_behavior_architecture(columns.observation_count, 1), generator);
+    let mut network = create_network(create_architecture(columns.observation_count, &[24; 2], 2), generator);
     let input_layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
     for row in network.get_parameters_mut()[input_layer.get_weight_range()].chunks_exact_mut(input_layer.input_width) {
         row.iter_mut().enumerate().filter(|(input, _)| !visible.contains(input)).for_each(|(_, weight)| *weight = 0.0);
     }
-    let observations = transitions.get_observations(columns.observation_count, visible);
+    let observations = transitions.get_observations(visible);
     let column = columns.get_actions().start + action;
     let actions = Matrix::from_fn(transitions.count_rows(), 1, |row, _| transitions.inputs[(row, column)]);
-    let fit = Fit::new(get_step_count(transitions), 1e-2);
+    let fit = TrainingOptions::new(get_step_count(transitions), 1e-2);
     fit.train_network(&mut network, &observations, &actions, generator, |row, output, gradient| {
-        let score = (output[0] - actions[(row, 0)]) / read_behavior_deviation(output, 0);
+        let score = (output[0] - actions[(row, 0)]) / read_standard_deviation(output, 0);
         (gradient[0], gradient[1]) = (score.clamp(-5.0, 5.0), 0.2 * (1.0 - score * score).max(-25.0));
     });
     network
@@ -72,21 +80,25 @@ fn fit_action(
 /// An operator's deviations from its rule persist and move the state, so a plain regression weakens or reverses the
 /// rule's feedback. Each pass therefore removes from the targets the part of the deviation that the previous row
 /// predicts (Cochrane and Orcutt, 1949).
-pub fn clone_policy(
+pub fn fit_behavior_cloning_policy(
     transitions: &Transitions,
-    columns: &Columns,
+    architecture: Architecture,
+    behavior: &Mlp,
     action_limits: &[[f32; 2]],
-    settings: &Settings,
     generator: &mut Generator,
 ) -> Mlp {
-    let Columns { observation_count, action_count, .. } = *columns;
-    let mut network =
-        create_network(create_architecture(observation_count, &settings.policy_widths, action_count), generator);
-    let observations = transitions.get_observations(observation_count, &Vec::from_iter(0..observation_count));
+    let columns = &transitions.columns;
+    let action_count = columns.action_count;
+    let mut network = create_network(architecture, generator);
+    let observations = take_columns(&transitions.inputs, columns.observation_count);
     let get_action = |row, index| transitions.inputs[(row, columns.get_actions().start + index)];
     let actions = Matrix::from_fn(transitions.count_rows(), action_count, get_action);
-    let step_count = (2 * get_step_count(transitions).min(2 * settings.policy_step_count)).div_ceil(CLONING_PASS_COUNT);
-    let mut targets = actions.clone();
+    let step_count = (2 * get_step_count(transitions)).div_ceil(CLONING_PASS_COUNT);
+    let mut targets = if k!(OLI, 1.0) > 0.0 {
+        take_columns(&behavior.predict_rows(&observations), action_count)
+    } else {
+        actions.clone()
+    };
     for pass in 0..CLONING_PASS_COUNT {
         if pass > 0 {
             let predictions = compute_actions(&network, &observations, action_limits);
@@ -94,7 +106,7 @@ pub fn clone_policy(
         }
         let learning_rate =
             scale_learning_rate(1e-2 * (1.0 - pass as f32 / CLONING_PASS_COUNT as f32), network.get_architecture());
-        Fit::new(step_count, learning_rate).train_network(
+        TrainingOptions::new(step_count, learning_rate).train_network(
             &mut network,
             &observations,
             &actions,
@@ -122,7 +134,7 @@ fn remove_persistent_deviations(
         let get_deviation = |row| actions[(row, action)] - predictions[(row, action)];
         let covariance = compute_mean(list_rows().map(|row| get_deviation(row) * get_deviation(row - 1)));
         let variance = compute_mean(list_rows().map(|row| get_deviation(row - 1).powi(2))) + 1e-12;
-        let persistence = (covariance / variance).clamp(0.0, 0.95);
+        let persistence = (covariance / variance).clamp(0.0, k!(RHO, 0.99));
         // An action at a limit does not show its deviation.
         for row in list_rows().filter(|&row| min < actions[(row, action)] && actions[(row, action)] < max) {
             targets[(row, action)] = (actions[(row, action)] - persistence * get_deviation(row - 1)).clamp(min, max);
@@ -134,4 +146,13 @@ fn remove_persistent_deviations(
 /// A small log gets fewer steps, against overfitting.
 fn get_step_count(transitions: &Transitions) -> usize {
     (transitions.count_rows() / 2).clamp(300, 2000)
+}
+
+/// Returns the median standard deviation of each action under `behavior`, in raw units.
+pub fn measure_action_variations(transitions: &Transitions, behavior: &Mlp, moments: &Normalization) -> Vec<f32> {
+    let outputs = behavior.predict_rows(&take_columns(&transitions.inputs, transitions.columns.observation_count));
+    let measure_variation = |(action, scale)| {
+        scale * compute_quantile(outputs.iterate_rows().map(|output| read_standard_deviation(output, action)), 0.7)
+    };
+    moments.scale.iter().enumerate().map(measure_variation).collect()
 }

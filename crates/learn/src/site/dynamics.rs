@@ -1,268 +1,248 @@
-//! A site's models of its own dynamics and rewards. They give the critics their targets, and never leave the site.
+//! A site's model of its own dynamics and rewards. It gives the critics their targets, and never leaves the site.
 //!
-//! An outcome is a sum of three terms. A baseline takes the part of the reward that the disturbances alone predict.
-//! A linear regression takes what it can of the rest, and extrapolates better than a network. A network for each twin
-//! fits the remainder, which is small, so that its errors are small too.
+//! An outcome is the sum of a linear regression, which extrapolates better than a network, and a network that fits the
+//! regression's residuals.
 
 use nalgebra::DMatrix;
-use pessimist_nn::{Architecture, Matrix, Mlp};
+use pessimist_nn::{Architecture, Matrix, Mlp, blend_parameters};
 use serde::{Deserialize, Serialize};
 
-use super::transitions::{Columns, Successor, Transitions};
+use super::transitions::{Successor, Transitions};
+use crate::normalization::Normalization;
 use crate::random::Generator;
-use crate::scaling::Scaling;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
-use crate::training::{Fit, create_architecture, create_network};
-use crate::{Ablation, Settings};
+use crate::training::{TrainingOptions, create_architecture, create_network};
+use crate::{Settings, k};
 
 const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
-const RIDGE: f64 = 1e-3;
-/// Whitening amplifies no direction of the inputs more than one with this variance.
-const WHITENING_FLOOR: f64 = 0.02;
-/// The floor is at least this divided by the row count, since a small log does not determine the weak directions.
-const SMALL_LOG_FLOOR: f64 = 200.0;
-/// Errors beyond this many standard deviations count linearly. Cliffs are rare, so a low limit would hide them.
-const HUBER_LIMIT: f32 = 5.0;
-/// The weight of the termination loss, whose positive examples are rare.
-const TERMINAL_WEIGHT: f32 = 3.0;
 const FOLD_COUNT: usize = 10;
 /// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
 const BLOCK_ROW_COUNT: usize = 37;
+const MAX_HELD_OUT_ROW_COUNT: usize = 4096;
 
-/// The terms that the twins share.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Trend {
-    baseline: Mlp,
-    pub linear: Mlp,
-    /// Maps an input to the networks' features.
+pub struct DynamicsModel {
+    linear: Mlp,
+    /// Maps an input to the network's features.
     whitening: Mlp,
+    /// The outputs are the standardized residuals, then the logit of termination.
+    network: Mlp,
+    /// The parameters that training continues from. `network` is their moving average.
+    latest_network: Mlp,
+    held_out_errors: [f32; 2],
 }
 
-/// What the trend leaves for the networks to fit.
-pub struct Residuals {
+/// The terms of a [`DynamicsModel`], both as functions of its inputs.
+pub struct DynamicsNetworks<'a> {
+    pub linear: &'a Mlp,
+    pub residual: Mlp,
+}
+
+/// Transitions with what the linear regression leaves for the network to fit.
+pub struct Dataset {
+    pub transitions: Transitions,
     /// The whitened inputs.
     pub features: Matrix,
     /// Standardized, one row per transition.
-    pub values: Matrix,
-    pub deviations: Vec<f32>,
-    pub baselines: Vec<f32>,
+    pub residuals: Matrix,
+    pub residual_scales: Vec<f32>,
+    /// The fraction of each outcome's variance that is in `residuals`.
+    residual_fractions: Vec<f32>,
+    pub has_terminals: bool,
 }
 
-impl Trend {
-    pub fn fit_transitions(
-        transitions: &Transitions,
-        columns: &Columns,
-        settings: &Settings,
-        generator: &mut Generator,
-    ) -> Self {
-        let reward_column = columns.controlled.len();
-        let mean_reward = compute_mean(transitions.outcomes.iterate_rows().map(|outcome| outcome[reward_column]));
-        let mut baseline = create_network(create_architecture(columns.observation_count, &[64, 64], 1), generator);
-        *baseline.get_parameters_mut().last_mut().expect("the output has a bias") = mean_reward;
-        let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
-        if !columns.disturbances.is_empty() && !settings.is_ablated(Ablation::RewardBaseline) {
-            let fit = Fit::new((transitions.count_rows() / 32).clamp(100, 1500), 5e-3);
-            fit.train_network(
-                &mut baseline,
-                &disturbances,
-                &transitions.outcomes,
-                generator,
-                |row, output, gradient| {
-                    gradient[0] = (output[0] - transitions.outcomes[(row, reward_column)]).clamp(-0.5, 0.5);
-                },
-            );
-        }
-        let linear = fit_linear_model(transitions, baseline.predict_rows(&disturbances).as_slice());
-        Self {
-            baseline,
-            linear,
-            whitening: fit_whitening(
-                &transitions.inputs,
-                if settings.is_ablated(Ablation::Whitening) {
-                    1e6
-                } else {
-                    WHITENING_FLOOR.max(SMALL_LOG_FLOOR / transitions.count_rows() as f64)
-                },
-            ),
-        }
-    }
-
-    /// Returns a network that takes model inputs, from one that takes features.
-    pub fn fold_whitening(&self, network: &Mlp) -> Mlp {
-        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
-        let weights = Matrix::from_slice(
-            layer.output_width,
-            layer.input_width,
-            &network.get_parameters()[layer.get_weight_range()],
+impl DynamicsModel {
+    pub fn new(transitions: &Transitions, hidden_widths: &[usize], generator: &mut Generator) -> Self {
+        let columns = &transitions.columns;
+        let mut network = create_network(
+            create_architecture(columns.count_input_columns(), hidden_widths, columns.get_reward() + 2),
+            generator,
         );
-        let mut folded = network.clone();
-        // The whitening matrix is symmetric.
-        folded.get_parameters_mut()[layer.get_weight_range()]
-            .copy_from_slice(self.whitening.predict_rows(&weights).as_slice());
-        folded
+        let terminal_rate = transitions.get_terminal_rate().clamp(1e-12, 0.999);
+        *network.get_parameters_mut().last_mut().expect("the output has a bias") =
+            (terminal_rate / (1.0 - terminal_rate)).ln();
+        let variance_floor = k!(WF, 0.02).max(k!(WS, 200.0) / transitions.count_rows() as f32);
+        Self {
+            linear: fit_linear_model(transitions),
+            whitening: fit_whitening(&transitions.inputs, variance_floor.into()),
+            latest_network: network.clone(),
+            network,
+            held_out_errors: [1.0; 2],
+        }
     }
 
-    pub fn compute_residuals(&self, transitions: &Transitions, columns: &Columns) -> Residuals {
-        let disturbances = transitions.get_observations(columns.observation_count, &columns.disturbances);
-        let baselines = self.baseline.predict_rows(&disturbances).as_slice().to_vec();
-        let mut values = self.linear.predict_rows(&transitions.inputs);
-        let reward_column = columns.controlled.len();
-        for (row, (residuals, outcome)) in
-            values.iterate_rows_mut().zip(transitions.outcomes.iterate_rows()).enumerate()
+    pub fn create_dataset(&self, transitions: Transitions) -> Dataset {
+        let reward_column = transitions.columns.get_reward();
+        let mut residuals = self.linear.predict_rows(&transitions.inputs);
+        for ((residual, outcome), &successor) in
+            residuals.iterate_rows_mut().zip(transitions.outcomes.iterate_rows()).zip(&transitions.successors)
         {
-            residuals.iter_mut().zip(outcome).for_each(|(residual, outcome)| *residual = outcome - *residual);
-            residuals[reward_column] -= baselines[row];
-            if transitions.successors[row] == Successor::Terminal {
-                residuals[..reward_column].fill(0.0);
+            residual.iter_mut().zip(outcome).for_each(|(residual, outcome)| *residual = outcome - *residual);
+            if successor == Successor::Terminal {
+                residual[..reward_column].fill(0.0);
             }
         }
-        let deviation = compute_column_root_mean_squares(&values).iter().map(|size| size + 1e-5).collect();
-        let scaling = Scaling { mean: vec![0.0; reward_column + 1], deviation };
-        scaling.normalize_rows(values.as_mut_slice());
-        Residuals {
+        let scale = compute_column_root_mean_squares(&residuals).iter().map(|size| size + 1e-5).collect();
+        let normalization = Normalization { mean: vec![0.0; reward_column + 1], scale };
+        normalization.normalize_rows(residuals.as_mut_slice());
+        let outcome_scales = Normalization::measure_moments(transitions.outcomes.as_slice(), reward_column + 1)
+            .replace_zero_scales()
+            .scale;
+        Dataset {
             features: self.whitening.predict_rows(&transitions.inputs),
-            values,
-            deviations: scaling.deviation,
-            baselines,
+            residuals,
+            residual_fractions: normalization
+                .scale
+                .iter()
+                .zip(outcome_scales)
+                .map(|(residual, outcome)| (residual / outcome).powi(2))
+                .collect(),
+            residual_scales: normalization.scale,
+            has_terminals: transitions.get_terminal_rate() > 0.0,
+            transitions,
         }
+    }
+
+    pub fn get_networks(&self) -> DynamicsNetworks<'_> {
+        let layer = self.network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        let mut residual = self.network.clone();
+        let weights = &mut residual.get_parameters_mut()[layer.get_weight_range()];
+        // The whitening matrix is symmetric.
+        let folded = self.whitening.predict_rows(&Matrix::from_slice(layer.output_width, layer.input_width, weights));
+        weights.copy_from_slice(folded.as_slice());
+        DynamicsNetworks { linear: &self.linear, residual }
+    }
+
+    /// Returns the unexplained fraction of the variance of the state changes and of the reward, on held-out rows.
+    pub fn get_held_out_errors(&self) -> [f32; 2] {
+        self.held_out_errors
+    }
+
+    /// Trains the network, and keeps the result unless it has diverged or raises the loss on the held-out rows.
+    pub fn train_network(&mut self, dataset: &Dataset, options: TrainingOptions, generator: &mut Generator) {
+        let reward_column = dataset.transitions.columns.get_reward();
+        let fold_count = FOLD_COUNT.max(dataset.transitions.count_rows() / MAX_HELD_OUT_ROW_COUNT);
+        // The last fold is held out, so that a log of a few rows holds none out.
+        let is_held_out = |row: usize| row / BLOCK_ROW_COUNT % fold_count == fold_count - 1;
+        let held_out_rows: Vec<usize> = (0..dataset.transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
+        let previous_errors = dataset.measure_errors(&self.network, &held_out_rows);
+        // The reward gets a third of the loss however many observations there are.
+        let mut weights = vec![1.0; reward_column + 2];
+        weights[reward_column] = k!(RW, 0.5) * reward_column.max(2) as f32;
+        for (weight, error) in weights.iter_mut().zip(&previous_errors).take(reward_column + 1) {
+            *weight /= (error + 0.003).powf(k!(NLL, 0.0));
+        }
+
+        let mut is_burned = vec![false; dataset.transitions.count_rows() + 100];
+        for &start in &dataset.transitions.segment_starts {
+            is_burned[start..start + k!(BURN, 0.0) as usize].fill(true);
+        }
+        let mut trained = self.latest_network.clone();
+        options.train_network(
+            &mut trained,
+            &dataset.features,
+            &dataset.residuals,
+            generator,
+            |row, output, gradient| {
+                dataset.write_errors(row, output, gradient);
+                let factor = f32::from(!is_held_out(row) && !is_burned[row]);
+                gradient.iter_mut().zip(&weights).for_each(|(gradient, weight)| *gradient *= factor * weight);
+            },
+        );
+        let mut average = self.network.clone();
+        blend_parameters(average.get_parameters_mut(), trained.get_parameters(), k!(AVG, 1.0));
+        let compute_loss =
+            |errors: &[f32]| errors.iter().zip(&weights).map(|(error, weight)| error * weight).sum::<f32>();
+        let mut errors = previous_errors;
+        for candidate in [&trained, &average].into_iter().take(if k!(AVG, 1.0) < 1.0 { 2 } else { 1 }) {
+            let candidate_errors = dataset.measure_errors(candidate, &held_out_rows);
+            if compute_loss(&candidate_errors) <= compute_loss(&errors)
+                && pessimist_nn::are_all_finite(candidate.get_parameters())
+            {
+                (self.network, errors) = (candidate.clone(), candidate_errors);
+            }
+        }
+        self.latest_network = self.network.clone();
+        let get_fraction = |column: usize| errors[column] * dataset.residual_fractions[column];
+        self.held_out_errors = [compute_mean((0..reward_column).map(get_fraction)), get_fraction(reward_column)];
     }
 }
 
-/// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
-/// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
-fn fit_whitening(inputs: &Matrix, floor: f64) -> Mlp {
-    let (width, stride) = (inputs.get_column_count(), inputs.get_row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
-    let samples = DMatrix::from_fn(inputs.get_row_count() / stride, width, |row, column| {
-        f64::from(inputs[(row * stride, column)])
-    });
-    let mut spectrum = (samples.transpose() * &samples / samples.nrows() as f64).symmetric_eigen();
+impl Dataset {
+    /// Returns the gradient steps of one round. A small log gets fewer, against overfitting.
+    pub fn count_round_steps(&self, settings: &Settings) -> usize {
+        settings.dynamics_step_count.min((self.transitions.count_rows() / k!(RPS, 16.0) as usize).max(100))
+    }
 
-    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + floor) / (variance.max(0.0) + floor)).sqrt());
-    let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
-    Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
-}
+    /// Writes the derivative of the Huber loss of each residual, and of the logistic loss of termination.
+    fn write_errors(&self, row: usize, output: &[f32], errors: &mut [f32]) {
+        let limit = k!(DHUB, 5.0);
+        for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.get_row(row)) {
+            *error = (output - target).clamp(-limit, limit);
+        }
+        if self.has_terminals {
+            let reward_column = self.transitions.columns.get_reward();
+            let is_terminal = self.transitions.successors[row] == Successor::Terminal;
+            errors[reward_column + 1] =
+                3.0 * (compute_terminal_probability(output[reward_column + 1]) - f32::from(is_terminal));
+            if is_terminal {
+                errors[..reward_column].fill(0.0);
+            }
+        }
+    }
 
-/// Solves a ridge regression of the outcomes, less the `baselines` of the reward, on the inputs.
-fn fit_linear_model(transitions: &Transitions, baselines: &[f32]) -> Mlp {
-    let (input_width, output_width) = (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count());
-    let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
-    let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
-    let get_input =
-        |index: usize, column: usize| transitions.inputs.get_row(rows[index]).get(column).map_or(1.0, |&x| x.into());
-    let inputs: DMatrix<f64> = DMatrix::from_fn(rows.len(), input_width + 1, get_input);
-    let outcomes = DMatrix::from_fn(rows.len(), output_width, |index, column| {
-        let baseline = if column + 1 == output_width { baselines[rows[index]] } else { 0.0 };
-        f64::from(transitions.outcomes[(rows[index], column)] - baseline)
-    });
-    let penalty = DMatrix::identity(input_width + 1, input_width + 1) * (RIDGE * rows.len() as f64 + 1.0);
-    let factorization =
-        (inputs.transpose() * &inputs + penalty).cholesky().expect("a ridge system is positive definite");
-    let solution = factorization.solve(&(inputs.transpose() * outcomes));
-    // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
-    let (weights, biases) = (solution.rows(0, input_width), solution.row(input_width));
-    let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
-    Mlp::from_parameters(Architecture::new(input_width, &[], output_width), parameters).expect("the shapes match")
-}
-
-/// Returns a network whose outputs are the residuals and then the logit of termination.
-pub fn create_residual_network(transitions: &Transitions, widths: &[usize], generator: &mut Generator) -> Mlp {
-    let (input_width, output_width) =
-        (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count() + 1);
-    let mut network = create_network(create_architecture(input_width, widths, output_width), generator);
-    let terminal_rate = transitions.get_terminal_rate().clamp(1e-12, 0.999);
-    *network.get_parameters_mut().last_mut().expect("the output has a bias") =
-        (terminal_rate / (1.0 - terminal_rate)).ln();
-    network
+    /// Returns the mean squared error of each output of `network` on `rows`.
+    fn measure_errors(&self, network: &Mlp, rows: &[usize]) -> Vec<f32> {
+        let mut features = Matrix::default();
+        features.gather_rows(&self.features, rows, self.features.get_column_count());
+        let outputs = network.predict_rows(&features);
+        let mut errors = Matrix::create_zeros(rows.len(), outputs.get_column_count());
+        for ((&row, output), errors) in rows.iter().zip(outputs.iterate_rows()).zip(errors.iterate_rows_mut()) {
+            self.write_errors(row, output, errors);
+        }
+        compute_column_root_mean_squares(&errors).iter().map(|error| error * error).collect()
+    }
 }
 
 pub fn compute_terminal_probability(logit: f32) -> f32 {
     1.0 / (1.0 + (-logit.max(-30.0)).exp())
 }
 
-/// Returns the gradient steps of one round: at most about eight passes over the log, against overfitting.
-pub fn count_round_steps(transitions: &Transitions, settings: &Settings) -> usize {
-    settings.dynamics_step_count.min((transitions.count_rows() / 16).max(100))
-}
-
-/// A residual network's loss on a site's transitions.
-struct Loss<'a> {
-    transitions: &'a Transitions,
-    residuals: &'a Residuals,
-    reward_column: usize,
-    reward_weight: f32,
-    has_terminals: bool,
-}
-
-impl<'a> Loss<'a> {
-    fn new(transitions: &'a Transitions, residuals: &'a Residuals) -> Self {
-        let reward_column = residuals.values.get_column_count() - 1;
-        // The reward gets a third of the loss however many observations there are.
-        let reward_weight = 0.5 * reward_column.max(2) as f32;
-        Self {
-            transitions,
-            residuals,
-            reward_column,
-            reward_weight,
-            has_terminals: transitions.get_terminal_rate() > 0.0,
-        }
-    }
-
-    fn write_errors(&self, row: usize, output: &[f32], errors: &mut [f32]) {
-        for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.values.get_row(row)) {
-            *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
-        }
-        if self.has_terminals {
-            let is_terminal = self.transitions.successors[row] == Successor::Terminal;
-            let probability = compute_terminal_probability(output[self.reward_column + 1]);
-            errors[self.reward_column + 1] = TERMINAL_WEIGHT * (probability - f32::from(is_terminal));
-            if is_terminal {
-                errors[..self.reward_column].fill(0.0);
-            }
-        }
-    }
-
-    fn write_gradient(&self, row: usize, output: &[f32], gradient: &mut [f32]) {
-        self.write_errors(row, output, gradient);
-        gradient[self.reward_column] *= self.reward_weight;
-    }
-
-    /// Returns the mean loss of each of `networks` on `rows`.
-    fn evaluate_networks(&self, networks: [&Mlp; 2], rows: &[usize]) -> [f32; 2] {
-        let features = &self.residuals.features;
-        let features =
-            Matrix::from_fn(rows.len(), features.get_column_count(), |index, column| features[(rows[index], column)]);
-        networks.map(|network| {
-            let mut errors = vec![0.0; self.reward_column + 2];
-            compute_mean(rows.iter().zip(network.predict_rows(&features).iterate_rows()).map(|(&row, output)| {
-                self.write_errors(row, output, &mut errors);
-                errors[self.reward_column] *= self.reward_weight.sqrt();
-                errors.iter().map(|error| error * error).sum()
-            }))
-        })
-    }
-}
-
-/// With a `validation_fold`, that fold's rows are held out, and a fit that raises their loss is discarded.
-pub fn train_residual_network(
-    network: &mut Mlp,
-    transitions: &Transitions,
-    residuals: &Residuals,
-    validation_fold: Option<usize>,
-    fit: Fit,
-    generator: &mut Generator,
-) {
-    let loss = Loss::new(transitions, residuals);
-    // Folds count from the end, so that a log of a few rows holds none out.
-    let is_held_out = |row: usize| validation_fold == Some(FOLD_COUNT - 1 - row / BLOCK_ROW_COUNT % FOLD_COUNT);
-    let previous_network = validation_fold.map(|_| network.clone());
-    fit.train_network(network, &residuals.features, &residuals.values, generator, |row, output, gradient| {
-        if is_held_out(row) { gradient.fill(0.0) } else { loss.write_gradient(row, output, gradient) }
+/// Returns a symmetric linear map that amplifies the directions in which `inputs` vary little. Gradient descent is
+/// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
+fn fit_whitening(inputs: &Matrix, variance_floor: f64) -> Mlp {
+    let (width, stride) = (inputs.get_column_count(), inputs.get_row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
+    let samples = DMatrix::from_fn(width, inputs.get_row_count() / stride, |column, row| {
+        f64::from(inputs[(row * stride, column)])
     });
-    if let Some(previous_network) = previous_network {
-        let rows: Vec<usize> = (0..transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
-        let [current_loss, previous_loss] = loss.evaluate_networks([network, &previous_network], &rows);
-        if current_loss > previous_loss {
-            *network = previous_network;
-        }
-    }
+    let mut spectrum = (&samples * samples.transpose() / samples.ncols() as f64).symmetric_eigen();
+    spectrum
+        .eigenvalues
+        .apply(|variance| *variance = ((1.0 + variance_floor) / (variance.max(0.0) + variance_floor)).sqrt());
+    let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
+    Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
+}
+
+/// Solves a ridge regression of the outcomes on the inputs.
+fn fit_linear_model(transitions: &Transitions) -> Mlp {
+    let (input_count, output_count) = (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count());
+    let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
+    let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
+    let get_input = |column: usize, index: usize| {
+        transitions.inputs.get_row(rows[index]).get(column).map_or(1.0, |&value| value.into())
+    };
+    let inputs: DMatrix<f64> = DMatrix::from_fn(input_count + 1, rows.len(), get_input);
+    let outcomes = DMatrix::from_fn(rows.len(), output_count, |index, column| {
+        f64::from(transitions.outcomes[(rows[index], column)])
+    });
+    let mut penalty =
+        DMatrix::identity(input_count + 1, input_count + 1) * (f64::from(k!(RIDGE, 1e-3)) * rows.len() as f64 + 1.0);
+    penalty[(input_count, input_count)] = 1e-6;
+    let factorization =
+        (&inputs * inputs.transpose() + penalty).cholesky().expect("a ridge system is positive definite");
+    let solution = factorization.solve(&(inputs * outcomes));
+    // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
+    let (weights, biases) = (solution.rows(0, input_count), solution.row(input_count));
+    let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
+    Mlp::from_parameters(Architecture::new(input_count, &[], output_count), parameters).expect("the shapes match")
 }

@@ -1,30 +1,24 @@
-//! The site learner.
+//! The site learner: evaluates the global policy in a model of one plant.
 
 mod behavior;
 mod critic;
 mod dynamics;
-mod influence;
-mod night;
-mod preparation;
+mod gradients;
+mod meter;
 mod rollout;
+mod run;
 mod sample;
 mod saturation;
-mod targets;
-#[cfg(test)]
-mod tests;
 mod transitions;
 
-pub(crate) use influence::complete_roles;
-pub use influence::infer_roles;
 use pessimist_nn::TensorMap;
-use pessimist_task::{Coverage, Log, Task};
+use pessimist_task::{Log, Task};
 
-use self::night::{Night, NightState};
+use self::run::{Run, RunState};
 use crate::encoding::LEARNER_STATE;
-use crate::model::check_log;
-use crate::random::create_generator;
-use crate::scaling::Coordinates;
-use crate::{Error, GlobalModel, RoundPosition, Settings};
+use crate::model::validate_log;
+use crate::random::{Generator, create_generator};
+use crate::{Error, GlobalModel, RoundPosition, Settings, SiteProfile};
 
 /// What stays fixed while a site trains in one run.
 struct Site {
@@ -33,84 +27,84 @@ struct Site {
     settings: Settings,
     /// A bounded sample of the site's log.
     log: Log,
-    /// The coordinates of `log`.
-    coordinates: Coordinates,
-    coverage: Coverage,
+    /// The profile of the whole log.
+    profile: SiteProfile,
 }
 
-/// Trains one site's critics and local policy during one run.
+impl Site {
+    fn create_generator(&self, purpose: &str, index: usize) -> Generator {
+        create_generator(self.settings.seed, &format!("{purpose}/{}", self.id), index as u64)
+    }
+}
+
+/// Trains one site's dynamics model and critic during one run.
 pub struct SiteLearner {
     site: Site,
-    /// Starts with the first round, since it depends on the global model.
-    night: Option<Night>,
+    /// Starts with the first round, since it depends on the observations' roles in the global model.
+    run: Option<Run>,
 }
 
 impl SiteLearner {
     /// Copies at most about `settings.max_row_count` rows of `log`, so the caller can drop it.
     pub fn new(task: &Task, log: &Log, settings: &Settings, site_id: &str) -> Result<Self, Error> {
         settings.validate_fields()?;
-        check_log(log, task.observations.len(), task.actions.len())?;
+        validate_log(log, task.observations.len(), task.actions.len())?;
         let generator = &mut create_generator(settings.seed, &format!("sample/{site_id}"), 0);
-        let log = sample::sample_log(log, task.step_seconds, settings.max_row_count, generator);
         let site = Site {
             id: site_id.into(),
             task: task.clone(),
             settings: settings.clone(),
-            coordinates: Coordinates::from_limits(task).fit_log(&log),
-            coverage: Coverage::from_log(&log),
-            log,
+            log: sample::sample_log(log, task.step_seconds, settings.max_row_count, generator),
+            profile: SiteProfile::from_log(log),
         };
-        Ok(Self { site, night: None })
+        Ok(Self { site, run: None })
     }
 
     /// Evaluates the policy of `model` on this site's log, and returns the tensors of an upload.
     ///
-    /// Once `should_stop` returns true, the round ends early with a valid upload. The first round also prepares the
-    /// run, which takes about as long as four rounds and does not stop early.
+    /// Once `should_stop` returns true, the round ends early with a valid upload. The first round also preprocesses the
+    /// log, which takes about as long as five rounds and does not stop early.
     pub fn train_round(
         &mut self,
         model: &GlobalModel,
         position: RoundPosition,
         should_stop: &dyn Fn() -> bool,
     ) -> Result<TensorMap<'static>, Error> {
-        let (actual, expected) = (&model.header.task_hash, self.site.task.compute_hash());
-        if *actual != expected {
+        let (actual, expected) = (model.get_task_hash(), self.site.task.compute_hash());
+        if actual != expected {
             return Err(Error::Malformed(format!("the model has task hash {actual}, expected {expected}")));
         }
-        let purpose = format!("site/{}", self.site.id);
-        let generator = &mut create_generator(self.site.settings.seed, &purpose, position.index_in_run as u64);
-        let mut night = match self.night.take() {
-            Some(night) if night.state.preparation.matches_model(model) => night,
-            _ => Night::new(&self.site, model, generator),
-        };
-        let tensors = night.train_round(&self.site, model, position, should_stop, generator);
-        // A diverged night is dropped, so that the next round starts again from the log.
+        // An error drops the run, so that the next round starts again from the log.
+        let run = self.run.take().filter(|run| run.matches_roles(model));
+        let mut run = run.unwrap_or_else(|| Run::new(&self.site, model));
+        let tensors = run.train_round(&self.site, model, position, should_stop)?.to_tensors();
         if let Some(name) = tensors.find_non_finite() {
             return Err(Error::NonFinite(format!("the trained tensor {name:?}")));
         }
-        self.night = Some(night);
+        self.run = Some(run);
         Ok(tensors)
     }
 
     /// Does the part of the last round that only the next round needs, which is more than half of it. Call this while
     /// the upload is sent and merged. Otherwise the next [`Self::train_round`] does it first, with the same result.
     pub fn finish_round(&mut self, should_stop: &dyn Fn() -> bool) {
-        if let Some(night) = &mut self.night {
-            night.finish_round(&self.site, should_stop);
+        if let Some(run) = &mut self.run {
+            run.finish_round(&self.site, should_stop);
         }
     }
 
+    /// Returns everything that the site has learned in this run, for [`Self::restore_state`].
     pub fn save_state(&self) -> Vec<u8> {
-        LEARNER_STATE.encode_value(&(self.compute_fingerprint(), self.night.as_ref().map(|night| &night.state)))
+        LEARNER_STATE.encode_value(&(self.compute_fingerprint(), self.run.as_ref().map(|run| &run.state)))
     }
 
     /// Continues exactly where [`Self::save_state`] was called. Refuses the state of another log, task or settings.
     pub fn restore_state(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let (fingerprint, state): (String, Option<NightState>) = LEARNER_STATE.decode_value(bytes)?;
+        let (fingerprint, state): (String, Option<RunState>) = LEARNER_STATE.decode_value(bytes)?;
         if fingerprint != self.compute_fingerprint() {
             return Err(Error::Malformed("the learner state belongs to another log, task or settings".into()));
         }
-        self.night = state.map(|state| Night::from_state(&self.site, state));
+        self.run = state.map(|state| Run::from_state(&self.site, state));
         Ok(())
     }
 

@@ -12,11 +12,11 @@ const MIN_EXPLAINED_SHARE: f64 = 0.8;
 /// A logged extreme is a physical bound if this many rows hold exactly that value.
 const MIN_BOUND_ROW_COUNT: usize = 10;
 
-/// `next observation = retention * observation + gain * action + drift`, in the site's coordinates.
+/// `next observation = autoregression * observation + gain * action + drift`, in the site's coordinates.
 pub struct Saturation {
     pub observation: usize,
     pub action: usize,
-    retention: f32,
+    autoregression: f32,
     gain: f32,
     drift: f32,
     /// The observation's least and greatest possible value.
@@ -27,13 +27,13 @@ impl Saturation {
     /// Returns the nearest action to `action` that keeps the next observation within its bounds.
     pub fn limit_action(&self, observations: &[f32], action: f32) -> f32 {
         let [low, high] = self.bounds;
-        let next = self.retention * observations[self.observation] + self.gain * action + self.drift;
+        let next = self.autoregression * observations[self.observation] + self.gain * action + self.drift;
         action + (next.min(high).max(low) - next) / self.gain
     }
 
     /// Returns the derivative of a limited action with respect to the observation.
-    pub fn get_limit_slope(&self) -> f32 {
-        -self.retention / self.gain
+    pub fn get_limit_derivative(&self) -> f32 {
+        -self.autoregression / self.gain
     }
 }
 
@@ -47,7 +47,8 @@ fn find_bounds(transitions: &Transitions, observation: usize, limits: [f32; 2]) 
 
 /// Finds the directly driven observations, and replaces the actions in `transitions` by the effective ones.
 /// `limits` holds the task's range for each observation.
-pub fn apply_saturations(transitions: &mut Transitions, columns: &Columns, limits: &[[f32; 2]]) -> Vec<Saturation> {
+pub fn apply_saturations(transitions: &mut Transitions, limits: &[[f32; 2]]) -> Vec<Saturation> {
+    let columns = &transitions.columns.clone();
     let mut saturations = Vec::new();
     for (outcome, &observation) in columns.controlled.iter().enumerate() {
         let bounds = find_bounds(transitions, observation, limits[observation]);
@@ -88,7 +89,7 @@ fn fit_saturation(
     let solution = gram.cholesky()?.solve(&products);
     let unexplained = squares - solution.dot(&products);
     let variance = squares - products.z.powi(2) / gram.m33;
-    let [retention, gain, drift] = [1.0 + solution.x, solution.y, solution.z].map(|value| value as f32);
+    let [autoregression, gain, drift] = [1.0 + solution.x, solution.y, solution.z].map(|value| value as f32);
     let is_direct = gram.m33 >= 100.0 && unexplained < (1.0 - MIN_EXPLAINED_SHARE) * variance && gain.abs() > 1e-4;
-    is_direct.then_some(Saturation { observation, action, retention, gain, drift, bounds })
+    is_direct.then_some(Saturation { observation, action, autoregression, gain, drift, bounds })
 }

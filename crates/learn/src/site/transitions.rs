@@ -1,58 +1,64 @@
-//! A site's transitions in the form that its dynamics models read.
+//! A site's transitions in the form that its dynamics model reads.
 
 use std::ops::Range;
 
-use pessimist_nn::Matrix;
-use pessimist_task::{Log, Role};
-use serde::{Deserialize, Serialize};
+use pessimist_nn::{Matrix, Mlp};
+use pessimist_task::{Log, LoggedConstraint, Role};
 
-use crate::scaling::{Coordinates, Scaling};
-use crate::statistics::compute_column_root_mean_squares;
-use crate::{Ablation, Settings};
+use crate::k;
+use crate::normalization::{Normalization, Normalizations};
+use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_quantile};
 
-/// Each controlled observation has a moving average at each of these rates. A rate of 1 gives its previous value.
-const OBSERVATION_RATES: [f32; 2] = [1.0, 0.15];
-/// The same for each action, whose effect may reach no sensor for many steps.
-const ACTION_RATES: [f32; 2] = [0.3, 0.08];
-
-/// The columns of a model input: `[observations, memory, actions, next change of each disturbance, recency]`. The
-/// first two groups are the state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The columns of a model input: `[observations, moving averages, actions, next change of each disturbance, time]`. The
+/// first two groups are the state. Those of an outcome: `[change of each controlled observation, constraints, reward]`.
+#[derive(Clone, Debug)]
 pub struct Columns {
     pub observation_count: usize,
     pub action_count: usize,
+    constraint_count: usize,
     pub controlled: Vec<usize>,
     pub disturbances: Vec<usize>,
-    /// The source column and the rate of each exponential moving average. The averages stand in for state that no
-    /// sensor shows, such as the temperature of water that is still in a pipe.
-    pub memory: Vec<(usize, f32)>,
-    has_recency: bool,
+    /// The source column and the rate of each exponential moving average. The averages stand for state that no sensor
+    /// shows, such as the temperature of water that is still in a pipe.
+    pub averages: Vec<(usize, f32)>,
 }
 
 impl Columns {
-    pub fn new(roles: &[Role], action_count: usize, settings: &Settings) -> Self {
+    pub fn new(roles: &[Role], log: &Log) -> Self {
+        let Log { observation_count, action_count, .. } = *log;
         let (controlled, disturbances): (Vec<usize>, _) =
-            (0..roles.len()).partition(|&at| roles[at] == Role::Controlled);
-        let mut memory = Vec::new();
-        if !settings.is_ablated(Ablation::Memory) {
-            memory.extend(
-                OBSERVATION_RATES.iter().flat_map(|&rate| controlled.iter().map(move |&source| (source, rate))),
-            );
-            let first_action = roles.len() + memory.len() + ACTION_RATES.len() * action_count;
-            memory.extend(
-                ACTION_RATES.iter().flat_map(|&rate| (0..action_count).map(move |at| (first_action + at, rate))),
-            );
+            (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
+        let mut averages: Vec<_> = [1.0, k!(OR, 0.15), k!(OR2, 0.0)]
+            .iter()
+            .filter(|rate| **rate > 0.0)
+            .flat_map(|&rate| controlled.iter().map(move |&source| (source, rate)))
+            .collect();
+        // Each average of an action smooths the one before it, so that their combinations can represent a delay.
+        let rates: Vec<f32> = (0..k!(AK, 6.0) as i32).map(|index| k!(AR, 0.5) * k!(AQ, 0.75).powi(index)).collect();
+        let mut source = observation_count + averages.len() + rates.len() * action_count;
+        for rate in rates {
+            let start = observation_count + averages.len();
+            averages.extend((0..action_count).map(|action| (source + action, rate)));
+            if k!(CASC, 1.0) > 0.0 {
+                source = start;
+            }
         }
-        let has_recency = !settings.is_ablated(Ablation::Recency);
-        Self { observation_count: roles.len(), action_count, controlled, disturbances, memory, has_recency }
+        Self {
+            observation_count,
+            action_count,
+            constraint_count: log.constraints.len(),
+            controlled,
+            disturbances,
+            averages,
+        }
     }
 
-    pub fn get_memory(&self) -> Range<usize> {
-        self.observation_count..self.observation_count + self.memory.len()
+    pub fn get_averages(&self) -> Range<usize> {
+        self.observation_count..self.observation_count + self.averages.len()
     }
 
     pub fn count_state_columns(&self) -> usize {
-        self.get_memory().end
+        self.get_averages().end
     }
 
     pub fn get_actions(&self) -> Range<usize> {
@@ -63,20 +69,28 @@ impl Columns {
         self.get_actions().end..self.get_actions().end + self.disturbances.len()
     }
 
-    pub fn count_input_columns(&self) -> usize {
-        self.get_recency() + 1
-    }
-
-    /// Recency grows with a row's time. Rollouts set it to the newest row's, so they see today's plant and prices.
-    pub fn get_recency(&self) -> usize {
+    /// Rollouts set the time to the newest row's, so they see today's plant and prices.
+    pub fn get_time(&self) -> usize {
         self.get_disturbance_changes().end
     }
 
-    /// Moves each moving average in `memory` toward its source in `input`.
-    pub fn update_memory(&self, memory: &mut [f32], input: &[f32]) {
-        memory
+    pub fn count_input_columns(&self) -> usize {
+        self.get_time() + 1 + k!(EXO, 0.0) as usize * self.action_count
+    }
+
+    pub fn get_constraints(&self) -> Range<usize> {
+        self.controlled.len()..self.controlled.len() + self.constraint_count
+    }
+
+    pub fn get_reward(&self) -> usize {
+        self.get_constraints().end
+    }
+
+    /// Moves each of `averages` toward its source in `input`.
+    pub fn update_averages(&self, averages: &mut [f32], input: &[f32]) {
+        averages
             .iter_mut()
-            .zip(&self.memory)
+            .zip(&self.averages)
             .for_each(|(value, &(source, rate))| *value += rate * (input[source] - *value));
     }
 }
@@ -85,89 +99,147 @@ impl Columns {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Successor {
     NextRow,
-    /// The segment ends, though the process went on.
-    Unknown,
+    Truncated,
     Terminal,
 }
 
 /// One row per transition, in the site's coordinates.
 pub struct Transitions {
+    pub columns: Columns,
     pub inputs: Matrix,
-    /// The change of each controlled observation, then the reward.
+    /// Rewards are divided by [`measure_reward_scale`], and not centered, since their level matters for termination.
     pub outcomes: Matrix,
+    /// The minimum and the maximum of each action under the plant's limits.
+    pub action_ranges: Matrix,
     pub successors: Vec<Successor>,
     pub segment_starts: Vec<usize>,
-    /// The unit of each disturbance change in `inputs`.
-    pub change_deviations: Vec<f32>,
-    /// Rewards in `outcomes` are divided by this, and not centered, since their level matters for termination.
-    pub reward_deviation: f32,
+    /// The scale of each disturbance change in `inputs`.
+    pub change_scales: Vec<f32>,
+    /// The bounds of each constraint in `outcomes`.
+    pub constraint_ranges: Vec<[f32; 2]>,
+}
+
+/// Returns a spread of `rewards` that is proportional to their unit, and that a few large costs do not change.
+fn measure_reward_scale(rewards: &[f32]) -> f32 {
+    let [low, high] = [0.05, 0.95].map(|level| compute_quantile(rewards.iter().copied(), level));
+    let winsorized: Vec<f32> = rewards.iter().map(|reward| reward.clamp(low, high)).collect();
+    let scales = [&winsorized[..], rewards].map(|values| Normalization::measure_moments(values, 1).scale[0]);
+    [scales[0].max(0.1 * scales[1]), high.abs()].into_iter().find(|scale| scale.is_normal()).unwrap_or(1.0)
+}
+
+/// Returns the standardized values and bounds of `constraint`. An unknown value repeats the one before it.
+fn standardize_constraint(constraint: &LoggedConstraint) -> (Vec<f32>, [f32; 2]) {
+    let known: Vec<f32> = constraint.values.iter().copied().filter(|value| value.is_finite()).collect();
+    let normalization = Normalization::measure_moments(&known, 1).replace_zero_scales();
+    let values = constraint.values.iter().scan(0.0, |last, &value| {
+        *last = if value.is_finite() { normalization.normalize_value(0, value) } else { *last };
+        Some(*last)
+    });
+    (values.collect(), [constraint.min, constraint.max].map(|bound| normalization.normalize_value(0, bound)))
 }
 
 impl Transitions {
-    pub fn new(log: &Log, coordinates: &Coordinates, columns: &Columns) -> Self {
+    pub fn new(log: &Log, normalizations: &Normalizations, columns: Columns) -> Self {
         let count = log.count_transitions();
         let mut inputs = Matrix::create_zeros(count, columns.count_input_columns());
-        let mut outcomes = Matrix::create_zeros(count, columns.controlled.len() + 1);
-        let (mut successors, mut segment_starts) = (Vec::with_capacity(count), Vec::new());
-        let reward_deviation = Scaling::fit_values(&log.rewards, &Scaling::create_identity(1)).deviation[0];
+        let mut outcomes = Matrix::create_zeros(count, columns.get_reward() + 1);
+        let mut action_ranges = Matrix::create_zeros(count, 2 * columns.action_count);
+        let mut successors = Vec::with_capacity(count);
+        let mut segment_starts = Vec::new();
+        let reward_scale = measure_reward_scale(&log.rewards);
+        let (constraints, constraint_ranges): (Vec<_>, _) = log.constraints.iter().map(standardize_constraint).unzip();
+
         for segment in &log.segments {
             segment_starts.push(successors.len());
-            let mut memory = Vec::new();
             for row in segment.get_transition_rows() {
-                let (input, outcome) = (inputs.get_row_mut(successors.len()), outcomes.get_row_mut(successors.len()));
-                let (observation, actions) = (0..columns.observation_count, columns.get_actions());
-                input[observation.clone()].copy_from_slice(log.get_observation(row));
-                coordinates.observation.normalize_rows(&mut input[observation]);
-                input[actions.clone()].copy_from_slice(log.get_action(row));
-                coordinates.action.normalize_rows(&mut input[actions]);
-                if row == segment.start_row {
-                    memory = columns.memory.iter().map(|&(source, _)| input[source]).collect();
-                }
-                input[columns.get_memory()].copy_from_slice(&memory);
-                columns.update_memory(&mut memory, input);
+                let (index, next_row) = (successors.len(), (row + 1).min(segment.end_row - 1));
+                let (input, outcome) = (inputs.get_row_mut(index), outcomes.get_row_mut(index));
+                input[..columns.observation_count].copy_from_slice(log.get_observation(row));
+                normalizations.observation.normalize_rows(&mut input[..columns.observation_count]);
+                input[columns.get_actions()].copy_from_slice(log.get_action(row));
+                normalizations.action.normalize_rows(&mut input[columns.get_actions()]);
+                // The power gives the newest rows the finest resolution, and the offset centers the column.
+                input[columns.get_time()] = k!(TIME, 0.0) * (((index + 1) as f32 / count as f32).powi(4) - 0.2);
 
-                let (current, next) =
-                    (log.get_observation(row), log.get_observation((row + 1).min(segment.end_row - 1)));
+                let (current, next) = (log.get_observation(row), log.get_observation(next_row));
                 let get_change =
-                    |&index: &usize| (next[index] - current[index]) / coordinates.observation.deviation[index];
+                    |&column: &usize| (next[column] - current[column]) / normalizations.observation.scale[column];
                 let changes = input[columns.get_disturbance_changes()].iter_mut();
-                changes.zip(&columns.disturbances).for_each(|(change, index)| *change = get_change(index));
-                outcome.iter_mut().zip(&columns.controlled).for_each(|(change, index)| *change = get_change(index));
-                outcome[columns.controlled.len()] = log.rewards[row] / reward_deviation;
+                changes.zip(&columns.disturbances).for_each(|(change, column)| *change = get_change(column));
+                let values =
+                    columns.controlled.iter().map(get_change).chain(constraints.iter().map(|values| values[next_row]));
+                outcome
+                    .iter_mut()
+                    .zip(values.chain([log.rewards[row] / reward_scale]))
+                    .for_each(|(target, value)| *target = value);
+                for (action, range) in action_ranges.get_row_mut(index).as_chunks_mut().0.iter_mut().enumerate() {
+                    *range = <[f32; 2]>::from(log.get_action_range(row, action))
+                        .map(|limit| normalizations.action.normalize_value(action, limit));
+                }
                 successors.push(Successor::NextRow);
             }
             if let Some(last) = successors.last_mut() {
-                *last = if segment.is_terminal { Successor::Terminal } else { Successor::Unknown };
+                *last = if segment.is_terminal { Successor::Terminal } else { Successor::Truncated };
             }
         }
-        for (row, input) in inputs.iterate_rows_mut().enumerate() {
-            // The power gives the newest rows the finest resolution, and the offset centers the column.
-            input[columns.get_recency()] =
-                f32::from(columns.has_recency) * (((row + 1) as f32 / count as f32).powi(4) - 0.2);
-        }
-        // Changes are weaker inputs than levels, so that the models do not depend on them much.
+        // Changes are weaker inputs than levels, so that the model does not depend on them much.
         let sizes = compute_column_root_mean_squares(&inputs);
-        let change_deviations: Vec<f32> =
+        let change_scales: Vec<f32> =
             sizes[columns.get_disturbance_changes()].iter().map(|size| 3.0 * size + 1e-6).collect();
         for input in inputs.iterate_rows_mut() {
-            let changes = input[columns.get_disturbance_changes()].iter_mut();
-            changes.zip(&change_deviations).for_each(|(change, deviation)| *change /= deviation);
+            input[columns.get_disturbance_changes()]
+                .iter_mut()
+                .zip(&change_scales)
+                .for_each(|(change, scale)| *change /= scale);
         }
-        Self { inputs, outcomes, successors, segment_starts, change_deviations, reward_deviation }
+        Self { columns, inputs, outcomes, action_ranges, successors, segment_starts, change_scales, constraint_ranges }
+    }
+
+    pub fn set_behavior_means(&mut self, behavior: &Mlp) {
+        let means = behavior.predict_rows(&super::rollout::take_columns(&self.inputs, self.columns.observation_count));
+        let count = self.columns.action_count;
+        for (level, rate) in [1.0, 0.1].into_iter().enumerate().take(k!(EXO, 0.0) as usize) {
+            for action in 0..count {
+                let mut average = 0.0;
+                for row in 0..self.count_rows() {
+                    let is_start = row == 0 || self.successors[row - 1] != Successor::NextRow;
+                    average += if is_start { 1.0 } else { rate } * (means[(row, action)] - average);
+                    self.inputs[(row, self.columns.get_time() + 1 + level * count + action)] = average;
+                }
+            }
+        }
+    }
+
+    /// Fills in the moving averages. Call it once the actions are the effective ones, which the rollouts average too.
+    pub fn compute_averages(&mut self) {
+        let mut averages = vec![0.0; self.columns.averages.len()];
+        for (row, input) in self.inputs.iterate_rows_mut().enumerate() {
+            let is_start = row == 0 || self.successors[row - 1] != Successor::NextRow;
+            for ((column, average), &(source, _)) in
+                self.columns.get_averages().zip(&mut averages).zip(&self.columns.averages)
+            {
+                *average = if is_start { input[source] } else { *average };
+                input[column] = *average;
+            }
+            self.columns.update_averages(&mut averages, input);
+        }
     }
 
     pub fn count_rows(&self) -> usize {
         self.successors.len()
     }
 
+    pub fn get_action_range(&self, row: usize, action: usize) -> [f32; 2] {
+        self.action_ranges.get_row(row).as_chunks().0[action]
+    }
+
     pub fn get_terminal_rate(&self) -> f32 {
-        let terminal_count = self.successors.iter().filter(|&&successor| successor == Successor::Terminal).count();
-        terminal_count as f32 / self.count_rows() as f32
+        compute_mean(self.successors.iter().map(|&successor| f32::from(successor == Successor::Terminal)))
     }
 
     /// Returns the observations, with zeros in all but the `visible` columns.
-    pub fn get_observations(&self, observation_count: usize, visible: &[usize]) -> Matrix {
-        let mut observations = Matrix::create_zeros(self.count_rows(), observation_count);
+    pub fn get_observations(&self, visible: &[usize]) -> Matrix {
+        let mut observations = Matrix::create_zeros(self.count_rows(), self.columns.observation_count);
         for (observation, input) in observations.iterate_rows_mut().zip(self.inputs.iterate_rows()) {
             visible.iter().for_each(|&column| observation[column] = input[column]);
         }

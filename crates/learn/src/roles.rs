@@ -5,12 +5,12 @@
 //! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
 
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, Role, Task};
+use pessimist_task::{Log, Role, Task, Variable};
 use rand::seq::IndexedRandom;
 
+use crate::normalization::Normalization;
 use crate::random::{Generator, create_generator};
-use crate::scaling::Scaling;
-use crate::training::{Fit, create_architecture, create_network};
+use crate::training::{TrainingOptions, create_architecture, create_network};
 
 /// Steps between an action and the changes that are tested.
 const DELAYS: [usize; 3] = [1, 4, 16];
@@ -23,28 +23,26 @@ const SCHEDULE_MARGIN: f32 = 0.05;
 
 /// Returns the roles of `task`'s observations. Those that it does not declare are inferred from `log`.
 pub fn infer_roles(task: &Task, log: &Log) -> Vec<Role> {
-    let roles: Vec<Option<Role>> = task.observations.iter().map(|observation| observation.role).collect();
-    complete_roles(&roles, &measure_influences(log, &mut create_generator(0, "roles", 0)))
+    complete_roles(&task.observations, &measure_partial_r_squared(log, &mut create_generator(0, "roles", 0)))
 }
 
-/// Fills in the missing `roles` from the `influences` of [`measure_influences`].
-pub fn complete_roles(roles: &[Option<Role>], influences: &[f32]) -> Vec<Role> {
+/// Returns the declared roles of `observations`, and infers the others from [`measure_partial_r_squared`].
+pub fn complete_roles(observations: &[Variable], partial_r_squared: &[f32]) -> Vec<Role> {
     let infer_role = |row: &[f32]| if row.iter().any(is_significant) { Role::Controlled } else { Role::Disturbance };
-    roles
-        .iter()
-        .zip(influences.chunks(influences.len() / roles.len()))
-        .map(|(role, row)| role.unwrap_or(infer_role(row)))
-        .collect()
+    let rows = partial_r_squared.chunks(partial_r_squared.len() / observations.len());
+    observations.iter().zip(rows).map(|(observation, row)| observation.role.unwrap_or(infer_role(row))).collect()
 }
 
 /// Returns, row-major `[observations, actions]`, whether the observation echoes the action's earlier values. Without
 /// disturbances none counts as an echo, since the behavior model would have nothing left to see.
-pub fn find_echoes(roles: &[Role], influences: &[f32]) -> Vec<bool> {
-    let (has_disturbances, action_count) = (roles.contains(&Role::Disturbance), influences.len() / roles.len());
+pub fn find_echoes(roles: &[Role], partial_r_squared: &[f32]) -> Vec<bool> {
+    let (has_disturbances, action_count) = (roles.contains(&Role::Disturbance), partial_r_squared.len() / roles.len());
     let is_echo = |(index, influence)| {
-        has_disturbances && roles[index / action_count] == Role::Controlled && is_significant(influence)
+        has_disturbances
+            && roles[index / action_count] == Role::Controlled
+            && (crate::k!(HIDE, 1.0) > 0.0 || is_significant(influence))
     };
-    influences.iter().enumerate().map(is_echo).collect()
+    partial_r_squared.iter().enumerate().map(is_echo).collect()
 }
 
 fn is_significant(influence: &f32) -> bool {
@@ -54,7 +52,7 @@ fn is_significant(influence: &f32) -> bool {
 /// Returns, row-major `[observations, actions]`, the share of the observation's changes that the action's unexpected
 /// part explains. A log that is too small for the test gives 1, since treating a disturbance as controlled costs only
 /// accuracy.
-pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
+pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f32> {
     let (observation_count, action_count) = (log.observation_count, log.action_count);
     let rows = log.segments.iter().flat_map(|segment| {
         (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
@@ -78,7 +76,7 @@ pub fn measure_influences(log: &Log, generator: &mut Generator) -> Vec<f32> {
         coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
     };
     let step_count = (training_count / 8).clamp(300, 2000);
-    Fit::new(step_count, 5e-3).train_network(
+    TrainingOptions::new(step_count, 5e-3).train_network(
         &mut network,
         &training_inputs,
         &targets,
@@ -155,7 +153,7 @@ fn build_examples(log: &Log, rows: &[(usize, usize)]) -> (Matrix, Matrix) {
     }
     let [inputs, targets] = [inputs, targets].map(|mut values| {
         let width = values.len() / rows.len();
-        Scaling::fit_values(&values, &Scaling::create_identity(width)).normalize_rows(&mut values);
+        Normalization::measure_moments(&values, width).replace_zero_scales().normalize_rows(&mut values);
         Matrix::from_vec(rows.len(), width, values)
     });
     (inputs, targets)

@@ -1,0 +1,63 @@
+//! Checks a site's reward against its own history.
+
+use super::dynamics::Dataset;
+use crate::random::Generator;
+use crate::statistics::{compute_mean, compute_root_mean_square};
+use crate::training::{TrainingOptions, create_architecture, create_network};
+use crate::upload::RewardChange;
+
+/// Fits `reward = gain(period) * f(input)` over consecutive periods of the log, and describes the gains.
+pub fn measure_reward_change(dataset: &Dataset, generator: &mut Generator) -> RewardChange {
+    let Dataset { transitions, features, residuals, .. } = dataset;
+    let column = transitions.columns.get_reward();
+    let scale = dataset.residual_scales[column];
+    let mean_square = compute_root_mean_square(transitions.outcomes.iterate_rows().map(|row| row[column])).powi(2);
+    let mut gains = [1.0_f32; 16];
+    let mut network = create_network(create_architecture(features.get_column_count(), &[32; 2], 1), generator);
+    TrainingOptions::from_row_count(transitions.count_rows()).train_network(
+        &mut network,
+        features,
+        residuals,
+        generator,
+        |row, output, gradient| {
+            let reward = transitions.outcomes[(row, column)];
+            let prediction = reward + scale * (output[0] - residuals[(row, column)]);
+            let gain = &mut gains[row * 16 / transitions.count_rows()];
+            gradient[0] = ((*gain * prediction - reward) / scale).clamp(-1.0, 1.0);
+            *gain -= 0.003 * gradient[0] * scale * prediction / (mean_square + 1.0);
+        },
+    );
+    describe_gains(&gains)
+}
+
+/// Fits a line and a step at each index to `gains`, and returns the best fit's relative size if it explains most of
+/// their variance.
+fn describe_gains(gains: &[f32]) -> RewardChange {
+    let mean = compute_mean(gains.iter().copied());
+    let variance = compute_mean(gains.iter().map(|gain| (gain - mean).powi(2)));
+    let fit_shape = |get_value: &dyn Fn(usize) -> f32| {
+        let center = compute_mean((0..gains.len()).map(get_value));
+        let covariance = compute_mean(gains.iter().enumerate().map(|(index, gain)| (gain - mean) * get_value(index)));
+        let size = covariance / compute_mean((0..gains.len()).map(|index| (get_value(index) - center).powi(2)));
+        (size * covariance, size / mean.max(0.1))
+    };
+    let (explained_variance, drift) = fit_shape(&|index| index as f32 / gains.len() as f32);
+    let steps = (1..gains.len()).map(|start| fit_shape(&|index| f32::from(index >= start)));
+    let fits = steps.map(|(explained_variance, step)| (explained_variance, RewardChange { drift: 0.0, step }));
+    let best = fits
+        .chain([(explained_variance, RewardChange { drift, step: 0.0 })])
+        .max_by(|left, right| left.0.total_cmp(&right.0));
+    best.filter(|fit| fit.0 > 0.7 * variance).map(|fit| fit.1).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gains_are_described_as_a_step_a_drift_or_neither() {
+        assert_eq!(describe_gains(&[0.75, 0.75, 1.25, 1.25]), RewardChange { drift: 0.0, step: 0.5 });
+        assert_eq!(describe_gains(&[0.625, 0.875, 1.125, 1.375]), RewardChange { drift: 1.0, step: 0.0 });
+        assert_eq!(describe_gains(&[0.8, 1.2, 0.8, 1.2, 0.8, 1.2]), RewardChange::default());
+    }
+}
