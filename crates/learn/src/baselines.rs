@@ -2,6 +2,7 @@
 
 use pessimist_nn::{Mlp, Policy, TensorMap, blend_parameters};
 
+use crate::constants::*;
 use crate::evaluation::evaluate_networks;
 use crate::merge::ensemble::{AggregateEstimate, Ensemble, Participation};
 use crate::merge::fleet;
@@ -14,9 +15,6 @@ use crate::upload::{LogStatistics, Upload};
 use crate::{
     Contribution, Error, EvaluationStates, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Settings,
 };
-
-/// The number of local policies that `single-site` ranks in one round, at least.
-const RANKED_POLICY_COUNT: usize = 6;
 
 impl Method {
     /// Returns whether sites improve and upload policies of their own.

@@ -9,6 +9,8 @@ use crate::encoding::CRITIC_EVALUATION;
 use crate::upload::{Summary, Upload, read_standard_deviation};
 use crate::{Error, EvaluationStates};
 
+/// Bounds the size of the behavior estimates.
+const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
 /// Values stay far enough below `f32::MAX` for the merge to square and sum them.
 const MAX_MAGNITUDE: f32 = 1e15;
 
@@ -136,7 +138,7 @@ pub(crate) fn evaluate_networks(upload: &Upload, states: &EvaluationStates) -> R
                 gradient: outputs[(row, action)] * critic_scales[action] / scale,
                 negated_hessian: outputs[(row, action_count + action)] * critic_scales[action]
                     / (scale * scale * read_standard_deviation(behavior, action)),
-                dispersion: outputs[(row, 2 * action_count + action)].clamp(-5.0, 4.0).exp()
+                dispersion: outputs[(row, 2 * action_count + action)].clamp(-6.0, 6.0).exp()
                     * critic_scales[action].abs()
                     / scale,
                 offset: action_to_site.denormalize_value(action, behavior[action]) - states.actions[(row, action)],
@@ -145,11 +147,21 @@ pub(crate) fn evaluate_networks(upload: &Upload, states: &EvaluationStates) -> R
         }
         Estimates::new(&estimates)
     };
+    let mut state_distances = logged_states.measure_distances(&observations);
+    for (distance, state) in state_distances.iter_mut().zip(states.observations.iterate_rows()) {
+        let mismatches =
+            state.iter().enumerate().filter(|(column, value)| value.is_nan() != statistics.profile.is_absent(*column));
+        *distance += ABSENCE_DISTANCE * mismatches.count() as f32;
+    }
     let (scales, behavior_scales) = upload.critic_scales.split_at(action_count);
     let evaluation = CriticEvaluation {
         estimates: compute_estimates(&upload.critic, scales, states.count_states()),
-        behavior_estimates: compute_estimates(&upload.behavior_critic, behavior_scales, states.count_states().min(256)),
-        state_distances: logged_states.measure_distances(&observations),
+        behavior_estimates: compute_estimates(
+            &upload.behavior_critic,
+            behavior_scales,
+            states.count_states().min(MAX_DIAGNOSIS_STATE_COUNT),
+        ),
+        state_distances,
         summary: upload.summary.clone(),
         policy: upload
             .policy

@@ -1,4 +1,46 @@
 //! Federated offline reinforcement learning. Bytes go in and out; nothing here opens a socket or a file.
+//!
+//! Each site fits a model of its plant to its own log, runs the global policy in it, and uploads a critic: the gradient of
+//! the return with respect to each action. The coordinator evaluates all critics at common states, averages those of the
+//! sites that have data there, and moves the policy along a lower confidence bound. `docs/method.md` has the formulas.
+//!
+//! Start reading at `Run::train_round` in `site/run.rs` and at [`merge_contributions`]. The tuned numbers are in
+//! [`Settings`] and `constants.rs`. The gate, which may refuse a [`Candidate`], belongs to the caller.
+//!
+//! ```
+//! use pessimist_learn::*;
+//!
+//! let task = Task::parse_toml(
+//!     r#"name = "valve"
+//!     step_seconds = 60
+//!     discount = 0.5
+//!     observations = [{ name = "demand", min = 0, max = 1, role = "disturbance" }]
+//!     actions = [{ name = "opening", min = 0, max = 2 }]"#,
+//! )?;
+//! // The operator opens the valve by 0.2 too much on average.
+//! let mut builder = LogBuilder::new(&task);
+//! builder.start_segment("valve", 0);
+//! for row in 0..2000 {
+//!     let [demand, excess] = [row * 37 % 101, row * row % 41].map(|value| value as f32 / 100.0);
+//!     builder.push_row(&[demand], &[demand + excess], -excess * excess, false);
+//! }
+//! let settings = Settings { rollout_length: 16, critic_step_count: 200, policy_step_count: 200, ..Settings::default() };
+//! let mut site = SiteLearner::new(&task, &builder.build_log(), &settings, "north")?;
+//!
+//! let (mut model, mut merge_state) = (GlobalModel::create_initial(&task, None, &settings)?, MergeState::default());
+//! for index_in_run in 0..10 {
+//!     let position = RoundPosition { index_in_run, round_count: 10 };
+//!     let upload = site.train_round(&model, position, &|| false)?.to_bytes();
+//!
+//!     let states = EvaluationStates::new(&model, &merge_state, None, &settings, index_in_run as u64)?;
+//!     let contributions = [Contribution { site: "north", staleness: 0, scores: &evaluate_upload(&upload, &states)? }];
+//!     let candidate = merge_contributions(MergeInput::new(&states, &contributions, position))?;
+//!     (model, merge_state) = (candidate.model, candidate.merge_state);
+//! }
+//! let opening = model.get_policy().compute_actions(&Matrix::from_slice(1, 1, &[0.5]))[(0, 0)];
+//! assert!((opening - 0.5).abs() < 0.1, "opening {opening}");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod baselines;
 mod constants;
@@ -31,6 +73,8 @@ pub use merge::{
     merge_contributions,
 };
 pub use model::GlobalModel;
+pub use pessimist_nn::{Matrix, Policy, TensorMap};
+pub use pessimist_task::{Log, LogBuilder, Task};
 pub use profile::SiteProfile;
 pub use roles::infer_roles;
 pub use schedule::RoundPosition;
@@ -38,10 +82,6 @@ pub use settings::{Method, Settings};
 pub use site::SiteLearner;
 pub use states::EvaluationStates;
 pub use upload::{UploadLayout, get_upload_layout, validate_upload};
-pub use {
-    CriticEvaluation as Scores, EvaluationStates as Probes, SiteDiagnostics as SiteEvidence,
-    evaluate_upload as score_upload,
-};
 
 /// Changes whenever the layout or the meaning of an upload, a critic evaluation or a setting changes. Sites and
 /// replicas with different values must not train together. Models of earlier versions stay readable.

@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use serde::{Deserialize, Serialize};
 
+use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
 use crate::statistics::compute_squared_distance;
@@ -14,9 +15,7 @@ const MAX_COMPONENT_COUNT: usize = 16;
 /// Bounds a mixture's size for tasks with many observations.
 const MAX_VALUE_COUNT: usize = 24_000;
 /// The most rows that a mixture is fitted to.
-pub const SAMPLE_SIZE: usize = 3072;
-/// Widens each component when measuring distances, so that a constant column does not make them infinite.
-const BANDWIDTH: f64 = 0.15;
+const SAMPLE_SIZE: usize = 3072;
 /// A cluster with fewer rows is left out, since its mean would be close to a single row.
 const MIN_CLUSTER_SIZE: usize = 16;
 const ITERATION_COUNT: usize = 4;
@@ -174,7 +173,7 @@ fn create_whitening(component: &Component) -> Option<Mlp> {
     let width = component.mean.len();
     let get_entry = |row, column| component.get_factor_row(row).get(column).map_or(0.0, |&value| f64::from(value));
     let factor = DMatrix::from_fn(width, width, get_entry);
-    let factor = factorize_covariance(&factor * factor.transpose(), BANDWIDTH)?;
+    let factor = factorize_covariance(&factor * factor.transpose(), f64::from(MIXTURE_BANDWIDTH))?;
     let inverse = factor.solve_lower_triangular(&DMatrix::identity(width, width))?;
     let bias = -&inverse * DVector::from_iterator(width, component.mean.iter().map(|&mean| f64::from(mean)));
     let parameters = inverse.transpose().iter().chain(&bias).map(|&value| value as f32).collect();

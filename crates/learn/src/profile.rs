@@ -59,10 +59,6 @@ pub(crate) struct SizeScaling {
 }
 
 impl SizeScaling {
-    pub fn has_same_observations(&self, other: &Self) -> bool {
-        self.observations == other.observations
-    }
-
     /// Returns the ratio of `observation` at the site of `profile` to its value at a site of size 1.
     pub fn get_factor(&self, profile: &SiteProfile, observation: usize) -> f32 {
         if !self.observations.contains(&observation) {

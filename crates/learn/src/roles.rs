@@ -8,18 +8,13 @@ use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role, Task, Variable};
 use rand::seq::IndexedRandom;
 
+use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, create_generator};
 use crate::training::{TrainingOptions, create_architecture, create_network};
 
-/// Steps between an action and the changes that are tested.
-const DELAYS: [usize; 3] = [1, 4, 16];
 const MAX_ROW_COUNT: usize = 60_000;
-/// An observation is controlled if unexpected actions explain more than this share of its changes.
-const INFLUENCE_THRESHOLD: f32 = 0.002;
-/// Where a schedule and the logged action jump together, the errors on both correlate without any influence. So a
-/// scheduled observation's influence counts only above this.
-const SCHEDULE_MARGIN: f32 = 0.05;
+const MIN_ROW_COUNT: usize = 500;
 
 /// Returns the roles of `task`'s observations. Those that it does not declare are inferred from `log`.
 pub fn infer_roles(task: &Task, log: &Log) -> Vec<Role> {
@@ -33,23 +28,11 @@ pub fn complete_roles(observations: &[Variable], partial_r_squared: &[f32]) -> V
     observations.iter().zip(rows).map(|(observation, row)| observation.role.unwrap_or(infer_role(row))).collect()
 }
 
-/// Returns, row-major `[observations, actions]`, whether the observation echoes the action's earlier values. Without
-/// disturbances none counts as an echo, since the behavior model would have nothing left to see.
-pub fn find_echoes(roles: &[Role], partial_r_squared: &[f32]) -> Vec<bool> {
-    let (has_disturbances, action_count) = (roles.contains(&Role::Disturbance), partial_r_squared.len() / roles.len());
-    let is_echo = |(index, influence)| {
-        has_disturbances
-            && roles[index / action_count] == Role::Controlled
-            && (crate::k!(HIDE, 1.0) > 0.0 || is_significant(influence))
-    };
-    partial_r_squared.iter().enumerate().map(is_echo).collect()
+fn is_significant(r_squared: &f32) -> bool {
+    *r_squared > MIN_PARTIAL_R_SQUARED
 }
 
-fn is_significant(influence: &f32) -> bool {
-    *influence > INFLUENCE_THRESHOLD
-}
-
-/// Returns, row-major `[observations, actions]`, the share of the observation's changes that the action's unexpected
+/// Returns, row-major `[observations, actions]`, the fraction of the observation's changes that the action's unexpected
 /// part explains. A log that is too small for the test gives 1, since treating a disturbance as controlled costs only
 /// accuracy.
 pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f32> {
@@ -58,7 +41,7 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
         (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
     });
     let mut rows: Vec<(usize, usize)> = rows.collect::<Vec<_>>().sample(generator, MAX_ROW_COUNT).copied().collect();
-    if rows.len() < 500 {
+    if rows.len() < MIN_ROW_COUNT {
         return vec![1.0; observation_count * action_count];
     }
     rows.sort_unstable();
@@ -68,15 +51,14 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
         Matrix::from_fn(training_count, inputs.get_column_count(), |row, column| inputs[(row, column)]);
 
     // The outputs are the action, the changes, and one coefficient for each change and action.
-    let (target_count, change_count) = (targets.get_column_count(), DELAYS.len() * observation_count);
+    let (target_count, change_count) = (targets.get_column_count(), ROLE_TEST_DELAYS.len() * observation_count);
     let output_count = target_count + change_count * action_count;
     let mut network =
-        create_network(create_architecture(inputs.get_column_count(), &[64, 64], output_count), generator);
+        create_network(create_architecture(inputs.get_column_count(), &MEDIUM_WIDTHS, output_count), generator);
     let explain_change = |errors: &[f32], coefficients: &[f32]| -> f32 {
         coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
     };
-    let step_count = (training_count / 8).clamp(300, 2000);
-    TrainingOptions::new(step_count, 5e-3).train_network(
+    TrainingOptions::from_row_count(training_count / 4).train_network(
         &mut network,
         &training_inputs,
         &targets,
@@ -99,8 +81,10 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
 
     // The variance floor keeps approximation errors of exactly predictable observations, such as clocks, from counting.
     let held_out_count = rows.len() - training_count;
-    let (mut gains, mut variances) =
-        (Matrix::create_zeros(change_count, action_count), vec![0.05 * held_out_count as f32; change_count]);
+    let (mut gains, mut variances) = (
+        Matrix::create_zeros(change_count, action_count),
+        vec![APPROXIMATION_ERROR_FRACTION * held_out_count as f32; change_count],
+    );
     let held_out =
         Matrix::from_fn(held_out_count, inputs.get_column_count(), |row, at| inputs[(training_count + row, at)]);
     for (output, target) in
@@ -118,14 +102,16 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
             variances[change] += error.powi(2);
         }
     }
-    let margins: Vec<f32> =
-        (0..observation_count).map(|index| SCHEDULE_MARGIN * f32::from(is_scheduled(log, &rows, index))).collect();
-    let get_influence = |index: usize| {
+    // Where a schedule and the logged action jump together, their errors correlate without any effect.
+    let margins: Vec<f32> = (0..observation_count)
+        .map(|index| APPROXIMATION_ERROR_FRACTION * f32::from(is_scheduled(log, &rows, index)))
+        .collect();
+    let get_r_squared = |index: usize| {
         let changes = (index / action_count..change_count).step_by(observation_count);
-        let shares = changes.map(|change| gains[(change, index % action_count)] / variances[change]);
-        shares.map(|share| share - margins[index / action_count]).fold(0.0, f32::max)
+        let fractions = changes.map(|change| gains[(change, index % action_count)] / variances[change]);
+        fractions.map(|fraction| fraction - margins[index / action_count]).fold(0.0, f32::max)
     };
-    (0..observation_count * action_count).map(get_influence).collect()
+    (0..observation_count * action_count).map(get_r_squared).collect()
 }
 
 /// Returns whether `observation` repeats its values with few distinct successors, like a clock, a flag or a tariff.
@@ -149,7 +135,7 @@ fn build_examples(log: &Log, rows: &[(usize, usize)]) -> (Matrix, Matrix) {
         inputs.extend(log.get_observation(row).iter().chain(log.get_action(row - 1)));
         subtract_rows(&mut inputs, row, row - 1);
         targets.extend(log.get_action(row));
-        DELAYS.iter().for_each(|delay| subtract_rows(&mut targets, last_row.min(row + delay), row));
+        ROLE_TEST_DELAYS.iter().for_each(|delay| subtract_rows(&mut targets, last_row.min(row + delay), row));
     }
     let [inputs, targets] = [inputs, targets].map(|mut values| {
         let width = values.len() / rows.len();

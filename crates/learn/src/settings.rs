@@ -46,25 +46,27 @@ impl fmt::Display for Method {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// How the uploads are combined.
     pub method: Method,
+    /// Seeds every random choice.
     pub seed: u64,
-    /// Hidden layer widths of the global and local policies. A later run keeps its parent's global policy widths.
+    /// Hidden layer widths of the policy. A run with other widths than the last starts from an untrained policy.
     pub policy_widths: Vec<usize>,
-    /// Hidden layer widths of each critic.
+    /// Hidden layer widths of the critic.
     pub critic_widths: Vec<usize>,
-    /// Hidden layer widths of each dynamics model.
+    /// Hidden layer widths of the dynamics model.
     pub dynamics_widths: Vec<usize>,
     /// The most log rows that a site trains on in one run.
     pub max_row_count: usize,
-    /// Gradient steps per round for each dynamics model. A small log gets fewer, against overfitting.
+    /// Gradient steps per round for the dynamics model. A small log gets fewer, against overfitting.
     pub dynamics_step_count: usize,
-    /// Rollouts per round for each critic.
+    /// Rollouts per round for the critic.
     pub rollout_count: usize,
     /// Time steps per rollout.
     pub rollout_length: usize,
-    /// Gradient steps per round for each critic.
+    /// Gradient steps per round for the critic.
     pub critic_step_count: usize,
-    /// Gradient steps per round for the global policy. A local policy gets an eighth of them.
+    /// Gradient steps per round for the global policy. A baseline's local policy gets a quarter of them.
     pub policy_step_count: usize,
     /// States on which the critics are compared in each round.
     pub probe_count: usize,
@@ -72,7 +74,7 @@ pub struct Settings {
     pub support_limit: f32,
     /// The policy's first step, in standard deviations of the logged actions.
     pub step_size: f32,
-    /// Standard errors between the ensemble's estimate and its lower bound.
+    /// The standard errors that a gradient needs to move an action one standard deviation from the logged ones.
     pub pessimism: f32,
     /// `fedora` weights a site by `exp(value_temperature * standardized value)`.
     pub value_temperature: f32,
@@ -96,9 +98,9 @@ impl Default for Settings {
             critic_step_count: 600,
             policy_step_count: 2000,
             probe_count: 4096,
-            support_limit: 3.0,
+            support_limit: 4.0,
             step_size: 0.5,
-            pessimism: 0.6,
+            pessimism: 0.5,
             value_temperature: 2.0,
             horizon_factor: 3.0,
         }

@@ -4,11 +4,12 @@ use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role};
 use rand::RngExt;
 
+use crate::constants::*;
 use crate::mixture::Mixture;
 use crate::model::validate_log;
 use crate::random::{Generator, create_generator};
 use crate::training::{clamp_columns, compute_actions};
-use crate::{Error, GlobalModel, MergeState, Settings, k};
+use crate::{Error, GlobalModel, MergeState, Settings};
 
 /// One round's evaluation states, with everything else that evaluating and merging the uploads need.
 pub struct EvaluationStates {
@@ -84,9 +85,9 @@ impl EvaluationStates {
 fn sample_states(distribution: &Mixture, state_count: usize, model: &GlobalModel, generator: &mut Generator) -> Matrix {
     let roles = model.get_roles().unwrap_or_default();
     let mut states = distribution.sample_states(state_count, generator);
-    let others = distribution.sample_states((k!(WIDE, 0.35) * state_count as f32) as usize, generator);
+    let others = distribution.sample_states((PERTURBED_STATE_FRACTION * state_count as f32) as usize, generator);
     for (state, other) in states.iterate_rows_mut().zip(others.iterate_rows()) {
-        let factor = generator.random_range(0.0..k!(WIDEF, 5.0));
+        let factor = generator.random_range(0.0..MAX_PERTURBATION);
         let pairs = state.iter_mut().zip(other).zip(&roles).filter(|(_, role)| **role == Role::Controlled);
         pairs.for_each(|((value, other), _)| *value += factor * (other - *value));
     }

@@ -1,24 +1,27 @@
 //! Minibatch gradient descent, shared by every network in this crate.
 
+use std::ops::Range;
+
+use nalgebra::DMatrix;
 use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, create_trainer};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 
-const BATCH_SIZE: usize = 128;
-/// Adam starts without moments in each fit, so its first steps are shortened.
-const WARMUP_STEP_COUNT: f32 = 16.0;
+/// Bounds the time of a regression or a covariance.
+pub const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.
 pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
     Architecture::new(input_width, hidden_widths, output_width).with_hidden_activation(Activation::Silu)
 }
 
-/// Returns the learning rate for a network whose widths are a setting. Wider layers need a lower one.
-pub fn scale_learning_rate(learning_rate: f32, network: &Architecture) -> f32 {
-    learning_rate * 64.0 / network.hidden_widths.iter().fold(64, |max, &width| width.max(max)) as f32
+/// Returns `factor` times the learning rate of a network whose widths are a setting. Wider layers need a lower one.
+pub fn scale_learning_rate(factor: f32, network: &Architecture) -> f32 {
+    factor * LEARNING_RATE * 64.0 / network.hidden_widths.iter().fold(64, |max, &width| width.max(max)) as f32
 }
 
 /// Returns a random network whose output starts at zero.
@@ -48,7 +51,7 @@ impl TrainingOptions<'_> {
 
     /// Returns the options of a small network's only fit. A small log gets fewer steps, against overfitting.
     pub fn from_row_count(row_count: usize) -> Self {
-        Self::new((row_count / 2).clamp(300, 2000), 1e-2)
+        Self::new((row_count / 2).clamp(PREPROCESSING_STEP_COUNTS[0], PREPROCESSING_STEP_COUNTS[1]), LEARNING_RATE)
     }
 
     /// Trains `network` on uniformly drawn rows of `inputs`. `write_gradient(row, output, gradient)` writes the
@@ -140,5 +143,35 @@ pub fn compute_actions(policy: &Mlp, inputs: &Matrix, action_ranges: &[[f32; 2]]
 /// Returns the derivative of a policy's squared error. An `output` beyond a limit already gives that limit, so it gets
 /// only a small weight, which keeps it near enough to return.
 pub fn compute_action_error(output: f32, target: f32, [min, max]: [f32; 2]) -> f32 {
-    (output - target) * if output.clamp(min, max) == target { 0.02 } else { 1.0 }
+    (output - target) * if output.clamp(min, max) == target { SATURATED_OUTPUT_WEIGHT } else { 1.0 }
+}
+
+/// Copies `columns` of `matrix`.
+pub fn take_columns(matrix: &Matrix, columns: Range<usize>) -> Matrix {
+    let mut copy = Matrix::create_zeros(matrix.get_row_count(), columns.len());
+    copy.iterate_rows_mut()
+        .zip(matrix.iterate_rows())
+        .for_each(|(target, source)| target.copy_from_slice(&source[columns.clone()]));
+    copy
+}
+
+/// Regresses `targets` on `inputs`, which are about standardized, over the rows for which `is_included` holds.
+pub fn fit_ridge_regression(inputs: &Matrix, targets: &Matrix, is_included: impl Fn(usize) -> bool) -> Mlp {
+    let (input_count, output_count) = (inputs.get_column_count(), targets.get_column_count());
+    let stride = inputs.get_row_count() / MAX_REGRESSION_ROW_COUNT + 1;
+    let rows: Vec<usize> = (0..inputs.get_row_count()).filter(|&row| is_included(row)).step_by(stride).collect();
+    let get_input =
+        |column: usize, index: usize| inputs.get_row(rows[index]).get(column).map_or(1.0, |&value| value.into());
+    let inputs: DMatrix<f64> = DMatrix::from_fn(input_count + 1, rows.len(), get_input);
+    let targets = DMatrix::from_fn(rows.len(), output_count, |index, column| f64::from(targets[(rows[index], column)]));
+    let mut penalty =
+        DMatrix::identity(input_count + 1, input_count + 1) * (f64::from(RIDGE_PENALTY) * rows.len() as f64 + 1.0);
+    penalty[(input_count, input_count)] = 1e-6;
+    let factorization =
+        (&inputs * inputs.transpose() + penalty).cholesky().expect("a ridge system is positive definite");
+    let solution = factorization.solve(&(inputs * targets));
+    // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
+    let (weights, biases) = (solution.rows(0, input_count), solution.row(input_count));
+    let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
+    Mlp::from_parameters(Architecture::new(input_count, &[], output_count), parameters).expect("the shapes match")
 }

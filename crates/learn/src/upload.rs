@@ -6,6 +6,7 @@ use pessimist_nn::{Architecture, Mlp, TensorMap};
 use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
+use crate::constants::*;
 use crate::mixture::Mixture;
 use crate::normalization::{Normalization, Normalizations};
 use crate::training::create_architecture;
@@ -37,6 +38,16 @@ pub(crate) struct LogStatistics {
 pub(crate) struct RewardChange {
     pub drift: f32,
     pub step: f32,
+}
+
+impl RewardChange {
+    pub fn get_size(self) -> f32 {
+        (self.drift + self.step).abs()
+    }
+
+    pub fn is_significant(self) -> bool {
+        self.get_size() > MIN_REWARD_CHANGE
+    }
 }
 
 /// The part of an upload that is not a network.
@@ -80,8 +91,8 @@ impl Architectures {
         let policy_widths: Vec<usize> = settings.policy_widths.iter().map(|&width| width.min(max_width)).collect();
         Self {
             critic: create_architecture(observation_count, &settings.critic_widths, 3 * action_count),
-            behavior_critic: create_architecture(observation_count, &[32; 2], 3 * action_count),
-            behavior: create_architecture(observation_count, &[24 * action_count; 2], 2 * action_count),
+            behavior_critic: create_architecture(observation_count, &SMALL_WIDTHS, 3 * action_count),
+            behavior: create_architecture(observation_count, &MEDIUM_WIDTHS, 2 * action_count),
             policy: create_architecture(observation_count, &policy_widths, action_count),
         }
     }

@@ -117,3 +117,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_half_precision_vector_is_rounded_and_takes_two_bytes_per_value() {
+    let mut tensors = TensorMap::default();
+    tensors.insert_half_precision_vector("a", &[1.0001, -0.5, 2049.0]);
+    tensors.insert_vector("b", vec![1.0001]);
+    let bytes = tensors.to_bytes();
+    assert_eq!(bytes.len() - 8 - u64::from_le_bytes(bytes[..8].try_into().unwrap()) as usize, 3 * 2 + 4);
+    assert_eq!(TensorMap::from_bytes(&bytes).unwrap(), tensors);
+    assert_eq!(tensors.get_values("a", &[3]).unwrap(), [1.0, -0.5, 2048.0]);
+    tensors.insert_half_precision_vector("a", &[1e5]);
+    assert_eq!(tensors.find_non_finite(), Some("a"));
+}

@@ -1,4 +1,4 @@
-//! Finds faulty sites. Each site has one vote, and no test depends on the policy or on an earlier round, so a minority
+//! Finds faulty sites. Each site has one vote, and no test uses the merge's weights or an earlier round, so a minority
 //! cannot win by being the best supported, and a corrected log is trusted at once.
 
 use pessimist_task::Role;
@@ -13,7 +13,7 @@ use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
 use crate::statistics::{compute_mean, compute_median, compute_quantile};
 use crate::upload::LogStatistics;
-use crate::{Contribution, Diagnosis, k};
+use crate::{Contribution, Diagnosis};
 
 /// Bounds the time of the comparisons in a large fleet.
 const MAX_PEER_COUNT: usize = 64;
@@ -22,9 +22,9 @@ const MAX_PEER_COUNT: usize = 64;
 pub fn measure_identifiabilities(input: MergeInput) -> Vec<Vec<f32>> {
     let sites = list_statistics(input);
     let compute_threshold = |action: usize| {
-        let variation = compute_quantile(sites.iter().map(|site| site.action_variations[action]), 0.7);
-        let scale = compute_quantile(sites.iter().map(|site| site.moments.action.scale[action]), 0.7);
-        (k!(IDR, 0.3) * variation).max(k!(IDA, 0.03) * scale).max(f32::MIN_POSITIVE)
+        let variation = compute_quantile(sites.iter().map(|site| site.action_variations[action]), TYPICAL_QUANTILE);
+        let scale = compute_quantile(sites.iter().map(|site| site.moments.action.scale[action]), TYPICAL_QUANTILE);
+        (MIN_RELATIVE_VARIATION * variation).max(MIN_ABSOLUTE_VARIATION * scale).max(f32::MIN_POSITIVE)
     };
     let thresholds: Vec<f32> = (0..input.states.parent.count_actions()).map(compute_threshold).collect();
     let compute_identifiability =
@@ -86,6 +86,7 @@ fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeS
         let mut factors =
             outliers.iter().flat_map(|&column| [site[column].0 / fleet[column].0, site[column].1 / fleet[column].1]);
         let is_size = outliers.len() > 1
+            && size.max(size.recip()) > MIN_SIZE_FACTOR
             && outliers.iter().any(|&column| is_disturbance(column))
             && factors.all(|factor| (0.5..2.0).contains(&(factor / size)));
         Some(if is_size { Diagnosis::UnusualPlant } else { Diagnosis::WrongUnit })
@@ -142,24 +143,24 @@ fn diagnose_effects(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
             f32::from(is_contradicted(&estimate, &peers))
         }))
     };
-    let diagnose_site = |site: usize| {
+    let measure_max_rate = |site: usize| {
         let actions = (0..voters.len())
             .filter(|&action| voters[action].len() >= MIN_VOTER_COUNT && voters[action].contains(&site));
-        let rate = actions.map(|action| measure_rate(site, action)).fold(0.0, f32::max);
-        if k!(DEBUG, 0.0) > 0.0 {
-            eprintln!("RATE {} {rate:.2}", sites[site].site);
-        } // DEBUG
-        match rate / k!(REV, 0.75) {
-            1.0.. => Some(Diagnosis::ReversedEffect),
-            0.5.. => Some(Diagnosis::UnusualPlant),
-            _ => None,
-        }
+        actions.map(|action| measure_rate(site, action)).reduce(f32::max)
     };
-    (0..sites.len()).into_par_iter().map(diagnose_site).collect()
+    let rates: Vec<Option<f32>> = (0..sites.len()).into_par_iter().map(measure_max_rate).collect();
+    // Where models are inaccurate or operators differ widely, honest sites contradict each other too.
+    let typical_rate = compute_median(rates.iter().flatten().copied());
+    let thresholds =
+        [(REVERSED_EFFECT_FRACTION, Diagnosis::ReversedEffect), (UNUSUAL_PLANT_FRACTION, Diagnosis::UnusualPlant)];
+    let diagnose_rate = |rate: f32| {
+        thresholds.iter().find(|(threshold, _)| rate - typical_rate > *threshold).map(|&(_, diagnosis)| diagnosis)
+    };
+    rates.iter().map(|rate| rate.and_then(diagnose_rate)).collect()
 }
 
 /// Returns whether the gradient of `own` has one sign throughout its logged actions, and most `peers` find the opposite
-/// sign: both at their own actions, and at those that they share with `own`.
+/// sign, at least one of them at actions that it shares with `own`.
 fn is_contradicted(own: &Estimate, peers: &[Estimate]) -> bool {
     let sign = own.gradient.signum();
     let get_gradient = |site: &Estimate, offset: f32| {
@@ -171,20 +172,14 @@ fn is_contradicted(own: &Estimate, peers: &[Estimate]) -> bool {
     let is_comparable = |peer: &&Estimate| {
         sign * (peer.offset - own.offset) < SHARED_ACTION_RADIUS * (own.standard_deviation + peer.standard_deviation)
     };
-    let shared_vote: f32 = peers.iter().filter(is_comparable).map(|peer| get_gradient(peer, edge).signum()).sum();
-    let own_vote: f32 = peers.iter().map(|peer| get_gradient(peer, peer.offset).signum()).sum();
-    let against = peers.iter().filter(is_comparable).filter(|peer| get_gradient(peer, edge) < 0.0).count();
-    get_gradient(own, edge) > 0.0
-        && own_vote < 0.0
-        && if k!(VOTE, 1.0) > 0.0 { against >= 2.min(peers.len() / 8 + 1) } else { shared_vote < 0.0 }
+    let vote: f32 = peers.iter().map(|peer| get_gradient(peer, peer.offset).signum()).sum();
+    let contradiction_count = peers.iter().filter(is_comparable).filter(|peer| get_gradient(peer, edge) < 0.0).count();
+    get_gradient(own, edge) > 0.0 && vote < 0.0 && contradiction_count > 0
 }
 
 /// A change that many sites share is one of prices, and no fault.
 fn diagnose_reward_changes(sites: &[&LogStatistics]) -> Vec<Option<Diagnosis>> {
-    let get_size = |site: &&LogStatistics| (site.reward_change.drift + site.reward_change.step).abs();
-    if k!(DEBUG, 0.0) > 0.0 {
-        eprintln!("CHANGE {:.2?}", sites.iter().map(get_size).collect::<Vec<_>>());
-    } // DEBUG
+    let get_size = |site: &&LogStatistics| site.reward_change.get_size();
     let threshold = MIN_REWARD_CHANGE + 2.0 * compute_median(sites.iter().map(get_size));
     let get_kind =
         |site: &LogStatistics| if site.reward_change.step == 0.0 { Diagnosis::Drift } else { Diagnosis::StepChange };

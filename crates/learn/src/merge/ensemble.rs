@@ -4,14 +4,18 @@ use rayon::prelude::*;
 
 use super::MergeInput;
 use super::diagnosis::measure_identifiabilities;
+use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_mean, compute_quantile, compute_weighted_mean, compute_weighted_median};
-use crate::{Contribution, Diagnosis, k};
+use crate::upload::LogStatistics;
+use crate::{Contribution, Diagnosis, GlobalModel};
 
 /// The critics of the sites that are not excluded.
 pub struct Ensemble<'a> {
     input: MergeInput<'a>,
     pub members: Vec<Member<'a>>,
+    /// Whether the sites differ in size or in an observation that is constant at each of them.
+    pub has_unlike_plants: bool,
     /// Each state's distance from the nearest sites' logged states.
     state_distances: Vec<f32>,
 }
@@ -38,20 +42,21 @@ impl Member<'_> {
 /// The ensemble's estimate for one action at one state.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct AggregateEstimate {
-    /// The weighted mean of the action gradients.
+    /// The weighted mean of the sites' action gradients.
     pub gradient: f32,
-    /// Their robust standard deviation.
-    pub spread: f32,
+    /// The standard error of `gradient`.
     pub standard_error: f32,
-    pub negated_hessian: f32,
-    pub dispersion: f32,
     /// How well the fleet's logs cover the state and the policy's action, from 0 to 1.
     pub support: f32,
+    /// The standard deviation of the sites' action gradients.
+    pub(crate) spread: f32,
+    pub(crate) negated_hessian: f32,
+    /// The supporting sites' mean logged action minus the policy's, in standard deviations.
+    pub(crate) behavior_offset: f32,
     /// The shortest change of the action into the range that the nearest sites have logged.
-    pub support_offset: f32,
-    pub mean_z: f32,
+    pub(crate) support_offset: f32,
     /// The standard deviation of the logged action at the supporting sites.
-    pub standard_deviation: f32,
+    pub(crate) standard_deviation: f32,
 }
 
 /// One site's part in the ensemble.
@@ -62,10 +67,8 @@ pub struct Participation {
 }
 
 /// Returns a site's weight at a state, from its own distance to that state and that of the nearest sites.
-fn compute_state_weight(distance: f32, nearest_distance: f32, site_count: usize) -> f32 {
-    // In a small fleet, a high power would let one site decide each state.
-    let power = (site_count as f32 / 9.0).clamp(k!(POWER, 2.5), 8.0);
-    ((0.5 + nearest_distance.max(k!(NEAR, 0.0))) / (0.5 + distance)).min(1.0).powf(power).max(1e-10)
+fn compute_state_weight(distance: f32, nearest_distance: f32, exponent: f32) -> f32 {
+    ((STATE_DISTANCE_OFFSET + nearest_distance) / (STATE_DISTANCE_OFFSET + distance)).powf(exponent).clamp(1e-10, 1.0)
 }
 
 /// Returns a site's weight for one action of `row`, which holds its estimates at one state. The floor keeps the nearest
@@ -73,7 +76,47 @@ fn compute_state_weight(distance: f32, nearest_distance: f32, site_count: usize)
 fn compute_action_weight(row: &[Estimate], action: usize, identifiabilities: &[f32]) -> f32 {
     let distances =
         row.iter().zip(identifiabilities).map(|(estimate, weight)| weight * estimate.get_squared_distance().min(25.0));
-    (-k!(SHARP, 0.5) * (row[action].get_squared_distance() + k!(CROSS, 0.3) * compute_mean(distances)).min(60.0)).exp()
+    (-0.5 * (row[action].get_squared_distance() + CROSS_ACTION_WEIGHT * compute_mean(distances)).min(60.0)).exp()
+}
+
+fn are_plants_unlike(sites: Vec<&LogStatistics>, model: &GlobalModel) -> bool {
+    let is_descriptive = |column: usize| {
+        let mut moments = sites.iter().map(|site| &site.moments.observation);
+        moments.clone().all(|site| site.scale[column] == 0.0)
+            && moments.any(|site| site.mean[column] != sites[0].moments.observation.mean[column])
+    };
+    !model.header.size_scaling.observations.is_empty() || (0..model.count_observations()).any(is_descriptive)
+}
+
+/// Averages `(estimate, weight)` pairs whose weights sum to 1. The fleet's cost is a mean over plants, so the gradient is
+/// a mean too, with outliers moved toward the median.
+fn average_estimates(estimates: &[(Estimate, f32)]) -> AggregateEstimate {
+    let list_values = |get_value: &dyn Fn(&Estimate) -> f32| -> Vec<(f32, f32)> {
+        estimates.iter().map(|(estimate, weight)| (get_value(estimate), *weight)).collect()
+    };
+    let average_values = |get_value: &dyn Fn(&Estimate) -> f32| {
+        compute_weighted_mean(estimates.iter().map(|(estimate, weight)| (get_value(estimate), *weight)))
+    };
+    let site_error = SITE_ERROR_FRACTION * average_values(&|estimate| estimate.dispersion.max(1e-20).ln()).exp();
+    let median = compute_weighted_median(&mut list_values(&|estimate| estimate.gradient));
+    let median_deviation = compute_weighted_median(&mut list_values(&|estimate| (estimate.gradient - median).abs()));
+    // For a normal distribution, the standard deviation is 1.48 median absolute deviations.
+    let limit = OUTLIER_LIMIT * (1.48 * median_deviation + site_error);
+    let clip_gradient = |estimate: &Estimate| estimate.gradient.clamp(median - limit, median + limit);
+    let gradient = average_values(&clip_gradient);
+    let spread = average_values(&|estimate| (clip_gradient(estimate) - gradient).powi(2)).sqrt();
+    AggregateEstimate {
+        gradient,
+        spread,
+        standard_error: spread.hypot(site_error)
+            * estimates.iter().map(|(_, weight)| weight * weight).sum::<f32>().sqrt(),
+        negated_hessian: average_values(&|estimate| estimate.negated_hessian).max(0.0),
+        behavior_offset: average_values(&|estimate| {
+            (estimate.offset / estimate.standard_deviation).clamp(-SUPPORT_RADIUS, SUPPORT_RADIUS)
+        }),
+        standard_deviation: average_values(&|estimate| estimate.standard_deviation.ln()).exp(),
+        ..AggregateEstimate::default()
+    }
 }
 
 impl<'a> Ensemble<'a> {
@@ -82,15 +125,24 @@ impl<'a> Ensemble<'a> {
         let action_count = input.states.parent.count_actions();
         let sites = input.contributions.iter().copied().zip(measure_identifiabilities(input)).enumerate();
         let sites: Vec<_> = sites.filter(|(index, _)| !diagnoses[*index].is_some_and(Diagnosis::is_excluded)).collect();
-        let find_nearest_distance =
-            |state| compute_quantile(sites.iter().map(|(_, (site, _))| site.scores.state_distances[state]), 0.03);
+        let find_nearest_distance = |state| {
+            compute_quantile(
+                sites.iter().map(|(_, (site, _))| site.scores.state_distances[state]),
+                NEAREST_SITE_QUANTILE,
+            )
+        };
         let state_distances: Vec<f32> =
             (0..input.states.count_states()).into_par_iter().map(find_nearest_distance).collect();
-        let site_count = sites.len();
+
+        let has_unlike_plants = are_plants_unlike(
+            sites.iter().map(|(_, (site, _))| &site.scores.summary.statistics).collect(),
+            &input.states.parent,
+        );
+        let exponent = if has_unlike_plants { UNLIKE_STATE_WEIGHT_EXPONENT } else { STATE_WEIGHT_EXPONENT };
         let members = sites.into_par_iter().map(|(contribution_index, (contribution, identifiabilities))| {
             let distances = contribution.scores.state_distances.iter().zip(&state_distances);
             let state_weights: Vec<f32> =
-                distances.map(|(&own, &nearest)| compute_state_weight(own, nearest, site_count)).collect();
+                distances.map(|(&own, &nearest)| compute_state_weight(own, nearest, exponent)).collect();
             let estimates: Vec<Estimate> = contribution.scores.estimates.iterate_estimates().collect();
             let mut weights = Vec::with_capacity(estimates.len());
             for (row, state_weight) in estimates.chunks_exact(action_count).zip(&state_weights) {
@@ -100,7 +152,7 @@ impl<'a> Ensemble<'a> {
             }
             Member { contribution_index, contribution, identifiabilities, state_weights, weights }
         });
-        Self { input, members: members.collect(), state_distances }
+        Self { input, members: members.collect(), has_unlike_plants, state_distances }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,66 +166,48 @@ impl<'a> Ensemble<'a> {
 
     /// Returns the aggregate estimates, row-major `[states, actions]`.
     pub fn aggregate_estimates(&self, participation_rate: f32) -> Vec<AggregateEstimate> {
-        let required_support = participation_rate * k!(REQ, 0.1) * (self.members.len().min(12) as f32).sqrt();
+        let required_support = participation_rate * FULL_SUPPORT_WEIGHT;
         let indices = (0..self.input.states.actions.as_slice().len()).into_par_iter();
         indices.map(|index| self.aggregate_estimate(index, required_support)).collect()
     }
 
     fn aggregate_estimate(&self, index: usize, required_support: f32) -> AggregateEstimate {
-        let action_count = self.input.states.parent.count_actions();
-        let (state, action) = (index / action_count, index % action_count);
+        let state = index / self.input.states.parent.count_actions();
         let total_weight = self.members.iter().map(|member| member.weights[index]).sum::<f32>().max(f32::MIN_POSITIVE);
-        let weighted =
-            self.members.iter().map(|member| (member.get_estimate(index), member.weights[index] / total_weight));
-        let weighted: Vec<(Estimate, f32)> = weighted.filter(|&(_, weight)| weight > 1e-5).collect();
-        let average_values = |get_value: &dyn Fn(&Estimate) -> f32| {
-            compute_weighted_mean(weighted.iter().map(|(estimate, weight)| (get_value(estimate), *weight)))
-        };
-        let find_median = |get_value: &dyn Fn(&Estimate) -> f32| {
-            compute_weighted_median(
-                &mut weighted.iter().map(|(estimate, weight)| (get_value(estimate), *weight)).collect::<Vec<_>>(),
-            )
-        };
-
-        let median = find_median(&|estimate| estimate.gradient);
-        let dispersion = average_values(&|estimate| estimate.dispersion.max(1e-20).ln()).exp();
-        let robust = 1.48 * find_median(&|estimate| (estimate.gradient - median).abs());
-        let limit = k!(OUTL, 5.0) * (robust + 0.5 * dispersion);
-        let clip = |estimate: &Estimate| estimate.gradient.clamp(median - limit, median + limit);
-        let mut gradient = average_values(&clip);
-        let spread = average_values(&|estimate| (clip(estimate) - gradient).powi(2)).sqrt();
-        let concentration: f32 = weighted.iter().map(|(_, weight)| weight * weight).sum();
-        let get_z = |estimate: &Estimate| (estimate.offset / estimate.standard_deviation).clamp(-4.0, 4.0);
-        let mean_z = average_values(&get_z);
-        if k!(EXTRA, 0.0) > 0.0 {
-            let variance = average_values(&|estimate| (get_z(estimate) - mean_z).powi(2));
-            let covariance = average_values(&|estimate| (get_z(estimate) - mean_z) * (clip(estimate) - gradient));
-            gradient -= mean_z * (covariance / (variance + 0.3)).min(0.0);
-        }
-
-        let (mut support, mut sum, mut total) = (0.0, 0.0_f64, 1e-300_f64);
-        for member in &self.members {
-            let estimate = member.get_estimate(index);
-            let weight =
-                member.identifiabilities[action] * if k!(JOINT, 1.0) > 0.0 { member.state_weights[state] } else { 1.0 };
-            support += weight * (-0.5 * estimate.get_squared_distance().min(60.0)).exp();
-            let radius = k!(TOL, 2.5) * estimate.standard_deviation;
-            let weight = f64::from(weight) / f64::from(1.0 + estimate.get_squared_distance().min(1e12) / 8.0).powi(4);
-            sum += weight * f64::from(estimate.offset - estimate.offset.clamp(-radius, radius));
-            total += weight;
-        }
+        let members = self.members.iter().filter(|member| member.weights[index] > 1e-5 * total_weight);
+        let estimates: Vec<_> =
+            members.map(|member| (member.get_estimate(index), member.weights[index] / total_weight)).collect();
+        let (support_weight, support_offset) = self.measure_support(index);
+        let average = average_estimates(&estimates);
+        let distance = self.state_distances[state] / MAX_STATE_DISTANCE;
         AggregateEstimate {
-            gradient,
-            spread,
-            standard_error: spread.hypot(k!(SED, 0.3) * dispersion) * concentration.sqrt(),
-            negated_hessian: average_values(&|estimate| estimate.negated_hessian).max(0.0),
-            dispersion,
-            support: (support / required_support).min(1.0)
-                / (1.0 + (self.state_distances[state] / k!(FAM, 6.0)).powi(4)),
-            support_offset: (sum / total) as f32,
-            mean_z,
-            standard_deviation: average_values(&|estimate| estimate.standard_deviation.ln()).exp(),
+            standard_error: average.standard_error.hypot(EXTRAPOLATION_ERROR * distance.min(2.0) * average.gradient),
+            support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
+            support_offset,
+            ..average
         }
+    }
+
+    /// Returns the total weight of the sites that have logged the policy's action, and the offset to the nearest ones.
+    /// Among alike plants, an action that one site has logged is supported in the states that another operator leads to.
+    fn measure_support(&self, index: usize) -> (f32, f32) {
+        let action_count = self.input.states.parent.count_actions();
+        let mut total_weight = 0.0;
+        let offset = compute_weighted_mean(self.members.iter().map(|member| {
+            let estimate = member.get_estimate(index);
+            let state_weight = if self.has_unlike_plants {
+                member.state_weights[index / action_count]
+            } else {
+                member.state_weights[index / action_count].powf(JOINT)
+            };
+            let weight = member.identifiabilities[index % action_count] * state_weight;
+            total_weight += weight * (-0.5 * estimate.get_squared_distance().min(60.0)).exp();
+            // The heavy-tailed kernel still tells the nearest sites when the action is far from all of them.
+            let radius = SUPPORT_RADIUS * estimate.standard_deviation;
+            let kernel = (1.0 + (estimate.offset / radius).powi(2).min(1e6)).powi(-4);
+            (estimate.offset - estimate.offset.clamp(-radius, radius), weight * kernel)
+        }));
+        (total_weight, offset)
     }
 
     /// Returns an entry for each contribution.
@@ -209,5 +243,42 @@ impl<'a> Ensemble<'a> {
             };
         }
         participations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_estimate(gradient: f32, offset: f32) -> Estimate {
+        Estimate { gradient, offset, standard_deviation: 1.0, ..Estimate::default() }
+    }
+
+    fn average_gradients(gradients: &[f32]) -> AggregateEstimate {
+        let weight = (gradients.len() as f32).recip();
+        average_estimates(
+            &gradients.iter().map(|&gradient| (create_estimate(gradient, 0.0), weight)).collect::<Vec<_>>(),
+        )
+    }
+
+    #[test]
+    fn the_standard_error_falls_with_the_root_of_the_site_count() {
+        let [few, many] = [2, 32].map(|count| average_gradients(&[-1.0, 1.0, 3.0, 5.0].repeat(count)));
+        assert_eq!([few.gradient, few.spread, many.gradient], [2.0, 5.0_f32.sqrt(), 2.0]);
+        assert!(
+            (few.standard_error - 0.625_f32.sqrt()).abs() < 1e-6 && few.standard_error == 4.0 * many.standard_error
+        );
+    }
+
+    #[test]
+    fn an_extreme_minority_does_not_set_the_direction() {
+        assert!(average_gradients(&[4.5, 5.0, 5.0, 5.5, -1e9]).gradient > 4.0);
+    }
+
+    #[test]
+    fn weights_fall_with_the_distance_from_the_logged_states_and_actions() {
+        assert_eq!([0.5, 1.5].map(|distance| compute_state_weight(distance, 0.5, 3.0)), [1.0, 0.125]);
+        let row = [create_estimate(0.0, 0.0), create_estimate(0.0, 2.0)];
+        assert_eq!([0, 1].map(|action| compute_action_weight(&row, action, &[1.0, 0.0])), [1.0, (-2.0_f32).exp()]);
     }
 }

@@ -6,6 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 
 use super::MergeInput;
 use super::ensemble::Participation;
+use crate::GlobalModel;
 use crate::constants::*;
 use crate::mixture::{Component, Mixture};
 use crate::normalization::{Normalization, Normalizations};
@@ -14,7 +15,6 @@ use crate::random::Generator;
 use crate::roles::complete_roles;
 use crate::statistics::{compute_median, compute_median_and_deviation, compute_quantile};
 use crate::upload::LogStatistics;
-use crate::{GlobalModel, k};
 
 /// Bounds the size of the merge state.
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
@@ -35,7 +35,7 @@ pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeS
         roles[index] == Role::Disturbance
             && !model.header.observations[index].optional
             && is_varying
-            && get_spread(index) > 0.45
+            && get_spread(index) > MIN_SIZE_SPREAD
     };
     let list_proportional = |size: usize| -> Vec<usize> {
         let is_proportional = |&index: &usize| {
@@ -53,7 +53,8 @@ pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeS
 
 /// A site that never varies its actions measures no effect, so an upper quantile decides.
 pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
-    let pool_values = |index| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), 0.7);
+    let pool_values =
+        |index| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), TYPICAL_QUANTILE);
     (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
 }
 
@@ -100,7 +101,11 @@ pub fn pool_moments(sites: &[Normalizations]) -> Normalizations {
             };
             (
                 mean,
-                if get_scale(0.7) > 1e-4 * mean.abs() { get_scale(0.7) } else { get_scale(1.0).max(1e-2 * mean.abs()) },
+                if get_scale(TYPICAL_QUANTILE) > 1e-4 * mean.abs() {
+                    get_scale(TYPICAL_QUANTILE)
+                } else {
+                    get_scale(1.0).max(1e-2 * mean.abs())
+                },
             )
         };
         let (mean, scale) = (0..get_moments(&sites[0]).mean.len()).map(pool_column).unzip();
@@ -122,7 +127,14 @@ fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Cover
                 .map(|(site, bounds)| bounds[index] * get_inverse_size(site, size_scaling, column));
             bounds.filter(|bound| bound.is_finite()).collect::<Vec<f32>>()
         });
-        let level = if lows.len() < 3 { 0.0 } else { lows.len().div_ceil(20) as f32 / (lows.len() - 1) as f32 };
+        // A site's constant describes its plant, so every value counts.
+        let is_constant = sites.iter().all(|site| site.moments.observation.scale[column] == 0.0);
+        let outlier_count = if lows.len() < MIN_VOTER_COUNT || is_constant {
+            0.0
+        } else {
+            (COVERAGE_TAIL_FRACTION * lows.len() as f32).ceil()
+        };
+        let level = outlier_count / lows.len().saturating_sub(1).max(1) as f32;
         let [min, low] = [0.0, level].map(|level| compute_quantile(lows.iter().copied(), level));
         let [max, high] = [1.0, 1.0 - level].map(|level| compute_quantile(highs.iter().copied(), level));
         let tolerance = 0.5 * (high - low).max(0.0);
@@ -143,15 +155,18 @@ pub fn pool_distributions(
     generator: &mut Generator,
 ) -> Mixture {
     let (mut components, mut weights): (Vec<Component>, Vec<f32>) = Default::default();
-    for (contribution, participation) in input.contributions.iter().zip(participations) {
+    for (contribution, participation) in
+        input.contributions.iter().zip(participations).filter(|(_, site)| site.weight > 0.0)
+    {
         let summary = &contribution.scores.summary;
         let LogStatistics { profile, moments, .. } = &summary.statistics;
         let conversion = moments
             .observation
             .replace_zero_scales()
             .get_conversion(&model.get_site_normalizations(profile).observation);
+        let site_weight = participation.weight + MIN_STATE_SUPPLY / participations.len() as f32;
         for (mixture, fraction) in
-            [(&summary.logged_states, k!(LOGGED, 0.1)), (&summary.visited_states, 1.0 - k!(LOGGED, 0.1))]
+            [(&summary.logged_states, LOGGED_STATE_FRACTION), (&summary.visited_states, 1.0 - LOGGED_STATE_FRACTION)]
         {
             let mixture = mixture.clone().normalize_states(&conversion);
             // The square root favors rare states, where a policy can lose the most.
@@ -160,14 +175,7 @@ pub fn pool_distributions(
             {
                 let means = component.mean.iter_mut().enumerate();
                 means.filter(|(index, _)| profile.is_absent(*index)).for_each(|(_, mean)| *mean = f32::NAN);
-                weights.push(
-                    fraction
-                        * (f32::from(participation.weight > 0.0)
-                            * (participation.weight + k!(FLOOR, 0.05) / participations.len() as f32)
-                            * component.weight)
-                            .sqrt()
-                        / total,
-                );
+                weights.push(fraction * (site_weight * component.weight).sqrt() / total);
                 components.push(component);
             }
         }

@@ -5,19 +5,20 @@ use rayon::prelude::*;
 
 use super::ensemble::{Ensemble, Member};
 use super::{MergeInput, ScoreFunction};
+use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_weighted_mean, compute_weighted_median};
 use crate::training::{TrainingOptions, compute_actions, scale_learning_rate};
-use crate::{GlobalModel, k};
+use crate::{EvaluationStates, GlobalModel};
 
-/// Returns the weighted median of the sites' behavior cloning policies. With a check, those policies compete with it,
-/// since the median of different strategies may be none at all.
+/// Returns a policy near the best operators' behavior cloning policies. With a check, those compete with it, since the
+/// median of different strategies may be none at all.
 pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut Generator) -> Mlp {
     let states = input.states;
     let action_ranges = states.parent.get_action_ranges();
     let mut fit_policy = |targets: &Matrix| {
         let mut policy = states.parent.network.clone();
-        let learning_rate = scale_learning_rate(8e-3, policy.get_architecture());
+        let learning_rate = scale_learning_rate(1.0, policy.get_architecture());
         TrainingOptions::new(2 * states.settings.policy_step_count, learning_rate).fit_targets(
             &mut policy,
             &states.inputs,
@@ -36,30 +37,52 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
     let advantages = estimate_advantages(&sites, &actions);
     let ranks: Vec<usize> =
         advantages.iter().map(|own| advantages.iter().filter(|other| *other > own).count()).collect();
-    if k!(DEBUG, 0.0) > 0.0 {
-        eprintln!("ADV {ranks:?} {advantages:.3?}");
-    } // DEBUG
-    let preferences: Vec<f32> =
-        ranks.iter().map(|&rank| (-k!(PREF, 8.0) * rank as f32 / sites.len() as f32).exp()).collect();
-    let median_policy = fit_policy(&Matrix::from_fn(states.count_states(), action_ranges.len(), |state, action| {
-        let weights = sites.iter().zip(&preferences).map(|((member, _), preference)| {
-            preference * member.identifiabilities[action] * member.state_weights[state].powf(k!(INITW, 1.0))
-        });
-        compute_weighted_median(
-            &mut actions.iter().map(|actions| actions[(state, action)]).zip(weights).collect::<Vec<_>>(),
-        )
-    }));
+    // Lower setpoints at an unlike plant may come from its design and not from a better operator.
+    let max_offset = if ensemble.has_unlike_plants { 0.0 } else { MAX_INITIAL_OFFSET };
+    let median_policy = fit_policy(&compute_initial_actions(&sites, &actions, &ranks, max_offset, states));
     let Some(check) = input.check else { return median_policy };
 
     let mut sites: Vec<_> = ranks.into_iter().zip(sites).map(|(rank, (_, policy))| (rank, policy)).collect();
     sites.sort_by_key(|&(rank, _)| rank);
     let candidates: Vec<&Mlp> =
-        [&median_policy].into_iter().chain(sites.iter().take(12).map(|&(_, policy)| policy)).collect();
+        [&median_policy].into_iter().chain(sites.iter().take(RANKED_POLICY_COUNT).map(|&(_, policy)| policy)).collect();
     let best = candidates[find_best_policy(&candidates, &states.parent, check)];
     match best.get_architecture() == median_policy.get_architecture() {
         true => best.clone(),
         false => fit_policy(&compute_actions(best, &states.inputs, &action_ranges)),
     }
+}
+
+/// Returns a weighted median of the sites' `actions` that prefers low `ranks`.
+fn compute_initial_actions(
+    sites: &[(&Member, &Mlp)],
+    actions: &[Matrix],
+    ranks: &[usize],
+    max_offset: f32,
+    states: &EvaluationStates,
+) -> Matrix {
+    let action_count = states.parent.count_actions();
+    let preferences: Vec<f32> =
+        ranks.iter().map(|&rank| (-OPERATOR_PREFERENCE * rank as f32 / sites.len() as f32).exp()).collect();
+    let compute_action = |index: usize| {
+        let (state, action) = (index / action_count, index % action_count);
+        let find_median = |get_value: &dyn Fn(usize) -> f32, get_weight: &dyn Fn(usize, f32) -> f32| {
+            let pairs = sites.iter().enumerate().map(|(site, (member, _))| {
+                (get_value(site), member.identifiabilities[action] * get_weight(site, member.state_weights[state]))
+            });
+            compute_weighted_median(&mut pairs.collect::<Vec<_>>())
+        };
+        let get_action = |site: usize| actions[site].as_slice()[index];
+        let median = find_median(&get_action, &|_, weight| weight);
+        let radius =
+            max_offset * find_median(&|site| sites[site].0.get_estimate(index).standard_deviation, &|_, weight| weight);
+        find_median(&get_action, &|site, weight| preferences[site] * weight).clamp(median - radius, median + radius)
+    };
+    Matrix::from_vec(
+        states.count_states(),
+        action_count,
+        (0..states.count_states() * action_count).into_par_iter().map(compute_action).collect(),
+    )
 }
 
 /// Returns the index of the candidate with the highest score, or 0 if every check fails. The calls are sequential,
@@ -81,7 +104,7 @@ fn estimate_advantages(sites: &[(&Member, &Mlp)], actions: &[Matrix]) -> Vec<f32
         let weights = || {
             sites.iter().map(|(member, _)| {
                 member.identifiabilities[index % action_count]
-                    * member.state_weights[index / action_count].powf(k!(ADVW, 0.3))
+                    * member.state_weights[index / action_count].powf(COMPARISON_WEIGHT_EXPONENT)
             })
         };
         let action = compute_weighted_mean(actions.iter().map(|actions| actions.as_slice()[index]).zip(weights()));
@@ -93,7 +116,10 @@ fn estimate_advantages(sites: &[(&Member, &Mlp)], actions: &[Matrix]) -> Vec<f32
             |(index, (action, (mean_action, mean_gradient)))| {
                 let own_weight = 0.5 * member.identifiabilities[index % action_count];
                 let gradient = mean_gradient + own_weight * (get_gradient(member, index) - mean_gradient);
-                (gradient * (action - mean_action), member.state_weights[index / action_count].powf(k!(ADVW, 0.3)))
+                (
+                    gradient * (action - mean_action),
+                    member.state_weights[index / action_count].powf(COMPARISON_WEIGHT_EXPONENT),
+                )
             },
         ))
     };

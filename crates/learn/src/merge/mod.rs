@@ -102,7 +102,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     // 2. Update the policy. That needs a usable site, and states in which plants of different sizes are comparable.
     let is_ready = states.count_states() > 0
         && !ensemble.is_empty()
-        && size_scaling.has_same_observations(&model.header.size_scaling);
+        && size_scaling.observations == model.header.size_scaling.observations;
     let mut metrics = MergeMetrics::default();
     if is_ready {
         match (model.header.phase, states.settings.method) {
@@ -127,10 +127,6 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
     fleet::update_statistics(&mut model, &state.list_usable_statistics(), size_scaling);
     let refusal_state = state.clone();
-    let is_step = is_ready && states.parent.is_trained();
-    state.previous_policy = is_step.then(|| {
-        states.parent.header.normalizations.convert_policy(&states.parent.network, &model.header.normalizations)
-    });
     let participations = ensemble.measure_participations();
     state.distribution = fleet::pool_distributions(input, &participations, participation_rate, &model, generator);
     update::fit_size_independent_policy(&mut model, &state, states, generator)?;
@@ -148,16 +144,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
                 metrics: contribution.scores.summary.metrics,
             }
         });
-    let evidence: Vec<_> = evidence.collect();
-    if crate::k!(DEBUG, 0.0) > 0.0 {
-        // DEBUG
-        eprintln!("{metrics:.3?} {:?}", model.header.size_scaling); // DEBUG
-        if input.position.index_in_run + 1 == input.position.round_count {
-            eprintln!("{:?}", model.get_roles());
-            evidence.iter().for_each(|e| eprintln!("{} w {:.3} {:?} {:.4?}", e.site, e.weight, e.diagnosis, e.metrics));
-        } // DEBUG
-    } // DEBUG
-    Ok(Candidate { model, merge_state: state, refusal_state, evidence, metrics })
+    Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics })
 }
 
 /// Returns the estimates that [`merge_contributions`] would follow, row-major `[states, actions]`, for inspection.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MergeInput;
 use super::ensemble::Ensemble;
+use crate::constants::*;
 use crate::encoding::MERGE_STATE;
 use crate::mixture::Mixture;
 use crate::upload::LogStatistics;
@@ -16,8 +17,6 @@ use crate::{Error, GlobalModel};
 pub struct MergeState {
     /// The distribution of the next evaluation states, in the version's coordinates.
     pub(crate) distribution: Mixture,
-    /// The policy before the last step, in the version's coordinates.
-    pub(crate) previous_policy: Option<pessimist_nn::Mlp>,
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
     records: BTreeMap<String, SiteRecord>,
 }
@@ -77,8 +76,9 @@ impl MergeState {
             self.records.get_mut(site).expect("every contribution has a record").support = Some(support);
             present_support += support;
         }
-        let get_support =
-            |record: &SiteRecord| Some(record.support? * 0.9_f32.powi((input.states.round - record.round) as i32));
+        let get_support = |record: &SiteRecord| {
+            Some(record.support? * ABSENCE_DECAY_FACTOR.powi((input.states.round - record.round) as i32))
+        };
         present_support / self.records.values().filter_map(get_support).sum::<f32>().max(present_support)
     }
 

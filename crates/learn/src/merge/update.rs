@@ -4,33 +4,65 @@ use pessimist_nn::{Matrix, Mlp};
 
 use super::MergeInput;
 use super::ensemble::AggregateEstimate;
+use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_root_mean_square, compute_weighted_mean};
 use crate::training::{TrainingOptions, clamp_columns, compute_action_error, compute_actions, scale_learning_rate};
-use crate::{Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState, k};
+use crate::{Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState};
 
 /// Returns the round's step size, in standard deviations of the logged actions. It falls over a run, and a short run
 /// starts with longer steps.
 pub fn compute_step_size(input: MergeInput, participation_rate: f32) -> f32 {
     let MergeInput { states, position, step_scale, contributions, .. } = input;
-    let run_factor = (40.0 / position.round_count as f32).sqrt().clamp(1.0, 2.0);
+    let run_factor = (USUAL_ROUND_COUNT / position.round_count as f32).sqrt().clamp(1.0, 2.0);
     let staleness = compute_mean(contributions.iter().map(|contribution| contribution.staleness as f32));
     states.settings.step_size
         * run_factor
-        * position.get_decay(k!(FINAL, 0.1)).powf(k!(DECAYP, 1.0))
+        * position.get_decay(FINAL_STEP_FACTOR)
         * step_scale
         * (2.0 * participation_rate).min(1.0)
-        / (1.0 + staleness).powf(k!(STALEP, 0.5))
+        / (1.0 + staleness).sqrt()
 }
 
-/// Returns the value nearest to 0 within `pessimism` standard errors of the gradient. A step along it maximizes the
-/// lower confidence bound of the advantage.
-pub fn compute_lower_bound(estimate: &AggregateEstimate, pessimism: f32) -> f32 {
-    let gradient = estimate.gradient + k!(PUSH, 0.0) * estimate.standard_error * estimate.mean_z;
-    if k!(ONESIDE, 0.0) > 0.0 && gradient * estimate.mean_z > 0.0 {
-        return gradient;
+/// Returns the action gradient of a lower confidence bound on the return. The return's error grows with the square of the
+/// distance from the logged actions, so the policy leaves them by one standard deviation for every `pessimism` standard
+/// errors in the gradient.
+fn compute_lower_bound_gradient(estimate: &AggregateEstimate, pessimism: f32) -> f32 {
+    let gradient = estimate.gradient + pessimism * estimate.standard_error * estimate.behavior_offset;
+    gradient.signum() * (gradient.abs() - DEAD * estimate.standard_error).max(0.0)
+}
+
+/// Returns the change of one action: a damped Newton step on the lower bound where the logs support the action, and a
+/// return to the logged actions elsewhere.
+fn compute_action_change(estimate: &AggregateEstimate, scales: ActionScales, step_size: f32, pessimism: f32) -> f32 {
+    // Gradients vary tenfold between states. This shortens the step where they differ between sites or change fast.
+    let damping = GRADIENT_DAMPING * (scales.gradient + estimate.gradient.abs())
+        + estimate.spread
+        + scales.action * estimate.negated_hessian;
+    let ascent = step_size * scales.action * compute_lower_bound_gradient(estimate, pessimism)
+        / (damping + pessimism * estimate.standard_error + 1e-20);
+    // At an action's limit the logged standard deviation is near 0, so the typical one widens the range.
+    let tolerance = SUPPORT_TOLERANCE * scales.action;
+    let regularization =
+        step_size.min(1.0) * (estimate.support_offset - estimate.support_offset.clamp(-tolerance, tolerance));
+    let min_weight = if ascent * estimate.behavior_offset > 0.0 { MIN_RETURN_WEIGHT } else { 0.0 };
+    estimate.support.max(min_weight) * ascent + (1.0 - estimate.support) * regularization
+}
+
+/// The typical standard deviation of one logged action, and the typical magnitude of its gradient.
+#[derive(Clone, Copy)]
+struct ActionScales {
+    action: f32,
+    gradient: f32,
+}
+
+impl ActionScales {
+    fn from_estimates<'a>(estimates: impl Iterator<Item = &'a AggregateEstimate> + Clone) -> Self {
+        Self {
+            action: compute_median(estimates.clone().map(|estimate| estimate.standard_deviation)).max(MIN_ACTION_SCALE),
+            gradient: compute_weighted_mean(estimates.map(|estimate| (estimate.gradient.abs(), estimate.support))),
+        }
     }
-    gradient.signum() * (gradient.abs() - pessimism * estimate.standard_error).max(0.0)
 }
 
 /// Moves `policy` along the lower bound where the logs support it, and toward the logged actions elsewhere.
@@ -43,50 +75,18 @@ pub fn improve_policy(
 ) -> MergeMetrics {
     let action_ranges = states.parent.get_action_ranges();
     let action_count = action_ranges.len();
+    let scales: Vec<_> = (0..action_count)
+        .map(|action| ActionScales::from_estimates(estimates.iter().skip(action).step_by(action_count)))
+        .collect();
     let mut targets = states.actions.clone();
-    let mut loss_weights = states.actions.clone();
-    let previous_actions =
-        compute_actions(states.merge_state.previous_policy.as_ref().unwrap_or(policy), &states.inputs, &action_ranges);
-    let mut action_scales = Vec::new();
-    for action in 0..action_count {
-        let iterate_estimates = || estimates.iter().skip(action).step_by(action_count);
-        let action_scale =
-            compute_median(iterate_estimates().map(|estimate| estimate.standard_deviation)).max(k!(MINSC, 0.05));
-        let typical_gradient =
-            compute_weighted_mean(iterate_estimates().map(|estimate| (estimate.gradient.abs(), estimate.support)));
-        // Gradients vary tenfold between states. This divisor shortens the step where they are uncertain or change fast.
-        let get_damping = |estimate: &AggregateEstimate| {
-            k!(DT, 0.2) * typical_gradient
-                + k!(DS, 1.0) * estimate.spread
-                + k!(DH, 1.0) * action_scale * estimate.negated_hessian
-                + k!(DD, 0.0) * estimate.dispersion
-                + k!(DG, 0.2) * estimate.gradient.abs()
-                + 1e-20
-        };
-        let typical_damping = compute_median(iterate_estimates().map(get_damping));
-        let mean_direction = compute_weighted_mean(
-            iterate_estimates().map(|estimate| (estimate.gradient / get_damping(estimate), estimate.support)),
-        );
-        for (state, estimate) in iterate_estimates().enumerate() {
-            let ascent = step_size * action_scale * compute_lower_bound(estimate, states.settings.pessimism)
-                / get_damping(estimate);
-            let ascent = ascent
-                + k!(MOM, 0.0) * (states.actions[(state, action)] - previous_actions[(state, action)])
-                + step_size * action_scale * (k!(MEAN, 0.0) * mean_direction).clamp(-1.0, 1.0);
-            let regularization = (k!(PULL, 0.2) * step_size).min(1.0) * estimate.support_offset;
-            targets[(state, action)] += estimate.support * ascent
-                + (1.0 - estimate.support) * regularization
-                + k!(ANCHOR, 0.0) * step_size * estimate.mean_z * estimate.standard_deviation;
-            loss_weights[(state, action)] =
-                (get_damping(estimate) / typical_damping).clamp(0.1, 10.0).powf(k!(FITW, 0.0) * estimate.support)
-                    / action_scale.powi(2);
-        }
-        action_scales.push(action_scale);
+    for ((target, estimate), &scales) in targets.as_mut_slice().iter_mut().zip(estimates).zip(scales.iter().cycle()) {
+        *target += compute_action_change(estimate, scales, step_size, states.settings.pessimism);
     }
     clamp_columns(&mut targets, &action_ranges);
 
     // A fit also changes the policy between the states, so a short step gets a low learning rate.
-    let learning_rate = scale_learning_rate(k!(PLR, 5e-3) * step_size.min(1.0).sqrt(), policy.get_architecture());
+    let learning_rate =
+        scale_learning_rate(POLICY_LEARNING_RATE_FACTOR * step_size.min(1.0).sqrt(), policy.get_architecture());
     TrainingOptions::new(states.settings.policy_step_count, learning_rate).train_network(
         policy,
         &states.inputs,
@@ -94,14 +94,14 @@ pub fn improve_policy(
         generator,
         |state, output, gradient| {
             for (action, &range) in action_ranges.iter().enumerate() {
-                gradient[action] = loss_weights[(state, action)]
+                gradient[action] = scales[action].action.powi(-2)
                     * compute_action_error(output[action], targets[(state, action)], range);
             }
         },
     );
     let measure_distance = |actions: &Matrix| {
-        let pairs = actions.as_slice().iter().zip(targets.as_slice()).zip(action_scales.iter().cycle());
-        compute_root_mean_square(pairs.map(|((action, target), scale)| (action - target) / scale))
+        let pairs = actions.as_slice().iter().zip(targets.as_slice()).zip(scales.iter().cycle());
+        compute_root_mean_square(pairs.map(|((action, target), scales)| (action - target) / scales.action))
     };
     MergeMetrics {
         step_length: measure_distance(&states.actions),
@@ -126,7 +126,7 @@ pub fn fit_size_independent_policy(
         inputs.iterate_rows_mut().for_each(|row| hidden.iter().for_each(|&index| row[index] = 0.0));
         let mut network =
             previous_network.filter(|_| parent_states.parent.is_trained()).unwrap_or_else(|| model.network.clone());
-        let learning_rate = scale_learning_rate(3e-3, network.get_architecture());
+        let learning_rate = scale_learning_rate(POLICY_LEARNING_RATE_FACTOR, network.get_architecture());
         TrainingOptions::new(settings.policy_step_count, learning_rate).fit_targets(
             &mut network,
             &inputs,
@@ -136,4 +136,27 @@ pub fn fit_size_independent_policy(
         model.size_independent_network = Some(network);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lower_bound_peaks_farther_from_the_logged_actions_as_the_error_falls() {
+        let estimate =
+            AggregateEstimate { gradient: 1.0, standard_error: 0.5, behavior_offset: -2.0, ..Default::default() };
+        assert_eq!(compute_lower_bound_gradient(&estimate, 1.0), 0.0);
+        assert_eq!(compute_lower_bound_gradient(&AggregateEstimate { standard_error: 0.25, ..estimate }, 1.0), 0.5);
+    }
+
+    #[test]
+    fn a_supported_action_takes_a_bounded_step_and_an_unsupported_one_returns() {
+        let compute_change = |support| {
+            let estimate = AggregateEstimate { gradient: 1e9, support, support_offset: -2.0, ..Default::default() };
+            compute_action_change(&estimate, ActionScales { action: 1.0, gradient: 1.0 }, 0.5, 1.0)
+        };
+        assert!((compute_change(1.0) - 0.5 / GRADIENT_DAMPING).abs() < 1e-5);
+        assert_eq!(compute_change(0.0), 0.5 * (SUPPORT_TOLERANCE - 2.0));
+    }
 }

@@ -10,19 +10,20 @@ use pessimist_nn::{Architecture, Mlp};
 use serde::{Deserialize, Serialize};
 
 use super::gradients::{Bootstrap, Targets, compute_targets, count_value_columns};
-use super::rollout::{Environment, take_columns};
+use super::rollout::Environment;
 use super::transitions::Columns;
-use crate::k;
+
+use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_norm};
-use crate::training::{ScaledNetwork, TrainingOptions, create_architecture, scale_learning_rate};
+use crate::training::{ScaledNetwork, TrainingOptions, create_architecture, scale_learning_rate, take_columns};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Critic {
     /// The value and its state derivatives.
     value: ScaledNetwork,
-    /// Each g, then each h times the standard deviation of the logged action.
+    /// Each g, then each h times the standard deviation of the logged action, then the logarithm of each g's dispersion.
     advantage: ScaledNetwork,
     /// The mean norm of the last targets' state derivatives.
     typical_norm: f32,
@@ -30,7 +31,7 @@ pub struct Critic {
 
 impl Critic {
     pub fn new(columns: &Columns, advantage: Architecture, generator: &mut Generator) -> Self {
-        let value = create_architecture(columns.count_state_columns(), &[64, 64], count_value_columns(columns));
+        let value = create_architecture(columns.count_state_columns(), &MEDIUM_WIDTHS, count_value_columns(columns));
         Self {
             value: ScaledNetwork::new(value, generator),
             advantage: ScaledNetwork::new(advantage, generator),
@@ -59,8 +60,9 @@ impl Critic {
         let steps = environment.run_rollouts(options.should_stop, generator);
         let bootstrap = Bootstrap::from_environment(environment);
         // One standard deviation of the state is worth at most a few of the reward in each step of the horizon.
-        let max_norm = (2.0 / (1.0 - environment.task_discount)).min(k!(CLIP, 10.0) * self.typical_norm);
-        let targets = compute_targets(environment, &steps, &self.value.get_raw_network(), bootstrap, max_norm);
+        let max_norm = (2.0 / (1.0 - environment.task_discount)).min(MAX_DERIVATIVE_RATIO * self.typical_norm);
+        let targets =
+            compute_targets(environment, &steps, &self.value.get_raw_network(), bootstrap, DERIVATIVE_LAMBDA, max_norm);
         self.typical_norm = compute_mean(targets.values.iterate_rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
         self.fit_values(&targets, bootstrap, options, generator);
         let loss = self.fit_action_gradients(&targets, environment.get_columns(), options, generator);
@@ -81,15 +83,13 @@ impl Critic {
         self.value.set_output_normalization(normalization);
         // A value that is differentiated has to be accurate, so it gets more steps and the whole network.
         let (step_count, column_count) = match bootstrap {
-            Bootstrap::PredictedDerivative => {
-                (options.step_count.div_ceil(k!(VDIV, 2.0) as usize), values.get_column_count())
-            }
+            Bootstrap::PredictedDerivative => (options.step_count.div_ceil(2), values.get_column_count()),
             Bootstrap::DifferentiatedValue => (options.step_count * 3 / 2, 1),
         };
         TrainingOptions { step_count, ..options }.fit_targets(
             &mut self.value.network,
             &targets.states,
-            &take_columns(&values, column_count),
+            &take_columns(&values, 0..column_count),
             generator,
         );
     }
@@ -125,13 +125,14 @@ impl Critic {
             .fill(0.0);
         network.get_parameters_mut()[layer.get_bias_range()][action_count..2 * action_count].fill(0.0);
 
-        let mut observations = take_columns(&targets.states, columns.observation_count);
-        if k!(JIT, 0.05) > 0.0 {
-            observations.as_mut_slice().iter_mut().for_each(|value| *value += k!(JIT, 0.05) * sample_normal(generator));
-        }
-        let learning_rate = scale_learning_rate(options.learning_rate, network.get_architecture());
+        let mut observations = take_columns(&targets.states, 0..columns.observation_count);
+        observations
+            .as_mut_slice()
+            .iter_mut()
+            .for_each(|value| *value += CRITIC_INPUT_NOISE * sample_normal(generator));
+        let learning_rate = scale_learning_rate(options.learning_rate / LEARNING_RATE, network.get_architecture());
         let (mut squared_error, mut squared_target) = (0.0, f32::MIN_POSITIVE);
-        let limit = k!(CHUB, 5.0);
+        // A Huber loss on `g - h * noise`, and a Laplace likelihood for the dispersion.
         TrainingOptions { learning_rate, ..options }.train_network(
             network,
             &observations,
@@ -142,10 +143,11 @@ impl Critic {
                     let offset = targets.noise[(row, action)] / noise_scales[action];
                     let target = targets.action_gradients[(row, action)] / scales[action];
                     let error = output[action] - output[action_count + action] * offset - target;
-                    gradient[action] = error.clamp(-limit, limit);
+                    gradient[action] = error.clamp(-HUBER_LIMIT, HUBER_LIMIT);
                     gradient[action_count + action] = -gradient[action] * offset;
-                    gradient[2 * action_count + action] =
-                        0.1 * (1.0 - error.abs() * (-output[2 * action_count + action]).exp()).max(-10.0);
+                    gradient[2 * action_count + action] = (DISPERSION_LOSS_WEIGHT
+                        * (1.0 - error.abs() / output[2 * action_count + action].exp().max(1e-6)))
+                    .max(-1.0);
                     squared_error += error * error;
                     squared_target += target * target;
                 }

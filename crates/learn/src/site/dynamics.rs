@@ -4,17 +4,19 @@
 //! regression's residuals.
 
 use nalgebra::DMatrix;
-use pessimist_nn::{Architecture, Matrix, Mlp, blend_parameters};
+use pessimist_nn::{Architecture, Matrix, Mlp, are_all_finite};
 use serde::{Deserialize, Serialize};
 
 use super::transitions::{Successor, Transitions};
+use crate::Settings;
+use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
-use crate::training::{TrainingOptions, create_architecture, create_network};
-use crate::{Settings, k};
+use crate::training::{
+    MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression,
+};
 
-const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 const FOLD_COUNT: usize = 10;
 /// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
 const BLOCK_ROW_COUNT: usize = 37;
@@ -27,8 +29,6 @@ pub struct DynamicsModel {
     whitening: Mlp,
     /// The outputs are the standardized residuals, then the logit of termination.
     network: Mlp,
-    /// The parameters that training continues from. `network` is their moving average.
-    latest_network: Mlp,
     held_out_errors: [f32; 2],
 }
 
@@ -61,11 +61,13 @@ impl DynamicsModel {
         let terminal_rate = transitions.get_terminal_rate().clamp(1e-12, 0.999);
         *network.get_parameters_mut().last_mut().expect("the output has a bias") =
             (terminal_rate / (1.0 - terminal_rate)).ln();
-        let variance_floor = k!(WF, 0.02).max(k!(WS, 200.0) / transitions.count_rows() as f32);
+        let variance_floor = MIN_WHITENED_VARIANCE * (SMALL_LOG_ROW_COUNT / transitions.count_rows() as f32).max(1.0);
         Self {
-            linear: fit_linear_model(transitions),
+            linear: fit_ridge_regression(&transitions.inputs, &transitions.outcomes, |row| {
+                transitions.successors[row] != Successor::Terminal
+            }),
             whitening: fit_whitening(&transitions.inputs, variance_floor.into()),
-            latest_network: network.clone(),
+
             network,
             held_out_errors: [1.0; 2],
         }
@@ -125,19 +127,13 @@ impl DynamicsModel {
         // The last fold is held out, so that a log of a few rows holds none out.
         let is_held_out = |row: usize| row / BLOCK_ROW_COUNT % fold_count == fold_count - 1;
         let held_out_rows: Vec<usize> = (0..dataset.transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
-        let previous_errors = dataset.measure_errors(&self.network, &held_out_rows);
-        // The reward gets a third of the loss however many observations there are.
-        let mut weights = vec![1.0; reward_column + 2];
-        weights[reward_column] = k!(RW, 0.5) * reward_column.max(2) as f32;
-        for (weight, error) in weights.iter_mut().zip(&previous_errors).take(reward_column + 1) {
-            *weight /= (error + 0.003).powf(k!(NLL, 0.0));
-        }
+        let mut errors = dataset.measure_errors(&self.network, &held_out_rows);
+        // A noisy sensor must not take the network's capacity from an outcome that can be fitted closely.
+        let mut weights: Vec<f32> = errors.iter().map(|error| (error + MIN_OUTCOME_VARIANCE).sqrt().recip()).collect();
+        weights[reward_column] *= REWARD_LOSS_WEIGHT * reward_column.max(2) as f32;
+        weights[reward_column + 1] = 1.0;
 
-        let mut is_burned = vec![false; dataset.transitions.count_rows() + 100];
-        for &start in &dataset.transitions.segment_starts {
-            is_burned[start..start + k!(BURN, 0.0) as usize].fill(true);
-        }
-        let mut trained = self.latest_network.clone();
+        let mut trained = self.network.clone();
         options.train_network(
             &mut trained,
             &dataset.features,
@@ -145,24 +141,16 @@ impl DynamicsModel {
             generator,
             |row, output, gradient| {
                 dataset.write_errors(row, output, gradient);
-                let factor = f32::from(!is_held_out(row) && !is_burned[row]);
+                let factor = f32::from(!is_held_out(row));
                 gradient.iter_mut().zip(&weights).for_each(|(gradient, weight)| *gradient *= factor * weight);
             },
         );
-        let mut average = self.network.clone();
-        blend_parameters(average.get_parameters_mut(), trained.get_parameters(), k!(AVG, 1.0));
         let compute_loss =
             |errors: &[f32]| errors.iter().zip(&weights).map(|(error, weight)| error * weight).sum::<f32>();
-        let mut errors = previous_errors;
-        for candidate in [&trained, &average].into_iter().take(if k!(AVG, 1.0) < 1.0 { 2 } else { 1 }) {
-            let candidate_errors = dataset.measure_errors(candidate, &held_out_rows);
-            if compute_loss(&candidate_errors) <= compute_loss(&errors)
-                && pessimist_nn::are_all_finite(candidate.get_parameters())
-            {
-                (self.network, errors) = (candidate.clone(), candidate_errors);
-            }
+        let trained_errors = dataset.measure_errors(&trained, &held_out_rows);
+        if compute_loss(&trained_errors) <= compute_loss(&errors) && are_all_finite(trained.get_parameters()) {
+            (self.network, errors) = (trained, trained_errors);
         }
-        self.latest_network = self.network.clone();
         let get_fraction = |column: usize| errors[column] * dataset.residual_fractions[column];
         self.held_out_errors = [compute_mean((0..reward_column).map(get_fraction)), get_fraction(reward_column)];
     }
@@ -171,20 +159,19 @@ impl DynamicsModel {
 impl Dataset {
     /// Returns the gradient steps of one round. A small log gets fewer, against overfitting.
     pub fn count_round_steps(&self, settings: &Settings) -> usize {
-        settings.dynamics_step_count.min((self.transitions.count_rows() / k!(RPS, 16.0) as usize).max(100))
+        settings.dynamics_step_count.min((self.transitions.count_rows() / MIN_ROWS_PER_STEP).max(100))
     }
 
     /// Writes the derivative of the Huber loss of each residual, and of the logistic loss of termination.
     fn write_errors(&self, row: usize, output: &[f32], errors: &mut [f32]) {
-        let limit = k!(DHUB, 5.0);
         for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.get_row(row)) {
-            *error = (output - target).clamp(-limit, limit);
+            *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }
         if self.has_terminals {
             let reward_column = self.transitions.columns.get_reward();
             let is_terminal = self.transitions.successors[row] == Successor::Terminal;
-            errors[reward_column + 1] =
-                3.0 * (compute_terminal_probability(output[reward_column + 1]) - f32::from(is_terminal));
+            errors[reward_column + 1] = TERMINAL_LOSS_WEIGHT
+                * (compute_terminal_probability(output[reward_column + 1]) - f32::from(is_terminal));
             if is_terminal {
                 errors[..reward_column].fill(0.0);
             }
@@ -221,28 +208,4 @@ fn fit_whitening(inputs: &Matrix, variance_floor: f64) -> Mlp {
         .apply(|variance| *variance = ((1.0 + variance_floor) / (variance.max(0.0) + variance_floor)).sqrt());
     let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
     Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
-}
-
-/// Solves a ridge regression of the outcomes on the inputs.
-fn fit_linear_model(transitions: &Transitions) -> Mlp {
-    let (input_count, output_count) = (transitions.inputs.get_column_count(), transitions.outcomes.get_column_count());
-    let rows = (0..transitions.count_rows()).filter(|&row| transitions.successors[row] != Successor::Terminal);
-    let rows: Vec<usize> = rows.step_by(transitions.count_rows().div_ceil(MAX_REGRESSION_ROW_COUNT)).collect();
-    let get_input = |column: usize, index: usize| {
-        transitions.inputs.get_row(rows[index]).get(column).map_or(1.0, |&value| value.into())
-    };
-    let inputs: DMatrix<f64> = DMatrix::from_fn(input_count + 1, rows.len(), get_input);
-    let outcomes = DMatrix::from_fn(rows.len(), output_count, |index, column| {
-        f64::from(transitions.outcomes[(rows[index], column)])
-    });
-    let mut penalty =
-        DMatrix::identity(input_count + 1, input_count + 1) * (f64::from(k!(RIDGE, 1e-3)) * rows.len() as f64 + 1.0);
-    penalty[(input_count, input_count)] = 1e-6;
-    let factorization =
-        (&inputs * inputs.transpose() + penalty).cholesky().expect("a ridge system is positive definite");
-    let solution = factorization.solve(&(inputs * outcomes));
-    // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
-    let (weights, biases) = (solution.rows(0, input_count), solution.row(input_count));
-    let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
-    Mlp::from_parameters(Architecture::new(input_count, &[], output_count), parameters).expect("the shapes match")
 }

@@ -7,9 +7,11 @@
 use pessimist_nn::{Matrix, Mlp, Precision, Tape};
 
 use super::dynamics::compute_terminal_probability;
-use super::rollout::{Environment, RolloutStep, Source, take_columns};
+use super::rollout::{Environment, RolloutStep, Source};
 use super::transitions::Columns;
-use crate::k;
+use crate::constants::*;
+use crate::training::take_columns;
+
 use crate::statistics::compute_norm;
 
 /// One row per visited state.
@@ -30,9 +32,9 @@ pub fn count_value_columns(columns: &Columns) -> usize {
 /// Where the derivative of the rest of a return comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Bootstrap {
-    /// The whole rollout, then the value network's own outputs for the derivatives.
+    /// The value network's own outputs for the derivatives.
     PredictedDerivative,
-    /// About ten steps of the rollout, then the gradient of the value network's first output.
+    /// The gradient of the value network's first output.
     DifferentiatedValue,
 }
 
@@ -68,6 +70,7 @@ pub fn compute_targets(
     steps: &[RolloutStep],
     value_network: &Mlp,
     bootstrap: Bootstrap,
+    derivative_lambda: f32,
     max_norm: f32,
 ) -> Targets {
     let columns = environment.get_columns();
@@ -78,7 +81,6 @@ pub fn compute_targets(
         action_gradients: create_matrix(columns.action_count),
         noise: create_matrix(columns.action_count),
     };
-    let derivative_lambda = if bootstrap == Bootstrap::PredictedDerivative { k!(LAM, 1.0) } else { k!(LAMD, 0.9) };
     let mut tape = Tape::new(Precision::Bf16);
     let mut later_values = Matrix::default();
     for (time, step) in steps.iter().enumerate().rev() {
@@ -89,7 +91,7 @@ pub fn compute_targets(
             .zip(&step.dones)
             .filter(|(_, is_done)| !**is_done)
         {
-            next[0] += 0.96 * (later[0] - next[0]);
+            next[0] += VALUE_LAMBDA * (later[0] - next[0]);
             next[1..]
                 .iter_mut()
                 .zip(&later[1..])
@@ -99,7 +101,7 @@ pub fn compute_targets(
         backpropagate_actions(environment, step, &action_gradients, &mut values, &mut tape);
         values.iterate_rows_mut().for_each(|row| clip_norm(&mut row[1..], max_norm));
         for (target, source) in [
-            (&mut targets.states, &take_columns(&step.inputs, columns.count_state_columns())),
+            (&mut targets.states, &take_columns(&step.inputs, 0..columns.count_state_columns())),
             (&mut targets.values, &values),
             (&mut targets.action_gradients, &action_gradients),
             (&mut targets.noise, &step.noise),
@@ -194,7 +196,7 @@ fn backpropagate_actions(
     tape: &mut Tape,
 ) {
     let columns = environment.get_columns();
-    let observations = take_columns(&step.inputs, columns.observation_count);
+    let observations = take_columns(&step.inputs, 0..columns.observation_count);
     let mut gradients = Matrix::create_zeros(step.rewards.len(), columns.observation_count);
     for (source, network) in [(Source::Policy, environment.policy), (Source::Behavior, Some(environment.behavior))] {
         let Some(network) = network.filter(|_| step.sources.contains(&source)) else { continue };
@@ -202,7 +204,7 @@ fn backpropagate_actions(
             Matrix::from_fn(step.rewards.len(), network.get_architecture().output_width, |row, action| {
                 let is_source =
                     action < columns.action_count && step.sources[row * columns.action_count + action] == source;
-                if is_source { k!(PG, 1.0) * action_gradients[(row, action)] } else { 0.0 }
+                if is_source { action_gradients[(row, action)] } else { 0.0 }
             });
         add_matrix(&mut gradients, &compute_input_gradient(network, &observations, &output_gradient, tape));
     }

@@ -1,6 +1,7 @@
 //! Checks a site's reward against its own history.
 
 use super::dynamics::Dataset;
+use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_root_mean_square};
 use crate::training::{TrainingOptions, create_architecture, create_network};
@@ -12,8 +13,8 @@ pub fn measure_reward_change(dataset: &Dataset, generator: &mut Generator) -> Re
     let column = transitions.columns.get_reward();
     let scale = dataset.residual_scales[column];
     let mean_square = compute_root_mean_square(transitions.outcomes.iterate_rows().map(|row| row[column])).powi(2);
-    let mut gains = [1.0_f32; 16];
-    let mut network = create_network(create_architecture(features.get_column_count(), &[32; 2], 1), generator);
+    let mut gains = [1.0_f32; GAIN_PERIOD_COUNT];
+    let mut network = create_network(create_architecture(features.get_column_count(), &SMALL_WIDTHS, 1), generator);
     TrainingOptions::from_row_count(transitions.count_rows()).train_network(
         &mut network,
         features,
@@ -22,9 +23,9 @@ pub fn measure_reward_change(dataset: &Dataset, generator: &mut Generator) -> Re
         |row, output, gradient| {
             let reward = transitions.outcomes[(row, column)];
             let prediction = reward + scale * (output[0] - residuals[(row, column)]);
-            let gain = &mut gains[row * 16 / transitions.count_rows()];
+            let gain = &mut gains[row * GAIN_PERIOD_COUNT / transitions.count_rows()];
             gradient[0] = ((*gain * prediction - reward) / scale).clamp(-1.0, 1.0);
-            *gain -= 0.003 * gradient[0] * scale * prediction / (mean_square + 1.0);
+            *gain -= GAIN_LEARNING_RATE * gradient[0] * scale * prediction / (mean_square + 1.0);
         },
     );
     describe_gains(&gains)
@@ -47,7 +48,7 @@ fn describe_gains(gains: &[f32]) -> RewardChange {
     let best = fits
         .chain([(explained_variance, RewardChange { drift, step: 0.0 })])
         .max_by(|left, right| left.0.total_cmp(&right.0));
-    best.filter(|fit| fit.0 > 0.7 * variance).map(|fit| fit.1).unwrap_or_default()
+    best.filter(|fit| fit.0 > MIN_R_SQUARED * variance).map(|fit| fit.1).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -9,6 +9,8 @@ mod rollout;
 mod run;
 mod sample;
 mod saturation;
+#[cfg(test)]
+mod tests;
 mod transitions;
 
 use pessimist_nn::TensorMap;

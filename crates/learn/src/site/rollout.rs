@@ -13,8 +13,11 @@ use super::transitions::{Columns, Successor, Transitions};
 use crate::constants::*;
 use crate::random::{Generator, sample_normal};
 use crate::statistics::compute_quantile;
+use crate::training::take_columns;
 use crate::upload::{LogStatistics, read_standard_deviation};
-use crate::{GlobalModel, Settings, k};
+use crate::{GlobalModel, Settings};
+
+const QUANTILE_ROW_COUNT: usize = 4096;
 
 /// What determined an effective action.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,16 +68,6 @@ pub struct Environment<'a> {
     pub settings: &'a Settings,
 }
 
-/// Copies the first `column_count` columns.
-pub fn take_columns(matrix: &Matrix, column_count: usize) -> Matrix {
-    let mut columns = Matrix::create_zeros(matrix.get_row_count(), column_count);
-    columns
-        .iterate_rows_mut()
-        .zip(matrix.iterate_rows())
-        .for_each(|(target, source)| target.copy_from_slice(&source[..column_count]));
-    columns
-}
-
 /// Returns the range of each observation that the fleet or this site has logged, and that range less a margin at each
 /// end that this site rarely approaches. A task without disturbances is usually a mechanism whose best motions are
 /// extreme, so it has no margin.
@@ -101,11 +94,11 @@ pub fn find_penalty_ranges(
             && saturations.iter().all(|saturation| saturation.observation != index)
     };
     for &index in transitions.columns.controlled.iter().filter(|&&index| has_margin(index)) {
-        let rows = || transitions.inputs.iterate_rows().step_by(transitions.count_rows().div_ceil(4096));
-        let [own_low, own_high] =
-            [k!(RARE, 0.005), 1.0 - k!(RARE, 0.005)].map(|level| compute_quantile(rows().map(|row| row[index]), level));
+        let rows = || transitions.inputs.iterate_rows().step_by(transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
+        let [own_low, own_high] = [MAX_PENALIZED_ROW_FRACTION, 1.0 - MAX_PENALIZED_ROW_FRACTION]
+            .map(|level| compute_quantile(rows().map(|row| row[index]), level));
         let [low, high] = state_ranges[index];
-        let margin = k!(MARGIN, 0.1) * (high - low);
+        let margin = MAX_PENALTY_MARGIN * (high - low);
         penalty_ranges[index] = [own_low.min(low + margin).max(low), own_high.max(high - margin).min(high)];
     }
     (state_ranges, penalty_ranges)
@@ -131,12 +124,12 @@ impl Environment<'_> {
         let mut tapes: [Tape; 3] = Default::default();
         let mut steps = Vec::with_capacity(self.settings.rollout_length);
         let mut logged_inputs = Matrix::default();
-        let correlation = k!(NC, 0.95);
+        let innovation_scale = (1.0 - NOISE_CORRELATION * NOISE_CORRELATION).sqrt();
         let latest_time = logged[(logged.get_row_count() - 1, columns.get_time())];
         while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
             logged_inputs.gather_rows(logged, &rows, columns.count_input_columns());
             for value in noise.as_mut_slice() {
-                *value = correlation * *value + (1.0 - correlation * correlation).sqrt() * sample_normal(generator);
+                *value = NOISE_CORRELATION * *value + innovation_scale * sample_normal(generator);
             }
             let mut step =
                 RolloutStep { inputs: logged_inputs.clone(), noise: noise.clone(), ..RolloutStep::default() };
@@ -163,10 +156,9 @@ impl Environment<'_> {
         steps
     }
 
-    /// Some rollouts start with a segment, since an episode's first states are rare in a log but decide its return.
     fn choose_start_row(&self, generator: &mut Generator) -> usize {
         let transitions = &self.dataset.transitions;
-        match generator.random_bool(k!(SEG, 0.25).into()) {
+        match generator.random_bool(SEGMENT_START_FRACTION.into()) {
             true => *transitions.segment_starts.choose(generator).expect("the log has a segment"),
             false => generator.random_range(0..transitions.count_rows()),
         }
@@ -175,7 +167,7 @@ impl Environment<'_> {
     /// Limits the policy's actions to the logged behavior's support and the plant's limits, and adds `step.noise`.
     fn choose_commands(&self, step: &mut RolloutStep, rows: &[usize], [tape, behavior_tape, _]: &mut [Tape; 3]) {
         let columns = self.get_columns();
-        let observations = take_columns(&step.inputs, columns.observation_count);
+        let observations = take_columns(&step.inputs, 0..columns.observation_count);
         let behaviors = self.behavior.predict_output(&observations, behavior_tape);
         step.commands = match self.policy {
             Some(policy) => policy.predict_output(&observations, tape).clone(),
@@ -240,7 +232,7 @@ impl Environment<'_> {
         let predictions = self.dynamics.residual.predict_output(&step.inputs, tape);
         let logged_predictions = self.dynamics.residual.predict_output(logged_inputs, logged_tape);
         let linear_predictions = self.dynamics.linear.predict_output(&step.inputs, linear_tape);
-        step.next_states = take_columns(&step.inputs, columns.count_state_columns());
+        step.next_states = take_columns(&step.inputs, 0..columns.count_state_columns());
         step.penalty_gradients = Matrix::create_zeros(rows.len(), columns.get_reward());
 
         for (index, (state, &row)) in step.next_states.iterate_rows_mut().zip(rows).enumerate() {
@@ -260,14 +252,18 @@ impl Environment<'_> {
                 let value = state[observation] + get_outcome(column);
                 add_penalty(column, self.penalty_weight, compute_excess(value, self.penalty_ranges[observation]));
                 is_done |= value.abs() > MAX_INPUT
-                    || compute_excess(value, self.state_ranges[observation]).abs() > k!(EXC, 0.3);
+                    || compute_excess(value, self.state_ranges[observation]).abs() > MAX_RANGE_EXCESS;
                 state[observation] = value.clamp(-MAX_INPUT, MAX_INPUT);
             }
             for (column, &[min, max]) in
                 columns.get_constraints().zip(&transitions.constraint_ranges).filter(|_| self.policy.is_some())
             {
-                let margin = k!(CM, 0.3).min(0.25 * (max - min));
-                add_penalty(column, k!(CPEN, 30.0), compute_excess(get_outcome(column), [min + margin, max - margin]));
+                let margin = CONSTRAINT_MARGIN.min(0.25 * (max - min));
+                add_penalty(
+                    column,
+                    CONSTRAINT_PENALTY,
+                    compute_excess(get_outcome(column), [min + margin, max - margin]),
+                );
             }
             let changes = input[columns.get_disturbance_changes()].iter().zip(&transitions.change_scales);
             for (&observation, (change, scale)) in columns.disturbances.iter().zip(changes) {

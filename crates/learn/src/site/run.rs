@@ -1,6 +1,6 @@
 //! A site's training in one run.
 
-use pessimist_nn::Mlp;
+use pessimist_nn::{Matrix, Mlp};
 use pessimist_task::{Coverage, Role};
 use serde::{Deserialize, Serialize};
 
@@ -12,13 +12,14 @@ use super::meter::measure_reward_change;
 use super::rollout::{Environment, find_penalty_ranges};
 use super::saturation::{Saturation, apply_saturations};
 use super::transitions::{Columns, Transitions};
+use crate::constants::*;
 use crate::mixture::Mixture;
 use crate::normalization::Normalizations;
-use crate::roles::{complete_roles, find_echoes, measure_partial_r_squared};
+use crate::roles::{complete_roles, measure_partial_r_squared};
 use crate::statistics::compute_mean;
-use crate::training::TrainingOptions;
+use crate::training::{TrainingOptions, take_columns};
 use crate::upload::{Architectures, LogStatistics, Summary, Upload};
-use crate::{Error, GlobalModel, Method, RoundPosition, SiteMetrics, baselines, k};
+use crate::{Error, GlobalModel, Method, RoundPosition, SiteMetrics, baselines};
 
 /// Everything that a site has learned, in its own coordinates.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +43,20 @@ pub struct Run {
     saturations: Vec<Saturation>,
 }
 
+/// Replaces the actions by the effective ones, and fills in the inputs that depend on them or on the behavior model.
+fn complete_inputs(
+    transitions: &mut Transitions,
+    behaviors: &Matrix,
+    site: &Site,
+    normalizations: &Normalizations,
+) -> Vec<Saturation> {
+    let saturations =
+        apply_saturations(transitions, &normalizations.observation.normalize_limits(&site.task.observations));
+    transitions.compute_averages();
+    transitions.set_behavior_means(behaviors);
+    saturations
+}
+
 impl Run {
     /// Fits everything that does not depend on the policy.
     pub fn new(site: &Site, model: &GlobalModel) -> Self {
@@ -54,32 +69,33 @@ impl Run {
         let roles = model.get_roles().unwrap_or_else(|| complete_roles(&task.observations, &partial_r_squared));
         let mut transitions = Transitions::new(log, &normalizations, Columns::new(&roles, log));
 
-        let behavior = fit_behavior_model(
-            &transitions,
-            architectures.behavior,
-            &find_echoes(&roles, &partial_r_squared),
-            generator,
-        );
-        let action_variations = measure_action_variations(&transitions, &behavior, &moments.action);
+        let behavior = fit_behavior_model(&transitions, architectures.behavior, generator);
+        let behaviors = behavior.predict_rows(&take_columns(&transitions.inputs, 0..log.observation_count));
+        let action_variations = measure_action_variations(&behaviors, &moments.action);
         let action_ranges = normalizations.action.normalize_limits(&task.actions);
         let policy =
-            fit_behavior_cloning_policy(&transitions, architectures.policy, &behavior, &action_ranges, generator);
-        transitions.set_behavior_means(&behavior);
-        let saturations =
-            apply_saturations(&mut transitions, &normalizations.observation.normalize_limits(&task.observations));
-        transitions.compute_averages();
+            fit_behavior_cloning_policy(&transitions, architectures.policy, &behaviors, &action_ranges, generator);
+        let saturations = complete_inputs(&mut transitions, &behaviors, site, &normalizations);
 
         let mut dynamics = DynamicsModel::new(&transitions, &settings.dynamics_widths, generator);
-        let dataset = dynamics.create_dataset(transitions);
-        let step_count = k!(PRE, 4.0) as usize * dataset.count_round_steps(settings);
-        dynamics.train_network(&dataset, TrainingOptions::new(step_count, k!(DLR, 8e-3)), generator);
+        let mut dataset = dynamics.create_dataset(transitions);
+        let reward_change = measure_reward_change(&dataset, generator);
+        // With a time input the model extrapolates from the newest season, so only a log that has changed gets one.
+        if reward_change.is_significant() {
+            let mut transitions = dataset.transitions;
+            transitions.compute_times();
+            dynamics = DynamicsModel::new(&transitions, &settings.dynamics_widths, generator);
+            dataset = dynamics.create_dataset(transitions);
+        }
+        let step_count = PRETRAINING_ROUND_COUNT * dataset.count_round_steps(settings);
+        dynamics.train_network(&dataset, TrainingOptions::new(step_count, LEARNING_RATE), generator);
         let columns = &dataset.transitions.columns;
         let state = RunState {
             statistics: LogStatistics {
                 profile: site.profile.clone(),
                 moments,
                 coverage: Coverage::from_log(log),
-                reward_change: measure_reward_change(&dataset, generator),
+                reward_change,
                 partial_r_squared,
                 action_variations,
             },
@@ -96,7 +112,7 @@ impl Run {
         let mut critic = run.state.behavior_critic.clone();
         critic.train_on_rollouts(
             &run.create_environment(site),
-            TrainingOptions::new(settings.critic_step_count, 8e-3),
+            TrainingOptions::new(settings.critic_step_count, LEARNING_RATE),
             generator,
         );
         run.state.behavior_critic = critic;
@@ -106,10 +122,11 @@ impl Run {
     pub fn from_state(site: &Site, state: RunState) -> Self {
         let normalizations = state.statistics.moments.replace_zero_scales();
         let mut transitions = Transitions::new(&site.log, &normalizations, Columns::new(&state.roles, &site.log));
-        transitions.set_behavior_means(&state.behavior);
-        let saturations =
-            apply_saturations(&mut transitions, &normalizations.observation.normalize_limits(&site.task.observations));
-        transitions.compute_averages();
+        let behaviors = state.behavior.predict_rows(&take_columns(&transitions.inputs, 0..site.log.observation_count));
+        let saturations = complete_inputs(&mut transitions, &behaviors, site, &normalizations);
+        if state.statistics.reward_change.is_significant() {
+            transitions.compute_times();
+        }
         Self { dataset: state.dynamics.create_dataset(transitions), saturations, state }
     }
 
@@ -150,14 +167,13 @@ impl Run {
             policy: Some(&policy),
             state_ranges,
             penalty_ranges,
-            penalty_weight: k!(PEN, 30.0)
-                * compute_mean(state.behavior_critic.get_scales().iter().copied()).powf(k!(PENREL, 1.0)),
-            noise_scale: k!(NOISE, 0.3) * position.get_decay(k!(NOISEF, 0.5)),
+            penalty_weight: RANGE_PENALTY * compute_mean(state.behavior_critic.get_scales().iter().copied()),
+            noise_scale: EXPLORATION_NOISE * position.get_decay(FINAL_CRITIC_FACTOR),
             ..self.create_environment(site)
         };
         let options = TrainingOptions {
             step_count: settings.critic_step_count,
-            learning_rate: k!(CLR, 8e-3) * position.get_decay(0.5),
+            learning_rate: LEARNING_RATE * position.get_decay(FINAL_CRITIC_FACTOR),
             should_stop,
         };
         let mut critic = state.critic.clone();
@@ -192,7 +208,7 @@ impl Run {
         let Some(position) = self.state.pending_round.take() else { return };
         let options = TrainingOptions {
             step_count: self.dataset.count_round_steps(&site.settings),
-            learning_rate: k!(DLR, 8e-3) * position.get_decay(0.1),
+            learning_rate: LEARNING_RATE * position.get_decay(FINAL_STEP_FACTOR),
             should_stop,
         };
         self.state.dynamics.train_network(

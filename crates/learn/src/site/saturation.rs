@@ -6,11 +6,7 @@
 use nalgebra::{Matrix3, Vector3};
 
 use super::transitions::{Columns, Successor, Transitions};
-
-/// The share of an observation's changes that its own value and one action must explain.
-const MIN_EXPLAINED_SHARE: f64 = 0.8;
-/// A logged extreme is a physical bound if this many rows hold exactly that value.
-const MIN_BOUND_ROW_COUNT: usize = 10;
+use crate::constants::*;
 
 /// `next observation = autoregression * observation + gain * action + drift`, in the site's coordinates.
 pub struct Saturation {
@@ -90,6 +86,6 @@ fn fit_saturation(
     let unexplained = squares - solution.dot(&products);
     let variance = squares - products.z.powi(2) / gram.m33;
     let [autoregression, gain, drift] = [1.0 + solution.x, solution.y, solution.z].map(|value| value as f32);
-    let is_direct = gram.m33 >= 100.0 && unexplained < (1.0 - MIN_EXPLAINED_SHARE) * variance && gain.abs() > 1e-4;
+    let is_direct = gram.m33 >= 100.0 && unexplained < f64::from(1.0 - MIN_R_SQUARED) * variance && gain.abs() > 1e-4;
     is_direct.then_some(Saturation { observation, action, autoregression, gain, drift, bounds })
 }

@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 
-use pessimist_nn::{Matrix, Mlp};
+use pessimist_nn::Matrix;
 use pessimist_task::{Log, LoggedConstraint, Role};
 
-use crate::k;
+use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_quantile};
 
-/// The columns of a model input: `[observations, moving averages, actions, next change of each disturbance, time]`. The
-/// first two groups are the state. Those of an outcome: `[change of each controlled observation, constraints, reward]`.
+/// The columns of a model input are `[observations, moving averages, actions, next change of each disturbance, time,
+/// behavior means]`, and the first two groups are the state. Those of an outcome are `[change of each controlled
+/// observation, constraints, reward]`.
 #[derive(Clone, Debug)]
 pub struct Columns {
     pub observation_count: usize,
@@ -28,20 +29,12 @@ impl Columns {
         let Log { observation_count, action_count, .. } = *log;
         let (controlled, disturbances): (Vec<usize>, _) =
             (0..roles.len()).partition(|&index| roles[index] == Role::Controlled);
-        let mut averages: Vec<_> = [1.0, k!(OR, 0.15), k!(OR2, 0.0)]
-            .iter()
-            .filter(|rate| **rate > 0.0)
-            .flat_map(|&rate| controlled.iter().map(move |&source| (source, rate)))
-            .collect();
-        // Each average of an action smooths the one before it, so that their combinations can represent a delay.
-        let rates: Vec<f32> = (0..k!(AK, 6.0) as i32).map(|index| k!(AR, 0.5) * k!(AQ, 0.75).powi(index)).collect();
-        let mut source = observation_count + averages.len() + rates.len() * action_count;
-        for rate in rates {
-            let start = observation_count + averages.len();
+        let list_averages = |&rate: &f32| controlled.iter().map(move |&source| (source, rate));
+        let mut averages: Vec<(usize, f32)> = OBSERVATION_AVERAGE_RATES.iter().flat_map(list_averages).collect();
+        let mut source = observation_count + averages.len() + ACTION_AVERAGE_RATES.len() * action_count;
+        for rate in ACTION_AVERAGE_RATES {
             averages.extend((0..action_count).map(|action| (source + action, rate)));
-            if k!(CASC, 1.0) > 0.0 {
-                source = start;
-            }
+            source = observation_count + averages.len() - action_count;
         }
         Self {
             observation_count,
@@ -75,7 +68,7 @@ impl Columns {
     }
 
     pub fn count_input_columns(&self) -> usize {
-        self.get_time() + 1 + k!(EXO, 0.0) as usize * self.action_count
+        self.get_time() + 1 + OBSERVATION_AVERAGE_RATES.len() * self.action_count
     }
 
     pub fn get_constraints(&self) -> Range<usize> {
@@ -121,10 +114,14 @@ pub struct Transitions {
 
 /// Returns a spread of `rewards` that is proportional to their unit, and that a few large costs do not change.
 fn measure_reward_scale(rewards: &[f32]) -> f32 {
-    let [low, high] = [0.05, 0.95].map(|level| compute_quantile(rewards.iter().copied(), level));
+    let [low, high] = [REWARD_TAIL_FRACTION, 1.0 - REWARD_TAIL_FRACTION]
+        .map(|level| compute_quantile(rewards.iter().copied(), level));
     let winsorized: Vec<f32> = rewards.iter().map(|reward| reward.clamp(low, high)).collect();
     let scales = [&winsorized[..], rewards].map(|values| Normalization::measure_moments(values, 1).scale[0]);
-    [scales[0].max(0.1 * scales[1]), high.abs()].into_iter().find(|scale| scale.is_normal()).unwrap_or(1.0)
+    [scales[0].max(2.0 * REWARD_TAIL_FRACTION * scales[1]), high.abs()]
+        .into_iter()
+        .find(|scale| scale.is_normal())
+        .unwrap_or(1.0)
 }
 
 /// Returns the standardized values and bounds of `constraint`. An unknown value repeats the one before it.
@@ -158,9 +155,6 @@ impl Transitions {
                 normalizations.observation.normalize_rows(&mut input[..columns.observation_count]);
                 input[columns.get_actions()].copy_from_slice(log.get_action(row));
                 normalizations.action.normalize_rows(&mut input[columns.get_actions()]);
-                // The power gives the newest rows the finest resolution, and the offset centers the column.
-                input[columns.get_time()] = k!(TIME, 0.0) * (((index + 1) as f32 / count as f32).powi(4) - 0.2);
-
                 let (current, next) = (log.get_observation(row), log.get_observation(next_row));
                 let get_change =
                     |&column: &usize| (next[column] - current[column]) / normalizations.observation.scale[column];
@@ -182,10 +176,11 @@ impl Transitions {
                 *last = if segment.is_terminal { Successor::Terminal } else { Successor::Truncated };
             }
         }
-        // Changes are weaker inputs than levels, so that the model does not depend on them much.
         let sizes = compute_column_root_mean_squares(&inputs);
-        let change_scales: Vec<f32> =
-            sizes[columns.get_disturbance_changes()].iter().map(|size| 3.0 * size + 1e-6).collect();
+        let change_scales: Vec<f32> = sizes[columns.get_disturbance_changes()]
+            .iter()
+            .map(|size| DISTURBANCE_CHANGE_DIVISOR * size + 1e-6)
+            .collect();
         for input in inputs.iterate_rows_mut() {
             input[columns.get_disturbance_changes()]
                 .iter_mut()
@@ -195,18 +190,30 @@ impl Transitions {
         Self { columns, inputs, outcomes, action_ranges, successors, segment_starts, change_scales, constraint_ranges }
     }
 
-    pub fn set_behavior_means(&mut self, behavior: &Mlp) {
-        let means = behavior.predict_rows(&super::rollout::take_columns(&self.inputs, self.columns.observation_count));
-        let count = self.columns.action_count;
-        for (level, rate) in [1.0, 0.1].into_iter().enumerate().take(k!(EXO, 0.0) as usize) {
-            for action in 0..count {
-                let mut average = 0.0;
-                for row in 0..self.count_rows() {
-                    let is_start = row == 0 || self.successors[row - 1] != Successor::NextRow;
-                    average += if is_start { 1.0 } else { rate } * (means[(row, action)] - average);
-                    self.inputs[(row, self.columns.get_time() + 1 + level * count + action)] = average;
-                }
+    /// Fills in the behavior model's means and their moving averages, from its output for each row. With them, whitening
+    /// isolates an action's deviation from the operators' rule, which alone identifies its effect.
+    pub fn set_behavior_means(&mut self, behaviors: &Matrix) {
+        let mut averages = vec![0.0; OBSERVATION_AVERAGE_RATES.len() * self.columns.action_count];
+        for (row, input) in self.inputs.iterate_rows_mut().enumerate() {
+            let is_start = row == 0 || self.successors[row - 1] != Successor::NextRow;
+            for (averages, rate) in averages.chunks_exact_mut(self.columns.action_count).zip(OBSERVATION_AVERAGE_RATES)
+            {
+                let rate = if is_start { 1.0 } else { rate };
+                averages
+                    .iter_mut()
+                    .zip(behaviors.get_row(row))
+                    .for_each(|(average, mean)| *average += rate * (EXO * mean - *average));
             }
+            input[self.columns.get_time() + 1..].copy_from_slice(&averages);
+        }
+    }
+
+    /// Fills in the time input, which is otherwise 0.
+    pub fn compute_times(&mut self) {
+        let row_count = self.count_rows() as f32;
+        for (row, input) in self.inputs.iterate_rows_mut().enumerate() {
+            input[self.columns.get_time()] =
+                ((row + 1) as f32 / row_count).powf(TIME_EXPONENT) - (TIME_EXPONENT + 1.0).recip();
         }
     }
 
@@ -235,14 +242,5 @@ impl Transitions {
 
     pub fn get_terminal_rate(&self) -> f32 {
         compute_mean(self.successors.iter().map(|&successor| f32::from(successor == Successor::Terminal)))
-    }
-
-    /// Returns the observations, with zeros in all but the `visible` columns.
-    pub fn get_observations(&self, visible: &[usize]) -> Matrix {
-        let mut observations = Matrix::create_zeros(self.count_rows(), self.columns.observation_count);
-        for (observation, input) in observations.iterate_rows_mut().zip(self.inputs.iterate_rows()) {
-            visible.iter().for_each(|&column| observation[column] = input[column]);
-        }
-        observations
     }
 }

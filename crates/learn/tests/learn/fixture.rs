@@ -29,10 +29,10 @@ pub fn create_settings() -> Settings {
         policy_widths: vec![16, 16],
         critic_widths: vec![16, 16],
         dynamics_widths: vec![32, 32],
-        dynamics_step_count: 150,
+        dynamics_step_count: 200,
         rollout_count: 32,
         rollout_length: 48,
-        critic_step_count: 100,
+        critic_step_count: 200,
         policy_step_count: 300,
         probe_count: 512,
         ..Settings::default()
@@ -67,6 +67,15 @@ pub fn generate_log(seed: u64, row_count: usize, margin: f32, reward_factor: f32
     builder.build_log()
 }
 
+/// The best operator has margin 4, and so costs about 16.
+pub fn generate_logs(site_count: usize, reward_factor: f32) -> Vec<Log> {
+    (0..site_count).map(|index| generate_log(index as u64, 3000, 4.0 + (index % 4) as f32, reward_factor)).collect()
+}
+
+pub fn compute_action(policy: &Policy, observation: &[f32]) -> f32 {
+    policy.compute_actions(&Matrix::from_slice(1, observation.len(), observation))[(0, 0)]
+}
+
 /// Returns the mean cost on new demand. An operator with margin `m` costs about `m^2 + 0.5`.
 pub fn measure_cost(policy: &Policy) -> f32 {
     let mut cost = 0.0;
@@ -86,8 +95,6 @@ pub struct Fleet {
     pub models: Vec<GlobalModel>,
     /// Whether the merge may rank policies by their true cost.
     pub has_check: bool,
-    /// Gives the parent's score from the round's index.
-    pub get_score: Option<fn(usize) -> f64>,
 }
 
 impl Fleet {
@@ -95,18 +102,15 @@ impl Fleet {
         let create_learner = |(index, log)| SiteLearner::new(task, log, &settings, &format!("site-{index}")).unwrap();
         let learners = logs.iter().enumerate().map(create_learner).collect();
         let model = GlobalModel::create_initial(task, None, &settings).unwrap();
-        Self {
-            settings,
-            learners,
-            model,
-            state: MergeState::default(),
-            models: Vec::new(),
-            has_check: false,
-            get_score: None,
-        }
+        Self { settings, learners, model, state: MergeState::default(), models: Vec::new(), has_check: false }
     }
 
-    pub fn create_probes(&self, round: usize) -> EvaluationStates {
+    /// Gives the sites new logs, and keeps the model and the merge state.
+    pub fn replace_logs(&mut self, task: &Task, logs: &[Log]) {
+        self.learners = Self::new(task, logs, self.settings.clone()).learners;
+    }
+
+    pub fn create_states(&self, round: usize) -> EvaluationStates {
         EvaluationStates::new(&self.model, &self.state, None, &self.settings, round as u64).unwrap()
     }
 
@@ -115,11 +119,11 @@ impl Fleet {
     pub fn run_night(&mut self, round_count: usize, change_upload: impl Fn(usize, &mut TensorMap) + Sync) -> Candidate {
         let mut last_candidate = None;
         for index_in_run in 0..round_count {
-            let (position, probes) = (RoundPosition { index_in_run, round_count }, self.create_probes(index_in_run));
+            let (position, states) = (RoundPosition { index_in_run, round_count }, self.create_states(index_in_run));
             let run_site = |(index, learner): (usize, &mut SiteLearner)| {
                 let mut upload = learner.train_round(&self.model, position, &|| false).unwrap();
                 change_upload(index, &mut upload);
-                let scores = evaluate_upload(&upload.to_bytes(), &probes).ok()?;
+                let scores = evaluate_upload(&upload.to_bytes(), &states).ok()?;
                 Some((format!("site-{index}"), CriticEvaluation::from_bytes(&scores.to_bytes()).unwrap()))
             };
             let scores: Vec<(String, CriticEvaluation)> =
@@ -127,12 +131,8 @@ impl Fleet {
             let contributions: Vec<_> =
                 scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
             let input = MergeInput {
-                probes: &probes,
-                contributions: &contributions,
-                step_scale: 1.0,
-                position,
                 check: self.has_check.then_some(&|policy: &Policy| Some(-f64::from(measure_cost(policy)))),
-                independent_parent_score: self.get_score.map(|get_score| get_score(index_in_run)),
+                ..MergeInput::new(&states, &contributions, position)
             };
             let candidate = merge_contributions(input).unwrap();
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();

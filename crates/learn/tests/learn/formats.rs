@@ -7,7 +7,7 @@ use pessimist_learn::{
 use pessimist_nn::TensorMap;
 use pessimist_task::LogBuilder;
 
-use crate::fixture::{Fleet, change_tensor, create_settings, create_task, generate_log};
+use crate::fixture::{Fleet, change_tensor, compute_action, create_settings, create_task, generate_log};
 
 const POSITION: RoundPosition = RoundPosition { index_in_run: 3, round_count: 8 };
 
@@ -33,8 +33,8 @@ fn validation_accepts_an_upload_and_names_each_defect() {
         change(&mut upload);
         validate_upload(&upload.to_bytes(), &layout).unwrap_err()
     };
-    let error = validate_changed(&|upload| change_tensor(upload, "critic_1", |_| f32::NAN));
-    assert!(matches!(error, Error::NonFinite(message) if message.contains("critic_1")));
+    let error = validate_changed(&|upload| change_tensor(upload, "critic", |_| f32::NAN));
+    assert!(matches!(error, Error::NonFinite(message) if message.contains("critic")));
     for name in ["policy", "rows"] {
         let error = validate_changed(&|upload| upload.insert_vector(name, vec![0.0]));
         assert!(matches!(error, Error::Malformed(message) if message.contains(name)));
@@ -45,8 +45,8 @@ fn validation_accepts_an_upload_and_names_each_defect() {
 fn scoring_refuses_networks_that_overflow() {
     let mut fleet = start_fleet();
     let mut upload = train_upload(&mut fleet);
-    change_tensor(&mut upload, "critic_0", |_| 1e30);
-    assert!(matches!(evaluate_upload(&upload.to_bytes(), &fleet.create_probes(3)), Err(Error::NonFinite(_))));
+    change_tensor(&mut upload, "critic", |_| 1e30);
+    assert!(matches!(evaluate_upload(&upload.to_bytes(), &fleet.create_states(3)), Err(Error::NonFinite(_))));
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_round_that_stops_at_once_gives_a_valid_upload() {
     let mut fleet = start_fleet();
     let bytes = fleet.learners[0].train_round(&fleet.model, POSITION, &|| true).unwrap().to_bytes();
     validate_upload(&bytes, &get_upload_layout(&create_task(), &create_settings())).unwrap();
-    evaluate_upload(&bytes, &fleet.create_probes(3)).unwrap();
+    evaluate_upload(&bytes, &fleet.create_states(3)).unwrap();
 }
 
 #[test]
@@ -75,6 +75,9 @@ fn a_restored_learner_gives_the_same_upload() {
     let mut restored = create_learner(0).unwrap();
     restored.restore_state(&state).unwrap();
     assert_eq!(restored.train_round(&fleet.model, POSITION, &|| false).unwrap(), train_upload(&mut fleet));
+    let mut other_rewards =
+        SiteLearner::new(&create_task(), &generate_log(0, 1000, 4.0, -1.0), &create_settings(), "site-0").unwrap();
+    assert!(other_rewards.restore_state(&state).is_err());
     assert!(create_learner(1).unwrap().restore_state(&state).is_err());
     assert!(restored.restore_state(&state[..state.len() / 2]).is_err());
 }
@@ -84,16 +87,13 @@ fn a_repeated_merge_gives_the_same_bytes() {
     let mut fleet = start_fleet();
     let bytes = train_upload(&mut fleet).to_bytes();
     let merge_upload = || {
-        let probes = fleet.create_probes(3);
+        let states = fleet.create_states(3);
         let contributions =
-            [Contribution { site: "a", staleness: 1, scores: &evaluate_upload(&bytes, &probes).unwrap() }];
+            [Contribution { site: "a", staleness: 1, scores: &evaluate_upload(&bytes, &states).unwrap() }];
         let input = MergeInput {
-            independent_parent_score: None,
-            probes: &probes,
-            contributions: &contributions,
             step_scale: 0.5,
-            position: POSITION,
             check: Some(&|_| None),
+            ..MergeInput::new(&states, &contributions, POSITION)
         };
         assert_eq!(merge_contributions(MergeInput { contributions: &[], ..input }).err(), Some(Error::NoContributions));
         let candidate = merge_contributions(input).unwrap();
@@ -131,4 +131,46 @@ fn settings_parse_from_partial_json_and_name_an_invalid_value() {
     assert!(Settings::from_json(r#"{"probes": 1}"#).is_err());
     let error = Settings::from_json(r#"{"probe_count": 0}"#).unwrap_err();
     assert!(error.to_string().contains("probe_count"));
+}
+
+#[test]
+fn an_upload_has_16_bit_networks_and_no_policy_once_the_global_one_is_trained() {
+    let settings = Settings { critic_widths: vec![128, 128], ..create_settings() };
+    let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], settings);
+    assert!(train_upload(&mut fleet).get_tensor("policy").is_ok());
+    fleet.run_night(2, |_, _| ());
+    let upload = train_upload(&mut fleet);
+    let (bytes, parameter_count) = (upload.to_bytes(), upload.get_tensor("critic").unwrap().get_values().len());
+    assert!(upload.get_tensor("policy").is_err() && bytes.len() < 3 * parameter_count, "{} bytes", bytes.len());
+    assert_eq!(TensorMap::from_bytes(&bytes).unwrap(), upload);
+}
+
+#[test]
+fn an_upload_does_not_depend_on_the_unit_of_the_reward() {
+    let [small, large] = [1.0, 1024.0].map(|reward_factor| {
+        train_upload(&mut Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, reward_factor)], create_settings()))
+    });
+    assert_eq!(small, large);
+}
+
+#[test]
+fn a_model_with_a_list_of_the_wrong_length_is_refused() {
+    let bytes = start_fleet().model.to_bytes();
+    for key in ["partial_r_squared", "low", "scale", "mean"] {
+        let mut tensors = TensorMap::from_bytes(&bytes).unwrap();
+        let description = tensors.metadata.get_mut("description").unwrap();
+        *description = description.replace(&format!("\"{key}\":["), &format!("\"{key}\":[1,"));
+        assert!(matches!(GlobalModel::from_bytes(&tensors.to_bytes()), Err(Error::Malformed(_))), "{key}");
+    }
+}
+
+#[test]
+fn a_policy_is_trained_from_the_second_round_and_survives_a_lost_merge_state() {
+    let mut fleet = start_fleet();
+    assert_eq!(fleet.models.iter().map(GlobalModel::is_trained).collect::<Vec<_>>(), [false, true, true]);
+    fleet.state = MergeState::default();
+    fleet.run_night(2, |_, _| ());
+    let [before, kept, improved] =
+        [2, 3, 4].map(|index| compute_action(&fleet.models[index].get_policy(), &[80.0, 84.0]));
+    assert!((kept - before).abs() < 0.01 && improved < kept - 0.1, "actions {before}, {kept} and {improved}");
 }

@@ -1,6 +1,8 @@
 //! Tests of the public API.
 
+mod faults;
 mod fixture;
 mod formats;
 mod learning;
+mod unlike_plants;
 mod upgrade;

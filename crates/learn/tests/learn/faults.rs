@@ -1,0 +1,139 @@
+//! Faulty logs and uploads.
+
+use pessimist_learn::{Candidate, Diagnosis};
+use pessimist_nn::TensorMap;
+use pessimist_task::Coverage;
+
+use crate::fixture::{Fleet, change_tensor, create_settings, create_task, generate_log, generate_logs, measure_cost};
+
+fn list_faults(candidate: &Candidate) -> Vec<(usize, Diagnosis)> {
+    let flagged = candidate.evidence.iter().enumerate().filter(|(_, site)| site.flagged);
+    flagged.map(|(index, site)| (index, site.diagnosis.unwrap())).collect()
+}
+
+fn is_covered(candidate: &Candidate, observation: [f32; 2]) -> bool {
+    let coverage = Coverage::from_json(&candidate.model.get_policy().metadata[Coverage::METADATA_KEY], 2).unwrap();
+    coverage.find_unseen_value(&observation).is_none()
+}
+
+#[test]
+fn flipped_and_scaled_critics_are_flagged_and_harmless() {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
+    let candidate = fleet.run_night(16, |site, upload| {
+        change_tensor(upload, "critic_scale", |scale| scale * [-1.0, 100.0].get(site).unwrap_or(&1.0));
+    });
+    let flagged: Vec<_> = candidate.evidence.iter().filter(|evidence| evidence.flagged).collect();
+    assert_eq!(flagged.iter().map(|evidence| &evidence.site).collect::<Vec<_>>(), ["site-0", "site-1"]);
+    assert!(flagged.iter().all(|evidence| evidence.weight == 0.0));
+    let cost = measure_cost(&candidate.model.get_policy());
+    assert!(cost < 2.0, "cost {cost}");
+}
+
+#[test]
+fn sites_with_false_high_returns_do_not_hide_the_best_starting_policy() {
+    // Only the first site has a good operator, and the last six log their costs as gains.
+    let create_log =
+        |index| generate_log(index, 3000, if index == 0 { 3.0 } else { 7.0 }, [1.0, -1.0][index as usize / 16]);
+    let mut fleet = Fleet::new(&create_task(), &(0..22).map(create_log).collect::<Vec<_>>(), create_settings());
+    fleet.has_check = true;
+    let cost = measure_cost(&fleet.run_night(2, |_, _| ()).model.get_policy());
+    assert!(cost < 15.0, "cost {cost}");
+}
+
+#[test]
+fn finite_garbage_from_a_minority_is_harmless() {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
+    let candidate = fleet.run_night(16, |site, upload| {
+        if let Some(&value) = [0.0, 1e-30, 0.01, 3e38].get(site) {
+            let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
+            names.iter().for_each(|name| change_tensor(upload, name, |_| value));
+        }
+    });
+    let honest_logs = &generate_logs(12, 1.0)[4..];
+    let honest_candidate = Fleet::new(&create_task(), honest_logs, create_settings()).run_night(16, |_, _| ());
+    let [cost, honest_cost] =
+        [&candidate, &honest_candidate].map(|candidate| measure_cost(&candidate.model.get_policy()));
+    assert!(cost < 2.0_f32.min(honest_cost + 1.0), "cost {cost}, and {honest_cost} with only the honest sites");
+    assert!(candidate.evidence.iter().all(|evidence| evidence.weight.is_finite() && evidence.disagreement.is_finite()));
+}
+
+#[test]
+fn one_faulty_sensor_does_not_widen_the_coverage() {
+    let candidate =
+        Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings()).run_night(1, |site, upload| {
+            change_tensor(upload, "coverage", |bound| if site == 0 { 100.0 * bound } else { bound });
+        });
+    assert!(is_covered(&candidate, [80.0, 84.0]) && !is_covered(&candidate, [80.0, 400.0]));
+}
+
+#[test]
+fn uploads_of_zeros_still_merge() {
+    let candidate = Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(4, |_, upload| {
+        let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
+        names.iter().for_each(|name| change_tensor(upload, name, |_| 0.0));
+    });
+    assert!(measure_cost(&candidate.model.get_policy()).is_finite());
+}
+
+#[test]
+fn reversed_meters_with_the_best_support_are_outvoted_and_trusted_again_once_corrected() {
+    let mut logs: Vec<_> =
+        (0..12).map(|seed| generate_log(seed, 3000, if seed < 3 { 1.0 } else { 7.0 }, 1.0)).collect();
+    let corrected_logs = logs.clone();
+    for log in &mut logs[..3] {
+        log.rewards
+            .iter_mut()
+            .zip(log.observations.chunks(2))
+            .for_each(|(reward, state)| *reward += 40.0 * (state[1] - state[0]));
+    }
+    let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+    let candidate = fleet.run_night(12, |_, _| ());
+    assert_eq!(list_faults(&candidate), [0, 1, 2].map(|index| (index, Diagnosis::ReversedEffect)));
+    let cost = measure_cost(&candidate.model.get_policy());
+    let honest_model = Fleet::new(&create_task(), &logs[3..], create_settings()).run_night(12, |_, _| ()).model;
+    let honest_cost = measure_cost(&honest_model.get_policy());
+    // The honest operators cost about 49.
+    assert!(
+        cost < 20.0 && cost < honest_cost + 0.1 * (49.0 - honest_cost),
+        "cost {cost}, and {honest_cost} without faults"
+    );
+    fleet.replace_logs(&create_task(), &corrected_logs);
+    assert_eq!(list_faults(&fleet.run_night(1, |_, _| ())), []);
+}
+
+#[test]
+fn each_kind_of_fault_and_a_log_without_variation_are_named() {
+    let mut logs = generate_logs(10, 1.0);
+    logs[0].observations.iter_mut().for_each(|value| *value = 1.8 * *value + 32.0);
+    logs[1].observations.iter_mut().skip(1).step_by(2).for_each(|value| *value *= 0.1);
+    logs[2].rewards[1500..].iter_mut().for_each(|reward| *reward *= 1.5);
+    logs[3] = generate_log(3, 12_000, 7.0, 1.0);
+    logs[3].rewards.iter_mut().enumerate().for_each(|(row, reward)| *reward *= 1.0 + row as f32 / 20_000.0);
+    logs[4].actions.fill(85.0);
+    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(2, |_, _| ());
+    let expected = [Diagnosis::WrongUnit, Diagnosis::WrongUnit, Diagnosis::StepChange, Diagnosis::Drift];
+    assert_eq!(list_faults(&candidate), expected.into_iter().enumerate().collect::<Vec<_>>());
+    assert_eq!(candidate.evidence[4].diagnosis, Some(Diagnosis::LowVariation));
+    assert!(is_covered(&candidate, [80.0, 84.0]) && !is_covered(&candidate, [150.0, 84.0]));
+}
+
+#[test]
+fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
+    let mut logs: Vec<_> = (0..4).map(|seed| generate_log(seed, 400, 4.0, 1.0)).collect();
+    logs.iter_mut().flat_map(|log| &mut log.observations).for_each(|value| *value = 1.8 * *value + 32.0);
+    let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+    let read_effect_on_demand = |candidate: &Candidate| {
+        let metadata = TensorMap::from_bytes(&candidate.model.to_bytes()).unwrap().metadata;
+        serde_json::from_str::<serde_json::Value>(&metadata["description"]).unwrap()[1]["partial_r_squared"][0]
+            .as_f64()
+            .unwrap()
+    };
+    let candidate = fleet.run_night(3, |_, _| ());
+    assert!(is_covered(&candidate, [176.0, 183.0]) && read_effect_on_demand(&candidate) == 1.0);
+    fleet.replace_logs(&create_task(), &generate_logs(4, 1.0));
+    let candidate = fleet.run_night(24, |_, _| ());
+    assert!(is_covered(&candidate, [80.0, 84.0]) && !is_covered(&candidate, [150.0, 84.0]));
+    assert!(read_effect_on_demand(&candidate) < 0.002);
+    let cost = measure_cost(&candidate.model.get_policy());
+    assert!(cost < 4.0, "cost {cost}");
+}
