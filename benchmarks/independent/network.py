@@ -96,15 +96,25 @@ class Network:
         supply = self.supply_setpoint + max(-max_change, min(max_change, change))
         return supply, self.scenario.own_pressure[self.step_index]
 
-    def compute_substation_demand(self, group: int, space: float, hot_water: float) -> tuple[float, float]:
-        """Returns the flow and the heat that the group's valves request."""
+    def compute_substation_flow(self, group: int, space: float, hot_water: float) -> float:
         supply = self.supply_cells[group][-1]
-        space += self.heat_deficits[group] / (6 * STEPS_PER_HOUR)
         radiator_load = (space / (1 - HOT_WATER_SHARE)) ** RADIATOR_EXPONENT
         radiator_return = 28 + self.radiator_constant * radiator_load / max(10.0, supply - INDOOR_TEMPERATURE)
         hot_water_return = 24 + 330 / max(10.0, supply - 42)
         flow = space / max(5.0, supply - radiator_return) + hot_water / max(5.0, supply - hot_water_return)
-        return GROUP_SHARES[group] * flow * self.design_difference, GROUP_SHARES[group] * (space + hot_water)
+        return GROUP_SHARES[group] * flow * self.design_difference
+
+    def solve_delivered_share(self, group: int, space: float, hot_water: float, flow_share: float) -> float:
+        """Returns the share of the requested heat that `flow_share` of the requested flow delivers."""
+        if flow_share >= 1:
+            return 1.0
+        flow = flow_share * self.compute_substation_flow(group, space, hot_water)
+        lower, upper = 0.0, 1.0
+        for _ in range(14):
+            share = (lower + upper) / 2
+            is_excessive = self.compute_substation_flow(group, share * space, share * hot_water) > flow
+            lower, upper = (lower, share) if is_excessive else (share, upper)
+        return lower
 
     def limit_flows(self, flows: list[float], pressure: float) -> list[float]:
         """Solves the hydraulics by bisection on the remote pressure, when a valve is fully open."""
@@ -130,9 +140,10 @@ class Network:
         self.boiler_temperature += response * (supply_setpoint - self.boiler_temperature)
         supply = self.boiler_temperature + scenario.supply_error[index]
 
-        requests = [self.compute_substation_demand(group, space, hot_water) for group in range(3)]
+        space_requests = [space + min(0.2 * space, deficit / (6 * STEPS_PER_HOUR)) for deficit in self.heat_deficits]
         requested_flows = flows = [
-            requests[group][0] + plant.bypass_share * BYPASS_SHARES[group] * sqrt(self.group_pressures[group])
+            self.compute_substation_flow(group, space_requests[group], hot_water)
+            + plant.bypass_share * BYPASS_SHARES[group] * sqrt(self.group_pressures[group])
             for group in range(3)
         ]
         near, middle, far = self.resistances
@@ -151,7 +162,9 @@ class Network:
             temperature = advance_pipe(self.supply_cells[group], temperature, exchange, self.losses[group], ground)
             local_pressure = max(0.0, local_pressure - self.resistances[group] * segment_flows[group] ** 2)
             self.group_pressures[group] = local_pressure
-            heat = requests[group][1] * flows[group] / requested_flows[group]
+            flow_share = flows[group] / requested_flows[group]
+            heat = space_requests[group] + hot_water
+            heat *= self.solve_delivered_share(group, space_requests[group], hot_water, flow_share)
             return_enthalpies.append(flows[group] * temperature - heat * self.design_difference)
             # Buildings recover most of a deficit later. The rest is lost as lower room temperature.
             shortfall = space + hot_water - heat / GROUP_SHARES[group]

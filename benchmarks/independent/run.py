@@ -134,12 +134,15 @@ def main() -> None:
         print("Corrections to the drafts of `init`\n")
         for site in sites:
             print(f"- {site.operation.plant.name}, {site.report['export_style']}: {dict(site.report['corrections'])}")
-        for day in range(0, options.trial_days, options.days_between_nights):
-            results = pool.map(partial(benchmark.evaluate_policy, benchmark.run_night(day)), sites)
-            for site, result in zip(sites, results, strict=True):
-                site.report["nights"].append(result)
-            title = f"Site policies of the night after {day} trial days, without a trial"
-            print_table(title, NIGHT_COLUMNS, {site.label: site.report["nights"][-1] for site in sites})
+        night_days = range(0, options.trial_days, options.days_between_nights)
+        for day in night_days:
+            snapshot = benchmark.run_night(day)
+            if day in (night_days[0], night_days[-1]):
+                results = pool.map(partial(benchmark.evaluate_policy, snapshot), sites)
+                for site, result in zip(sites, results, strict=True):
+                    site.report["nights"].append(result)
+                title = f"Site policies of the night after {day} trial days, without a trial"
+                print_table(title, NIGHT_COLUMNS, {site.label: site.report["nights"][-1] for site in sites})
             day_count = min(options.days_between_nights, options.trial_days - day)
             sites = list(pool.map(partial(benchmark.run_trial, day_count), sites))
         for site, result in zip(sites, pool.map(benchmark.evaluate_trial, sites), strict=True):
