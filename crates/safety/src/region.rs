@@ -168,7 +168,7 @@ impl TrustRegion {
     }
 
     /// Returns how far each action can move `sensor` in the direction `sign`.
-    fn list_pushes(&self, cluster: usize, sensor: usize, sign: f32) -> Vec<f32> {
+    pub fn list_pushes(&self, cluster: usize, sensor: usize, sign: f32) -> Vec<f32> {
         let compute_push = |action: usize| {
             let response = sign * self.responses[cluster][(action, sensor)];
             self.bounds.iter().map(|bounds| response * bounds[(cluster, action)]).fold(0.0, f32::max)

@@ -13,6 +13,7 @@ mod roles;
 mod sample;
 mod shrinkage;
 mod summary;
+mod trial;
 mod variation;
 mod windows;
 
@@ -58,6 +59,8 @@ pub struct SiteModel {
     evaluator: Evaluator,
     /// Why no policy can be adopted on this log.
     log_defect: Option<String>,
+    /// `[clusters, actions]`, or NaN.
+    trial_offsets: Option<Matrix>,
     /// The task, the sampled log and its own controller's rows. They are kept only if a role was inferred.
     source: Option<(Task, Log, Vec<bool>)>,
 }
@@ -127,6 +130,7 @@ impl SiteModel {
             evaluator: summary.to_evaluator(),
             summary,
             log_defect,
+            trial_offsets: None,
             source: sample.task.observations.iter().any(|variable| variable.role.is_none()).then_some((
                 sample.task,
                 sample.log,
@@ -172,6 +176,12 @@ impl SiteModel {
             rejected.iter().for_each(|&action| region.freeze_action(action));
             site_policy = self.bound_policy(policy, &region);
             gains = estimate_gains(self, &site_policy, &region);
+        }
+        if let Some(mut trial_policy) = self.derive_trial_policy(policy, &mut region) {
+            let estimate =
+                Gain::sum_actions(&estimate_gains(self, &trial_policy, &region), 0.0).to_estimate(self.reward_scale);
+            trial_policy.verdict.estimated_gain = estimate.lower.is_finite().then_some(estimate);
+            return Ok(trial_policy);
         }
         let estimate = Gain::sum_actions(&gains, self.estimate_baseline_error(&region)).to_estimate(self.reward_scale);
         let is_adopted = estimate.lower > f64::from(MIN_GAIN * self.reward_scale);
