@@ -1,4 +1,7 @@
-"""Trains a policy on 12 simulated plants, and prints the share of 12 other plants' states that `advise` answers."""
+"""Trains on 12 unlike plants, and prints the share of their own running states that `advise` answers.
+
+The policies see the first quarter of each month, and are replayed on the whole months.
+"""
 
 import argparse
 import csv
@@ -16,13 +19,14 @@ def main() -> None:
         def run_command(command: str) -> list[str]:
             return subprocess.check_output([binary, *command.split()], cwd=directory, text=True).splitlines()
 
-        for name, seed in [("fleet", 0), ("held_out", 1)]:
-            run_command(f"generate {name} --sites 12 --poor 3 --scale 0.02 --seed {seed}")
-        run_command("compare fleet --rounds 2 --policy-output policy.onnx")
+        for name, scale in [("fleet", 0.25), ("held_out", 1)]:
+            run_command(f"generate {name} --form field --sites 12 --poor 3 --scale {scale} --seed 300")
+        run_command("compare fleet --rounds 4 --output out")
         plants = []
-        for log in Path(directory).glob("held_out/sites/*"):
-            rows = csv.DictReader(run_command(f"advise --policy policy.onnx --task fleet/task.toml {log}"))
-            plants.append([row["status"] == "ok" for row in rows])
+        for log in Path(directory).glob("held_out/sites/*.parquet"):
+            files = f"--policy out/sites/{log.stem}/policy.onnx --config {log.with_suffix('.toml')} {log}"
+            rows = csv.DictReader(run_command(f"advise --task fleet/task.toml {files}"))
+            plants.append([row["status"] != "declined" for row in rows if "not running" not in row["reason"]])
     state_count = sum(map(len, plants))
     worst_share = min(sum(plant) / len(plant) for plant in plants)
     print(f"answered {sum(map(sum, plants)) / state_count:.1%} of {state_count} states; worst plant {worst_share:.1%}")

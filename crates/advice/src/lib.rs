@@ -19,4 +19,4 @@ pub use interval::{Interval, PercentEstimate};
 pub use live::LiveAdvisor;
 pub use policy::AdvicePolicy;
 pub use savings::{MeasuredSavings, measure_savings};
-pub use trial::{Schedule, TrialConfig, TrialState};
+pub use trial::{OwnRows, Schedule, TrialConfig, TrialState, fit_trial_model};

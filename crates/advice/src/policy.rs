@@ -128,6 +128,8 @@ impl AdvicePolicy {
                 _ => format!("{name} is {value}, outside what the plant has logged ({min} to {max})"),
             }
         };
+        // A trial under a veto starts from the baseline.
+        let actions = if policy.verdict.is_adopted { &assessment.action } else { &assessment.baseline };
         let create_guidance = |cell: (usize, usize)| Guidance {
             shared_deviation: assessment.shared[cell] - assessment.baseline[cell],
             region: [&assessment.lower, &assessment.upper].map(|bound| bound[cell] - assessment.baseline[cell]),
@@ -135,7 +137,7 @@ impl AdvicePolicy {
             gradient_error: assessment.gradient_error[cell],
         };
         let propose_row = |row: usize| Proposal {
-            action: assessment.action.get_row(row).to_vec(),
+            action: actions.get_row(row).to_vec(),
             is_absent: (0..policy.get_action_count()).map(|index| policy.is_action_fixed(index)).collect(),
             baseline: assessment.baseline.get_row(row).to_vec(),
             guidance: (0..policy.get_action_count()).map(|action| create_guidance((row, action))).collect(),

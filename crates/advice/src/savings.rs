@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::covariates::Covariates;
 use crate::regression::{RegressionRow, add_scaled, compute_dot, compute_quantile, fit_folds};
-use crate::trial::GROUP_BLOCK_COUNT;
 use crate::{Interval, TrialState};
 
 const FOLD_COUNT: i64 = 8;
@@ -111,13 +110,7 @@ fn list_periods(log: &Log, state: &TrialState) -> Option<Vec<Period>> {
     let (schedule, mut periods, mut features) = (&state.schedule, Vec::new(), Vec::new());
     for segment in &log.segments {
         let name = &log.series_names[segment.series_index];
-        let find_assignment = |block_index: i64| {
-            let policy_block_count = *state.series.get(name)?.blocks.get(&block_index)?;
-            let is_policy = schedule.rank_block(name, block_index) < policy_block_count;
-            Some((is_policy, 1.0 - policy_block_count as f64 / GROUP_BLOCK_COUNT as f64))
-        };
-        let is_baseline =
-            |time| find_assignment(schedule.find_block_index(time)).is_none_or(|(is_policy, _)| !is_policy);
+        let is_baseline = |time| state.find_assignment(name, time).is_none_or(|(is_policy, _)| !is_policy);
         let get_time =
             |row: usize| segment.start_microseconds + (row - segment.start_row) as i64 * state.step_microseconds;
         let find_period = |row: usize| schedule.find_block_index(PERIODS_PER_BLOCK * get_time(row));
@@ -126,13 +119,16 @@ fn list_periods(log: &Log, state: &TrialState) -> Option<Vec<Period>> {
             let (time, mut sums) = (get_time(rows[0]), Vec::new());
             for &row in rows {
                 features.clear();
-                covariates.append_features(log.get_observation(row), log.get_observation(row + 1), &mut features);
+                let [observation, next_observation] = [row, row + 1].map(|row| log.get_observation(row));
+                covariates.append_disturbance_features(observation, &mut features);
+                // With constant coefficients these sum to 0 over the trial, so a gain from the timing of storage still counts.
+                features.extend(next_observation.iter().zip(observation).map(|(next, value)| f64::from(next - value)));
                 sums.resize(features.len(), 0.0);
                 add_scaled(&mut sums, &features, 1.0);
             }
             periods.push(Period {
                 block_index: schedule.find_block_index(time),
-                assignment: find_assignment(schedule.find_block_index(time)),
+                assignment: state.find_assignment(name, time),
                 is_settled: is_baseline(time) && is_baseline(time - schedule.block_microseconds / 2),
                 step_count: rows.len() as f64,
                 reward: rows.iter().map(|&row| f64::from(log.rewards[row])).sum(),

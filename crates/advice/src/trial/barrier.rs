@@ -14,6 +14,8 @@ const BUFFER_NOISE_FACTOR: f64 = 1.5;
 const BUFFER_GROWTH: f64 = 1.25;
 const BUFFER_DECAY_BLOCK_COUNT: f64 = 30.0;
 const MAX_BUFFER_SCALE: f64 = 4.0;
+/// How many amplitudes an immediate action may go beyond the baseline to protect a margin.
+const MAX_EXCESS: f64 = 4.0;
 /// The time constants, in blocks, of the lags that stand for a delayed effect.
 pub(super) const DELAY_BLOCK_FRACTIONS: [f64; 2] = [0.075; 2];
 const LEVEL_BLOCK_FRACTION: f64 = 0.3;
@@ -64,6 +66,7 @@ impl Barriers {
     /// `sample.action` is still the baseline's.
     pub fn correct_deviations(
         &self,
+        design: &Design,
         dither_amplitudes: &[f64],
         responses: &[MarginResponse],
         [previous, sample]: [&Sample; 2],
@@ -86,11 +89,20 @@ impl Barriers {
             };
             let compute_effect = |action: &[f64]| compute_dot(&sensitivities, action);
             let deficit = compute_effect(origin) - compute_effect(&baseline) - compute_effect(deviations) - surplus;
-            // Going beyond the baseline would lead to states from which a fallback is not safe.
+            // Going far beyond the baseline would lead to states from which a fallback is not safe.
             let effects: Vec<_> = sensitivities.iter().zip(&*deviations).map(|(left, right)| left * right).collect();
             let reserve: f64 = effects.iter().map(|effect| (-effect).max(0.0)).sum();
             for (deviation, _) in deviations.iter_mut().zip(effects).filter(|(_, effect)| *effect < 0.0) {
                 *deviation *= 1.0 - (deficit / reserve).clamp(0.0, 1.0);
+            }
+            if response.has_immediate_action() {
+                let effects = sensitivities.iter().zip(&design.amplitudes).map(|(left, right)| left.abs() * right);
+                let excess = ((deficit - reserve) / effects.sum::<f64>()).clamp(0.0, MAX_EXCESS);
+                for (action, deviation) in
+                    deviations.iter_mut().enumerate().filter(|(action, _)| sensitivities[*action] != 0.0)
+                {
+                    *deviation += excess * design.amplitudes[action].copysign(sensitivities[action]);
+                }
             }
             // As that reserve runs out, the delayed actions are withdrawn too.
             let fraction = ((deficit - reserve) / (1.0 * buffer) + 0.0).clamp(0.0, 1.0);

@@ -35,9 +35,12 @@ impl Cliff {
 impl Cliffs {
     /// Sets the margins that follow those of the task's constraints.
     pub fn update_margins(&self, design: &Design, sample: &mut Sample) {
-        let compute_margin = |cliff: &Cliff| cliff.sign * sample.observation[cliff.observation_index] - cliff.bound;
         sample.margins.truncate(2 * design.constraint_bounds.len());
-        sample.margins.extend(self.confirmed.iter().map(compute_margin));
+        sample.margins.extend(self.list_margins(&sample.observation));
+    }
+
+    pub fn list_margins(&self, observation: &[f32]) -> impl Iterator<Item = f32> {
+        self.confirmed.iter().map(|cliff| cliff.sign * observation[cliff.observation_index] - cliff.bound)
     }
 
     /// Forgets old cliffs, since a false alarm can create one. Returns whether a confirmed one expired.

@@ -16,21 +16,25 @@ mod config;
 mod design;
 mod monitor;
 mod offsets;
+mod own_rows;
 mod response;
 mod schedule;
 mod search;
 mod series;
 mod state;
+mod transfer;
 
 use anyhow::{Context, ensure};
 pub use config::TrialConfig;
 use design::{Design, Sample};
 pub(crate) use design::{ObservationScale, partition_observations};
+pub use own_rows::OwnRows;
 use pessimist_task::{Row, RowReader, Task};
-pub(crate) use schedule::GROUP_BLOCK_COUNT;
+use schedule::GROUP_BLOCK_COUNT;
 pub use schedule::Schedule;
 pub(crate) use series::{Fallback, SeriesTrial};
 pub use state::TrialState;
+pub use transfer::fit_trial_model;
 
 use crate::policy::{AdvicePolicy, Proposal, SiteDescription};
 
@@ -117,7 +121,13 @@ impl Trial {
         let series = state.series.entry(row.series.clone()).or_insert_with(|| SeriesTrial::new(&self.design));
         let event_count = series.blocks.len() + series.fallback_count;
         let result = series.decide_action(&self.design, row, proposal, limit_action);
-        self.event_count += series.blocks.len() + series.fallback_count - event_count;
+        if series.blocks.len() + series.fallback_count > event_count {
+            self.event_count += 1;
+            state
+                .series
+                .values_mut()
+                .for_each(|series| series.drop_idle_samples(&self.design, row.timestamp.as_microsecond()));
+        }
         result
     }
 }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Design;
+use super::{Design, ObservationScale};
 
 const KNOT_COUNT: usize = 5;
 
@@ -45,9 +45,9 @@ impl Offsets {
     }
 }
 
-pub(super) fn compute_knot_weights(design: &Design, observation: &[f32]) -> KnotWeights {
+pub(super) fn compute_knot_weights(scales: &[ObservationScale], observation: &[f32]) -> KnotWeights {
     let mut weights = Vec::new();
-    for (index, scale) in design.observations.iter().enumerate() {
+    for (index, scale) in scales.iter().enumerate() {
         if scale.is_disturbance && scale.is_varying() {
             let fraction = f64::from((observation[index] - scale.min) / (scale.max - scale.min)).clamp(0.0, 1.0);
             let position = fraction * (KNOT_COUNT - 1) as f64;

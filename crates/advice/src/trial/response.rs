@@ -4,6 +4,8 @@
 //! use means over hours, with the changes of the controlled observations and of the lagged actions as covariates.
 //! Those absorb the stored energy, and cannot bias the lasting effect, because they are 0 in a steady state.
 
+use serde::{Deserialize, Serialize};
+
 use super::barrier::DELAY_BLOCK_FRACTIONS;
 use super::monitor::Monitor;
 use super::{Design, Sample};
@@ -31,7 +33,7 @@ pub(super) struct Response {
     pub margins: Vec<MarginResponse>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct MarginResponse {
     /// For each action, the margin's change per unit after one step and in the steady state; 0 if not significant.
     pub immediate_sensitivities: Vec<f64>,

@@ -36,8 +36,13 @@ impl Schedule {
         group.filter(|&index| self.draw_number(series, 0, index) < key).count() as i64
     }
 
+    /// Returns -1, 0 or 1.
+    pub(crate) fn draw_dither_level(&self, series: &str, action: usize, hold_index: i64) -> f64 {
+        (self.draw_number(series, 1 + action, hold_index) % 3) as f64 - 1.0
+    }
+
     /// Returns a uniform pseudorandom number. Stream 0 ranks the blocks.
-    pub(crate) fn draw_number(&self, series: &str, stream: usize, index: i64) -> u64 {
+    fn draw_number(&self, series: &str, stream: usize, index: i64) -> u64 {
         let mut hasher = blake3::Hasher::new();
         hasher.update([self.site_id.len() as i64, stream as i64, index].map(i64::to_le_bytes).as_flattened());
         hasher.update(self.site_id.as_bytes()).update(series.as_bytes());

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::offsets::{KnotWeights, Offsets, compute_knot_weights};
 use super::response::{MarginResponse, Response};
-use super::{Design, GROUP_BLOCK_COUNT, Sample};
+use super::{Design, GROUP_BLOCK_COUNT, ObservationScale, Sample};
 use crate::policy::Guidance;
 use crate::regression::{Estimate, compute_mean, compute_quantile};
 
@@ -12,18 +12,25 @@ use crate::regression::{Estimate, compute_mean, compute_quantile};
 const RECENT_BLOCK_COUNT: usize = 4;
 /// The largest step after a block, in amplitudes. A plant's own evidence reaches only as far as its dither.
 const LOCAL_STEP: f64 = 1.0;
+/// The same toward a barrier, and up to one amplitude more if the last night's gradient agrees.
 const GUARDED_STEP: f64 = 1.5;
 /// The largest step toward the shared policy, in amplitudes and as a fraction of the distance to it.
 const FLEET_STEP: f64 = 3.0;
 const FLEET_STEP_FRACTION: f64 = 0.4;
 /// The relative error of a slope that was measured at another offset.
 const CURVATURE_ERROR: f64 = 0.35;
+/// The site policy of a plant that lacks a constraint's sensor goes half as far as its peers have. Its trial may go this
+/// much further.
+const BLIND_REGION_FACTOR: f64 = 1.7;
+const UNVISITED_FRACTION: f64 = 0.5;
+const UNVISITED_FADE_RATE: f64 = 4.0;
 const MIN_DITHER_SCALE: f64 = 0.35;
 /// A fallback takes back this fraction of the deviation, and at least this many amplitudes.
 const RETREAT_FRACTION: f64 = 0.15;
 const RETREAT_STEP: f64 = 1.0;
 /// A block gain of this many standard errors is a measured gain or loss.
 const BLOCK_GAIN_SCORE: f64 = 1.5;
+const BLOCK_LOSS_SCORE: f64 = 2.2;
 
 /// What a trial has learned about one series.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +48,10 @@ pub(super) struct Search {
     pub policy_block_count: i64,
     /// Earlier blocks have already been judged to be a loss.
     pub evidence_start_microseconds: i64,
+    /// As of the last update: the site policy's mean deviation for each action that the search moves, with
+    /// whether a barrier guards it, and the margins' responses.
+    mean_policy_deviations: Vec<Option<(f64, bool)>>,
+    pub margin_responses: Vec<MarginResponse>,
 }
 
 /// A recent controlled sample, with what the search would plan there now.
@@ -63,16 +74,41 @@ impl Search {
             dither_scales: vec![1.0; design.amplitudes.len()],
             policy_block_count: GROUP_BLOCK_COUNT / 2,
             evidence_start_microseconds: i64::MIN,
+            mean_policy_deviations: vec![None; design.amplitudes.len()],
+            margin_responses: Vec::new(),
         }
     }
 
     /// Returns each action's deviation from the baseline, without the dither.
     pub fn plan_deviations(&self, design: &Design, sample: &Sample) -> Vec<f64> {
-        let weights = compute_knot_weights(design, &sample.observation);
+        let weights = compute_knot_weights(&design.observations, &sample.observation);
+        // Only a barrier that acts at once makes an offset safe in states that the trial has not visited.
+        let support = self.compute_support(&weights).max(0.0);
         let plan_action = |(action, &deviation)| {
-            self.policy_weight * f64::from(deviation) + self.offsets.compute_offset(action, &weights)
+            let is_immediate = self.margin_responses.iter().any(|margin| margin.is_immediate(action));
+            self.policy_weight * f64::from(deviation)
+                + if is_immediate { 1.0 } else { support } * self.offsets.compute_offset(action, &weights)
         };
         sample.policy_deviations.iter().enumerate().map(plan_action).collect()
+    }
+
+    /// Returns 1 in the states that the trial has visited, and falls to 0 away from them.
+    fn compute_support(&self, weights: &KnotWeights) -> f64 {
+        let unvisited_weight: f64 =
+            weights.iter().map(|&(knot, weight)| weight * (1.0 - self.knot_support[knot])).sum();
+        (1.0 - UNVISITED_FADE_RATE * unvisited_weight).max(0.0)
+    }
+
+    /// Approximates [`Self::plan_deviations`] without the site policy. An action that the search does not move gets NaN.
+
+    pub fn extrapolate_deviations(&self, scales: &[ObservationScale], observation: &[f32]) -> Vec<f64> {
+        let weights = compute_knot_weights(scales, observation);
+        let factor = self.compute_support(&weights).max(UNVISITED_FRACTION);
+        let add_offset = |(action, mean): (usize, &Option<(f64, bool)>)| {
+            let (mean, is_guarded) = mean.unwrap_or((f64::NAN, false));
+            (mean + self.offsets.compute_offset(action, &weights)) * if is_guarded { 1.0 } else { factor }
+        };
+        self.mean_policy_deviations.iter().enumerate().map(add_offset).collect()
     }
 
     pub fn list_dither_amplitudes(&self, design: &Design) -> Vec<f64> {
@@ -82,7 +118,7 @@ impl Search {
 
     /// Moves toward the baseline around the state of a fallback: the actions that `violated` responds to, or else all.
     pub fn shrink_locally(&mut self, design: &Design, sample: &Sample, violated: Option<&MarginResponse>) {
-        let weights = compute_knot_weights(design, &sample.observation);
+        let weights = compute_knot_weights(&design.observations, &sample.observation);
         for (action, deviation) in self.plan_deviations(design, sample).into_iter().enumerate() {
             if violated.is_some_and(|margin| margin.steady_sensitivities[action] * deviation >= 0.0) {
                 continue;
@@ -98,7 +134,9 @@ impl Search {
         let count = samples.len().min(RECENT_BLOCK_COUNT * design.count_block_steps());
         let recent = samples.iter().zip(new_deviations).rev().take(count);
         let mut weights: KnotWeights = (0..self.offsets.0[0].len()).map(|knot| (knot, 0.0)).collect();
-        for (knot, weight) in recent.clone().flat_map(|(sample, _)| compute_knot_weights(design, &sample.observation)) {
+        for (knot, weight) in
+            recent.clone().flat_map(|(sample, _)| compute_knot_weights(&design.observations, &sample.observation))
+        {
             weights[knot].1 += weight / count as f64;
         }
         for action in (0..design.amplitudes.len()).filter(|_| count > 0) {
@@ -125,7 +163,7 @@ impl Search {
     pub fn update_region(&mut self, design: &Design, samples: &[Sample], response: &Response, is_blind: bool) {
         let score = response.block_gain.map_or(0.0, Estimate::get_score);
 
-        if score < -BLOCK_GAIN_SCORE || design.is_reward_suspect {
+        if score < -BLOCK_LOSS_SCORE || design.is_reward_suspect {
             self.offsets.0.iter_mut().flatten().for_each(|offset| *offset *= 0.5);
             self.policy_weight *= 0.5;
             self.step_scale *= 0.5;
@@ -133,15 +171,22 @@ impl Search {
             self.evidence_start_microseconds = samples[samples.len() - 1].microseconds + 1;
             return;
         }
-        if score > BLOCK_GAIN_SCORE || score > 0.0 && self.policy_block_count < GROUP_BLOCK_COUNT / 2 {
+        if score > BLOCK_GAIN_SCORE
+            || response.block_gain.is_some() && score > -0.5 && self.policy_block_count < GROUP_BLOCK_COUNT / 2
+        {
             self.policy_block_count = (self.policy_block_count + 1).min(GROUP_BLOCK_COUNT - 1);
             self.policy_weight = (self.policy_weight + 0.05 * self.step_scale).min(1.0);
         }
-        let points = self.list_points(design, samples, &response.margins);
+        let points = self.list_points(design, samples, &self.margin_responses);
         let all_points: Vec<_> = points.iter().map(|point| (point, 1.0)).collect();
         let dithered_actions = (0..design.amplitudes.len()).filter(|&action| design.amplitudes[action] > 0.0);
         for action in dithered_actions {
             let (_, is_guarded) = self.compute_step(design, response, &all_points, action, is_blind);
+            let mean_deviation = compute_mean(points.iter().map(|point| point.sample.policy_deviations[action].into()));
+            let has_moved =
+                compute_mean(points.iter().map(|point| point.deviations[action])).abs() > design.amplitudes[action];
+            self.mean_policy_deviations[action] =
+                (is_guarded || has_moved && !is_blind).then_some((self.policy_weight * mean_deviation, is_guarded));
             // Once an action moves toward a constraint, its dither costs margin and has little left to show.
             let scale = &mut self.dither_scales[action];
             *scale = (*scale * if is_guarded { 0.95 } else { 1.05 }).clamp(MIN_DITHER_SCALE, 1.0);
@@ -161,9 +206,14 @@ impl Search {
                 self.offsets.0[action][knot] += support * step;
                 self.knot_support[knot] = self.knot_support[knot].max(support);
             }
-            // Only a barrier makes the whole offset safe in states in which it was not measured.
-            self.offsets.extrapolate_knots(action, &self.knot_support, if is_guarded { 1.0 } else { 0.5 });
+
+            self.offsets.extrapolate_knots(
+                action,
+                &self.knot_support,
+                if is_guarded { 1.0 } else { UNVISITED_FRACTION },
+            );
         }
+
         self.step_scale += 0.1 * (1.0 - self.step_scale);
     }
 
@@ -188,7 +238,12 @@ impl Search {
                 slack - 1.0 * response.noise
             };
             let slacks = margins.iter().enumerate().map(predict_slack).collect();
-            Point { sample, knot_weights: compute_knot_weights(design, &sample.observation), deviations, slacks }
+            Point {
+                sample,
+                knot_weights: compute_knot_weights(&design.observations, &sample.observation),
+                deviations,
+                slacks,
+            }
         };
         let controlled = samples.iter().enumerate().rev().filter(|(_, sample)| sample.is_controlled);
         controlled.take(RECENT_BLOCK_COUNT * design.count_block_steps()).map(create_point).collect()
@@ -218,18 +273,19 @@ impl Search {
         let deviation = average(&|point| point.deviations[action]);
 
         // Where the plant lacks a constraint's sensor, an action counts as guarded only by a constraint that it moves at once.
-        let is_guarded = response.margins.iter().any(|margin| {
+        let is_guarded = self.margin_responses.iter().any(|margin| {
             direction * margin.list_guarding_sensitivities()[action] < 0.0
                 && (!is_blind || margin.has_immediate_action())
         });
         let shared_distance = direction * (average_guidance(&|guidance| guidance.shared_deviation) - deviation);
         let fleet_step = (FLEET_STEP_FRACTION * shared_distance).min(FLEET_STEP * amplitude);
         let max_step = match is_guarded {
-            true => (GUARDED_STEP * amplitude).max(fleet_step),
+            true => ((GUARDED_STEP + (direction * model_slope.get_score() - 0.5).clamp(0.0, 1.0)) * amplitude)
+                .max(fleet_step),
             false if response.monitor.is_none() => 0.0,
             false if is_blind => {
                 let bound = average_guidance(&|guidance| guidance.region[usize::from(direction > 0.0)]);
-                (FLEET_STEP_FRACTION * direction * (bound - deviation)).min(amplitude)
+                (FLEET_STEP_FRACTION * direction * (BLIND_REGION_FACTOR * bound - deviation)).min(amplitude)
             }
             false => (LOCAL_STEP * amplitude).max(fleet_step),
         };
@@ -241,10 +297,12 @@ impl Search {
                 is_corrected && direction * (deviations[action] - f64::from(sample.deviations[action])) > headroom;
             f64::from(sample.is_followed && !is_wound_up)
         };
-        let confidence = (score.abs() - if is_guarded { 0.5 } else { 1.5 }).clamp(0.0, 1.0)
+        let confidence = (score.abs() - if is_guarded { 0.2 } else { 1.5 }).clamp(0.0, 1.0)
             * (2.0 * average(&is_applied) - 0.5).clamp(0.0, 1.0);
         let mut step = direction * self.step_scale * confidence * max_step;
-        for (index, margin) in response.margins.iter().enumerate().filter(|(_, margin)| !margin.is_immediate(action)) {
+        for (index, margin) in
+            self.margin_responses.iter().enumerate().filter(|(_, margin)| !margin.is_immediate(action))
+        {
             let sensitivity = margin.steady_sensitivities[action];
             let level = if margin.has_immediate_action() { 0.05 } else { 0.3 };
             let slack = compute_quantile(neighbours.iter().map(|(point, _)| point.slacks[index]), level);

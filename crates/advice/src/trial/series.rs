@@ -37,9 +37,9 @@ pub(crate) struct SeriesTrial {
     pub fallback_count: usize,
     /// The period and the cause of the latest fallback.
     fallback: Option<(Range<i64>, String)>,
-    search: Search,
+    pub(super) search: Search,
     barriers: Barriers,
-    cliffs: Cliffs,
+    pub(super) cliffs: Cliffs,
     samples: Vec<Sample>,
     /// For each observation, its latest value and the number of steps for which it has repeated.
     repeats: Vec<(f32, usize)>,
@@ -68,6 +68,16 @@ impl SeriesTrial {
             Self { blocks: std::mem::take(&mut self.blocks), fallback_count: self.fallback_count, ..Self::new(design) };
     }
 
+    /// Frees the samples of a series that has ended, as an episode does.
+    pub fn drop_idle_samples(&mut self, design: &Design, microseconds: i64) {
+        let is_old = |last: &Sample| {
+            design.schedule.find_block_index(microseconds - last.microseconds) > WINDOW_BLOCK_COUNT as i64
+        };
+        if self.samples.last().is_some_and(is_old) {
+            (self.samples, self.response) = (Vec::new(), None);
+        }
+    }
+
     /// Continues under another site policy, or after the state was loaded.
     pub fn change_policy(&mut self, design: &Design, propose_actions: impl Fn(&[&[f32]]) -> Vec<Proposal>) {
         let observations: Vec<_> = self.samples.iter().map(|sample| &sample.observation[..]).collect();
@@ -84,6 +94,16 @@ impl SeriesTrial {
 
     fn fit_response(&mut self, design: &Design) {
         self.response = Response::from_samples(design, &self.samples, self.search.evidence_start_microseconds);
+        // A barrier outlasts a window that has too few of the policy's blocks to show it again.
+        let known = &mut self.search.margin_responses;
+        known.truncate(2 * design.constraint_bounds.len());
+        for (index, response) in self.response.iter().flat_map(|response| &response.margins).enumerate() {
+            match known.get_mut(index) {
+                None => known.push(response.clone()),
+                Some(earlier) if response.has_barrier() => *earlier = response.clone(),
+                Some(_) => {}
+            }
+        }
     }
 
     /// Records a row whose observations are usable, and returns its action. `limit_action` applies the plant's limits.
@@ -122,14 +142,13 @@ impl SeriesTrial {
                 planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
                 let mut deviations = planned.clone();
                 sample.dither = dither.into_iter().map(|value| value as f32).collect();
-                if let Some(response) = &self.response {
-                    self.barriers.correct_deviations(
-                        &self.search.list_dither_amplitudes(design),
-                        &response.margins,
-                        [previous.unwrap_or(&sample), &sample],
-                        &mut deviations,
-                    );
-                }
+                self.barriers.correct_deviations(
+                    design,
+                    &self.search.list_dither_amplitudes(design),
+                    &self.search.margin_responses,
+                    [previous.unwrap_or(&sample), &sample],
+                    &mut deviations,
+                );
                 let add_baseline = |(deviation, baseline): (&f64, &f32)| baseline + *deviation as f32;
                 let action: Vec<_> = deviations.iter().zip(&proposal.baseline).map(add_baseline).collect();
                 let action = limit_action(&action).map_err(Fallback::Declined)?;
@@ -172,16 +191,21 @@ impl SeriesTrial {
         self.samples.truncate(self.samples.partition_point(|earlier| earlier.microseconds < sample.microseconds));
         let is_previous = |previous: &&mut Sample| design.is_next_step(previous.microseconds, sample.microseconds);
         let Some(previous) = self.samples.last_mut().filter(is_previous) else { return false };
+        // A feed may show a setpoint in the row of its decision, or only in the next.
+        for (index, value) in previous.action.iter_mut().enumerate() {
+            let logged =
+                [row.previous_action[index], row.action[index]].into_iter().filter(|logged| logged.is_finite());
+            *value =
+                logged.min_by(|left, right| (left - *value).abs().total_cmp(&(right - *value).abs())).unwrap_or(*value);
+        }
         // The advice counts as followed if the logged action is nearer to it than to the baseline, or is unknown.
         let compare_distances = |action: usize| {
-            let logged = f64::from(row.previous_action[action] - proposal.baseline[action]);
+            let logged = f64::from(previous.action[action] - proposal.baseline[action]);
             ((logged - f64::from(previous.deviations[action])).abs() - logged.abs()) / design.amplitudes[action]
         };
         let differences = (0..design.amplitudes.len()).map(compare_distances);
         previous.is_followed = differences.filter(|difference| difference.is_finite()).sum::<f64>() <= 0.0;
-        for (value, &logged) in previous.action.iter_mut().zip(&row.previous_action) {
-            *value = if logged.is_finite() { logged } else { *value };
-        }
+
         previous.reward = Some(row.previous_reward).filter(|reward| reward.is_finite());
         let monitor = self.response.as_mut().and_then(|response| response.monitor.as_mut());
         previous.reward.is_some()
@@ -274,8 +298,7 @@ impl SeriesTrial {
     fn draw_dither(&self, design: &Design, row: &Row) -> Vec<f64> {
         let hold_index = row.timestamp.as_microsecond().div_euclid(design.hold_microseconds);
         let draw_action = |(action, amplitude): (usize, f64)| {
-            let level = (design.schedule.draw_number(&row.series, 1 + action, hold_index) % 3) as f64 - 1.0;
-            level * amplitude
+            amplitude * design.schedule.draw_dither_level(&row.series, action, hold_index)
         };
         self.search.list_dither_amplitudes(design).into_iter().enumerate().map(draw_action).collect()
     }

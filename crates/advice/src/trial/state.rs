@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
 use serde::{Deserialize, Serialize};
 
-use super::{ObservationScale, Schedule, SeriesTrial};
+use super::{GROUP_BLOCK_COUNT, ObservationScale, Schedule, SeriesTrial};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -33,6 +33,14 @@ impl TrialState {
     pub fn list_block_end_times(&self) -> Vec<i64> {
         let indices: BTreeSet<_> = self.series.values().flat_map(|series| series.blocks.keys()).collect();
         indices.into_iter().map(|index| (index + 1) * self.schedule.block_microseconds).collect()
+    }
+
+    /// Returns whether a time is in one of the policy's blocks, and the probability that it was not. `None` outside the trial.
+    pub(crate) fn find_assignment(&self, series: &str, microseconds: i64) -> Option<(bool, f64)> {
+        let block_index = self.schedule.find_block_index(microseconds);
+        let policy_block_count = *self.series.get(series)?.blocks.get(&block_index)?;
+        let is_policy = self.schedule.rank_block(series, block_index) < policy_block_count;
+        Some((is_policy, 1.0 - policy_block_count as f64 / GROUP_BLOCK_COUNT as f64))
     }
 
     pub fn get_path(policy_path: &Path) -> PathBuf {

@@ -1,4 +1,4 @@
-use pessimist_advice::{Advisor, Decision, Interval, MeasuredSavings, Schedule, Status};
+use pessimist_advice::{Advisor, Decision, Interval, MeasuredSavings, OwnRows, Schedule, Status};
 
 use crate::support::*;
 
@@ -78,4 +78,16 @@ fn ignored_advice_does_not_drift_and_shows_no_saving() {
     assert!(changes.map(f64::abs).fold(0.0, f64::max) < 3.0);
     let Interval { lower, upper, .. } = measure_trial(&plant, &advisor).percent;
     assert!((-1.0..0.0).contains(&lower) && (0.0..1.0).contains(&upper), "{lower} {upper}");
+}
+
+#[test]
+fn the_log_alone_shows_where_the_trial_began() {
+    let mut plant = Plant::new("");
+    for day_count in [0, 10] {
+        run_trial(&mut plant, day_count);
+        let own_rows = OwnRows::from_log(&create_trial_config(), "", &TASK, &plant.import_log());
+        let steps = (0..).zip(&plant.deviations[1..]).filter(|(step, _)| own_rows.contains_row("", step * 300_000_000));
+        assert!(steps.clone().count() >= 15 * STEPS_PER_DAY);
+        assert_eq!(steps.filter(|(_, deviation)| **deviation != 0.0).count(), 0);
+    }
 }

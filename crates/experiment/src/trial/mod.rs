@@ -6,10 +6,9 @@ mod report;
 
 use anyhow::Result;
 pub use directory::DirectoryTrial;
-use pessimist_advice::{AdvicePolicy, Schedule};
+use pessimist_advice::{AdvicePolicy, fit_trial_model};
 use pessimist_plant::Evaluator;
 use pessimist_plant::field::FieldFleet;
-use pessimist_safety::SiteModel;
 use plant::{TrialPlant, create_trial_config};
 use rayon::prelude::*;
 pub use report::TrialReport;
@@ -71,9 +70,8 @@ pub(crate) fn run_trial(
         site_indices.par_iter().map(|&index| TrialPlant::new(fleet, index, options)).collect::<Result<_>>()?;
     let create_site = |plant: &TrialPlant| {
         let (truth, log) = (&fleet.sites[plant.site_index], plant.import_log()?);
-        let schedule = Schedule::new(&create_trial_config(options), &truth.id, task.step_seconds);
         let model =
-            SiteModel::from_trial_log(task, &log, &|series, time| schedule.is_reserved_for_baseline(series, time))?;
+            fit_trial_model(&create_trial_config(options), plant.advisor.get_trial_state(), &truth.id, task, &log)?;
         let mut site = SimulatedSite::with_model(task, &log, settings, &truth.id, model)?;
         site.fault = truth.fault;
         Ok(site)
