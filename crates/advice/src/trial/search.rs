@@ -100,7 +100,6 @@ impl Search {
     }
 
     /// Approximates [`Self::plan_deviations`] without the site policy. An action that the search does not move gets NaN.
-
     pub fn extrapolate_deviations(&self, scales: &[ObservationScale], observation: &[f32]) -> Vec<f64> {
         let weights = compute_knot_weights(scales, observation);
         let factor = self.compute_support(&weights).max(UNVISITED_FRACTION);
