@@ -80,7 +80,7 @@ class Network:
         self.group_pressures = [1.5] * 3
         self.total_flow = 0.4
         self.state = State(0.3 * plant.design_power, supply, 42, plant.design_flow, 1.5, supply, 81_000, 950)
-        self.design_difference = plant.design_supply - plant.design_return
+        self.design_difference: float = plant.design_supply - plant.design_return
         self.resistances = [plant.network_pressure_drop / 3 / share**2 for share in SEGMENT_SHARES]
         self.segment_masses = [share * plant.transport_hours * STEPS_PER_HOUR / 3 for share in SEGMENT_SHARES]
         # A year's mean output is about 0.38 of design power, with both pipes together 108 K above the ground.
@@ -163,7 +163,7 @@ class Network:
             local_pressure = max(0.0, local_pressure - self.resistances[group] * segment_flows[group] ** 2)
             self.group_pressures[group] = local_pressure
             flow_share = flows[group] / requested_flows[group]
-            heat = space_requests[group] + hot_water
+            heat = GROUP_SHARES[group] * (space_requests[group] + hot_water)
             heat *= self.solve_delivered_share(group, space_requests[group], hot_water, flow_share)
             return_enthalpies.append(flows[group] * temperature - heat * self.design_difference)
             # Buildings recover most of a deficit later. The rest is lost as lower room temperature.
