@@ -76,6 +76,10 @@ async fn get_run_description(
     _: ReadCaller,
     Path(run): Path<u64>,
 ) -> Result<Json<RunDescription>> {
+    // During a rolling upgrade the old build validates the uploads, against its own layout.
+    if coordinator.read_ledger(|ledger| ledger.get_state())?.active_run == Some(run) {
+        coordinator.require_own_version()?;
+    }
     let context = coordinator.get_run_context(run).await?;
     Ok(Json(RunDescription {
         run,
