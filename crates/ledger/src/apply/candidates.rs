@@ -9,6 +9,9 @@ use crate::{
     UsedUpload, check_gate, is_fleet_check,
 };
 
+/// False evaluators can raise a published version's fleet score by this much, so a smaller lead does not make it the best.
+const MAX_MINORITY_SHIFT: f64 = 0.01;
+
 impl Ledger<'_> {
     pub(super) fn submit_candidate(&mut self, submission: Submission) -> Outcome<Response> {
         let Submission { parent_hash, model, merge_state, refusal_state, check_id, used, rejected, now_ms, .. } =
@@ -81,11 +84,14 @@ impl Ledger<'_> {
         let select_better =
             |left: ScoredVersion, right: ScoredVersion| if right.score > left.score { right } else { left };
         run.best = run.best.map(|best| require_score(best.version)).transpose()?;
-        let best = run.best.into_iter().chain([previous]).fold(require_score(best)?, select_better);
+        let incumbent = require_score(best)?;
+        let best = run.best.into_iter().chain([previous]).fold(incumbent, select_better);
         run.released_baseline = released;
         baselines.previous_score = previous.score;
         baselines.best_score = best.score;
-        self.state.best_version = Some(best.version);
+        if best.score > incumbent.score + MAX_MINORITY_SHIFT {
+            self.state.best_version = Some(best.version);
+        }
         Ok(())
     }
 

@@ -48,6 +48,18 @@ fn fleet_gate_uses_only_the_scores_of_the_candidates_own_round() {
 }
 
 #[test]
+fn only_a_lead_that_no_minority_can_cause_replaces_the_best_version() {
+    for (previous_score, expected_version) in [(-0.895, 1), (-0.885, 2)] {
+        let mut ledger = Harness::with_sites(1);
+        start_fleet_run(&mut ledger, "task", 3);
+        assert_eq!(run_fleet_round(&mut ledger, -0.9, &[-1.0]), None);
+        assert_eq!(run_fleet_round(&mut ledger, -0.903, &[-1.0, -0.9]), None);
+        assert_eq!(run_fleet_round(&mut ledger, -0.902, &[-1.0, -0.9, previous_score]), None);
+        assert_eq!(ledger.get_state().best_version, Some(expected_version));
+    }
+}
+
+#[test]
 fn fleet_candidate_without_finite_compared_scores_is_invalid() {
     let mut ledger = Harness::with_sites(1);
     start_fleet_run(&mut ledger, "task", 1);

@@ -66,9 +66,14 @@ impl SiteGains {
 
     /// Returns the score of `candidate` plus the robust mean of the sites' differences from it. If all honest sites
     /// agree on the sign of a difference above 1%, no minority can reverse it, which would not hold for two scores.
+    ///
+    /// Where the median site prefers `self`, its difference is a lower limit. Otherwise a minority could pass off each
+    /// slightly worse candidate as the best version, and the losses would add up.
     pub fn compute_paired_score(&self, candidate: &Self) -> f64 {
         let differences: Vec<f32> = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
-        candidate.compute_score() + compute_winsorized_mean(&differences)
+        let mean = compute_winsorized_mean(&differences);
+        let median = f64::from(compute_quantile(differences.into_iter(), 0.5));
+        candidate.compute_score() + if median > 0.0 { mean.max(median) } else { mean }
     }
 }
 

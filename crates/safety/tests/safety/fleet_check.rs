@@ -49,3 +49,10 @@ fn arbitrary_evaluators_leave_the_score_and_the_honest_sites_intact() {
         assert!(action.is_some_and(|action| (74.0..80.0).contains(&action)), "{choices:?} give {action:?}");
     }
 }
+
+#[test]
+fn minority_cannot_hide_a_small_loss_of_the_honest_sites() {
+    let best = SiteGains(vec![0.05; 12]);
+    let candidate = SiteGains([vec![0.045; 7], vec![1.0; 5]].concat());
+    assert!((best.compute_paired_score(&candidate) - candidate.compute_score() - 0.005).abs() < 1e-6);
+}
