@@ -6,7 +6,7 @@ use super::{Ledger, Outcome, require, truncate_detail};
 use crate::tables::{RUNS, SEALED, SITES};
 use crate::{
     Baselines, BlobKind, CommandError, Publication, Queries, Response, RoundStatus, Run, ScoredVersion, Submission,
-    UsedUpload, check_gate, is_fleet_check,
+    UsedUpload, check_gate, is_fleet_check, update_step_scale,
 };
 
 /// False evaluators can raise a published version's fleet score by this much, so a smaller lead does not make it the best.
@@ -57,9 +57,14 @@ impl Ledger<'_> {
                 [score, baselines.previous_score, baselines.best_score].map(|score| score as f32);
             format!("the candidate scored {candidate}, the previous version {previous} and the best {best}; the limit is 2% below either")
         });
+        let (is_improvement, step_scale) = (score.is_finite() && score > baselines.previous_score, run.step_scale);
         run.baselines = Some(baselines);
         let refusal = Refusal { reason, detail: Some(detail), candidate_score: Some(score), rejected };
         let round = self.save_refusal(&mut run, round, refusal, now_ms)?;
+        // New scores have put the parent itself outside the gate. Only a longer step can return from there.
+        if is_improvement {
+            run.step_scale = update_step_scale(step_scale, true);
+        }
         RUNS.put_record(self.store, &run.run, &run)?;
         self.save_diagnostics(used, true)?;
         Ok(Response::Round(round))

@@ -60,6 +60,19 @@ fn only_a_lead_that_no_minority_can_cause_replaces_the_best_version() {
 }
 
 #[test]
+fn refused_candidate_that_beats_its_parent_lengthens_the_step() {
+    let mut ledger = Harness::with_sites(1);
+    start_fleet_run(&mut ledger, "task", 5);
+    assert_eq!(run_fleet_round(&mut ledger, -0.9, &[-1.0]), None);
+    assert_eq!(run_fleet_round(&mut ledger, -0.91, &[-1.0, -0.9]), None);
+    for score in [-0.94, -0.925] {
+        assert_eq!(run_fleet_round(&mut ledger, score, &[-1.0, -0.9, -0.93]), Some(RefusalReason::BelowBest));
+    }
+    ledger.open_round();
+    assert_eq!(ledger.get_last_round().step_scale, 0.75);
+}
+
+#[test]
 fn fleet_candidate_without_finite_compared_scores_is_invalid() {
     let mut ledger = Harness::with_sites(1);
     start_fleet_run(&mut ledger, "task", 1);
