@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_advice::{Schedule, TrialConfig};
+use pessimist_advice::{TrialConfig, TrialState, fit_trial_model};
 use pessimist_safety::SiteModel;
 use pessimist_task::{Limits, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
@@ -47,11 +47,13 @@ impl SiteConfig {
         PlantConfig { format, constants, limits, shared_columns }
     }
 
-    /// In a trial, only the blocks that are reserved for the plant's own controller define today's operation.
+    /// In a trial, only the blocks of the plant's own controller define today's operation.
     pub fn fit_site_model(&self, site_id: &str, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
         let Some(trial) = &self.trial else { return SiteModel::from_log(task, log) };
-        let schedule = Schedule::new(trial, site_id, task.step_seconds);
-        SiteModel::from_trial_log(task, log, &|series, time| schedule.is_reserved_for_baseline(series, time))
+        // Without the state, the model uses only the blocks that are always the plant's own controller's.
+        let state = TrialState::load_file(&self.get_released_directory().join("policy.onnx"))
+            .inspect_err(|error| tracing::warn!("the site policy ignores the trial's progress: {error:#}"));
+        fit_trial_model(trial, state.ok().flatten().as_ref(), site_id, task, log)
     }
 
     /// Holds the policy that the plant runs.
