@@ -5,7 +5,7 @@ use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 
 fn measure_scenario(scenario: Scenario) -> Measurement {
     let night = measure_night(scenario, 0, RoundTiming::default()).unwrap();
-    assert!(night.refused_count == 0 && night.min_merged_share >= 0.25 && night.wasted_share < 0.01, "{night:?}");
+    assert!(night.refused_count == 0 && night.min_merged_share >= 0.3 && night.wasted_share < 0.01, "{night:?}");
     night
 }
 
