@@ -35,6 +35,7 @@ def find_canaries(requests):
     patterns = {CANARY_WORD.encode(), CANARY_WORD.lower().encode()}
     for index, values in CANARY_ROWS.items():
         patterns |= {create_canary_rows()[index]["timestamp"][:16].encode(), b"%d" % (1_700_000_100 + 300 * index)}
+        patterns.add(struct.pack("<3e", *values.values()))
         for value in values.values():
             [single] = struct.unpack("<f", struct.pack("<f", value))
             patterns |= {str(value)[:-2].encode(), struct.pack("<f", value)}
@@ -69,11 +70,15 @@ def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
 
         # The control: an upload with one row among its weights, sent along the same path.
         tensors = {name: tensor.copy() for name, tensor in safetensors.numpy.load(uploads[-1]).items()}
-        max(tensors.values(), key=lambda tensor: tensor.size).flat[:3] = list(CANARY_ROWS[450].values())
+        for itemsize in (2, 4):
+            candidates = [tensor for tensor in tensors.values() if tensor.itemsize == itemsize]
+            max(candidates, key=lambda tensor: tensor.size).flat[:3] = list(CANARY_ROWS[450].values())
         leaky = safetensors.numpy.save(tensors)
         path = f"/v1/sites/north/uploads/4?hash={blake3(leaky).hexdigest()}&size_bytes={len(leaky)}"
         send_request(relay.address, directory / "credentials", "PUT", path, leaky)
-        assert find_canaries(relay.requests) == {struct.pack("<f", value) for value in CANARY_ROWS[450].values()}
+        values = CANARY_ROWS[450].values()
+        expected = {struct.pack("<3e", *values), *(struct.pack("<f", value) for value in values)}
+        assert find_canaries(relay.requests) == expected
 
 
 def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):

@@ -23,7 +23,7 @@ pub fn create_routes() -> Routes {
 
 /// Send an upload
 ///
-/// `round` is the round that was open when training began. The body is a safetensors file with exactly the F32 tensors
+/// `round` is the round that was open when training began. The body is a safetensors file with the F32 or F16 tensors
 /// of the run description's `upload_layout`, all finite, and these strings in `__metadata__`: `format_version` ("1"),
 /// `site`, `round`, `base_version` and `base_hash` (both from the round), and `task_hash` (from the run).
 ///
