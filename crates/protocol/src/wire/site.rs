@@ -74,7 +74,7 @@ impl SiteView {
 pub struct RunDescription {
     pub run: u64,
     pub spec: RunSpec,
-    /// The names and shapes of the F32 tensors that an upload must hold.
+    /// The names and shapes of the F32 or F16 tensors that an upload must hold.
     pub upload_layout: BTreeMap<String, Vec<usize>>,
     pub max_upload_bytes: u64,
 }

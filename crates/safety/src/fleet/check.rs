@@ -72,7 +72,7 @@ impl SiteGains {
     pub fn compute_paired_score(&self, candidate: &Self) -> f64 {
         let differences: Vec<f32> = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
         let mean = compute_winsorized_mean(&differences);
-        let median = f64::from(compute_quantile(differences.into_iter(), 0.5));
+        let median = f64::from(compute_quantile(differences, 0.5));
         candidate.compute_score() + if median > 0.0 { mean.max(median) } else { mean }
     }
 }
