@@ -23,7 +23,9 @@ REALISTIC = "alliance --realistic --fill-columns"
 CASES = {
     "field": FIELD,
     "field-small": "generate --form field --sites 8 --scale 0.5",
+    "field-short": "generate --form field --sites 60 --scale 0.05",
     "field-no-variation": f"{FIELD} --scale 0.5 --without manual-steps,reactions",
+    "field-dither": f"{FIELD} --scale 0.5 --with dither",
     "field-shuffled": f"{FIELD} --scale 0.5 --with shuffled-setpoints",
     "field-wrong-meter": f"{FIELD} --scale 0.5 --scenario wrong-meter",
     "field-mixed-faults": f"{FIELD} --scale 0.5 --scenario mixed-faults",
@@ -32,6 +34,7 @@ CASES = {
     "alliance-realistic": REALISTIC,
     "alliance-described": f"{REALISTIC} --describe-plants --sites 24",
     "alliance-unmetered": f"{REALISTIC} --unmetered-comfort --total-cost",
+    "alliance-dither": f"{REALISTIC} --exploration dither --unmetered-comfort",
     "alliance-no-variation": f"{REALISTIC} --exploration none",
     "alliance-shuffled": REALISTIC,
     "district": "task",

@@ -25,6 +25,15 @@ pub fn compute_correlation(left: &[f32], right: &[f32]) -> f32 {
     (compute_covariance(left, right) / scale.max(f64::MIN_POSITIVE)) as f32
 }
 
+/// The correlation after the largest fifth of each side's magnitudes is clipped.
+pub fn compute_robust_correlation(left: &[f32], right: &[f32]) -> f32 {
+    let [left, right] = [left, right].map(|values| {
+        let limit = compute_quantile(values.iter().map(|value| value.abs()), 0.8);
+        values.iter().map(|value| value.max(-limit).min(limit)).collect::<Vec<_>>()
+    });
+    compute_correlation(&left, &right)
+}
+
 /// Returns the value whose rank is nearest to `level`, or 0 for no values.
 pub fn compute_quantile(values: impl IntoIterator<Item = f32>, level: f32) -> f32 {
     let mut values: Vec<f32> = values.into_iter().collect();
@@ -36,6 +45,13 @@ pub fn compute_quantile(values: impl IntoIterator<Item = f32>, level: f32) -> f3
 pub fn compute_robust_moments(values: &[f32]) -> (f32, [f32; 2]) {
     let [low, median, high] = [0.1, 0.5, 0.9].map(|level| compute_quantile(values.iter().copied(), level));
     (median, [median - low, high - median].map(|distance| distance / 1.28))
+}
+
+/// Limits `values` to three median absolute deviations from their median, which no minority can widen at will.
+pub fn winsorize_values(values: &[f32]) -> Vec<f32> {
+    let median = compute_quantile(values.iter().copied(), 0.5);
+    let limit = 3.0 * compute_quantile(values.iter().map(|value| (value - median).abs()), 0.5);
+    values.iter().map(|value| value.max(median - limit).min(median + limit)).collect()
 }
 
 /// Returns the standard error of an estimate from its leave-one-period-out `replicates`.
@@ -109,4 +125,9 @@ pub fn compute_residuals(features: &Matrix, targets: &Matrix) -> Matrix {
 
 pub fn compute_slope(inputs: &[f32], outputs: &[f32]) -> f32 {
     (compute_covariance(inputs, outputs) / compute_covariance(inputs, inputs)) as f32
+}
+
+/// Rises linearly from 0 at `start` to 1 at `end`.
+pub fn compute_ramp(value: f32, [start, end]: [f32; 2]) -> f32 {
+    ((value - start) / (end - start)).clamp(0.0, 1.0)
 }

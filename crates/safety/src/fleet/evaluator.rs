@@ -71,6 +71,8 @@ pub(crate) struct ActionSummary {
     pub task_range: f32,
     /// The gain lost per squared unit of offset.
     pub curvature: f32,
+    /// Whether its offsets change several times within the horizon.
+    pub is_dithered: bool,
     /// Whether the log shows the action's effect.
     pub is_usable: bool,
 }
@@ -106,7 +108,7 @@ pub(crate) struct ClusterAction {
 
 implement_record!(SiteSummary: is_usable, profile, sensors, actions, clusters);
 implement_record!(SensorSummary: mean, scale, range, is_controlled, is_context, is_guarded);
-implement_record!(ActionSummary: limits, task_range, curvature, is_usable);
+implement_record!(ActionSummary: limits, task_range, curvature, is_dithered, is_usable);
 implement_record!(Cluster: weight, sensors, actions);
 implement_record!(ClusterSensor: mean, range, responses);
 implement_record!(ClusterAction: baseline, support, offset_scale, gradient, gradient_error);

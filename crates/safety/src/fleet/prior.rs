@@ -9,6 +9,7 @@ use crate::Error;
 use crate::model::invert_scale;
 use crate::statistics::{
     add_scaled, compute_covariance, compute_dot_product, compute_quantile, copy_column, fit_least_squares,
+    winsorize_values,
 };
 
 const FORMAT_VERSION: f32 = 1.0;
@@ -30,6 +31,8 @@ const MIN_CONSTANT_EVIDENCE: f64 = 5.0;
 /// Evidence from other plants. The default has none.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FleetPrior {
+    /// Whether the peers' logs have frequent random changes. The shared policy is then well determined.
+    pub(crate) is_dithered: bool,
     pub(crate) sensors: Vec<FleetSensor>,
     peers: Vec<Peer>,
 }
@@ -38,7 +41,7 @@ pub struct FleetPrior {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FleetSensor {
     is_size_dependent: bool,
-    /// Whether it is constant at every peer, as a design parameter is.
+    /// Whether it is constant at most peers, as a design parameter is.
     is_constant: bool,
     /// Whether it is controlled at most peers.
     is_controlled: bool,
@@ -76,7 +79,7 @@ pub(crate) struct PeerPrediction {
     pub gradients: Vec<f32>,
 }
 
-implement_record!(FleetPrior: sensors, peers);
+implement_record!(FleetPrior: is_dithered, sensors, peers);
 implement_record!(FleetSensor: is_size_dependent, is_constant, is_controlled, has_range, range, responses);
 implement_record!(Peer: means, scales, actions);
 implement_record!(PeerAction: is_usable, support, baseline, gradient);
@@ -94,7 +97,10 @@ impl FleetPrior {
             return Self::default();
         }
         let sensors = (0..sites[0].sensors.len()).map(|sensor| pool_sensor(&sites, sensor)).collect();
-        let mut prior = Self { sensors, peers: Vec::new() };
+        let is_dithered =
+            |site: &&&SiteSummary| site.actions.iter().all(|action| action.is_dithered || !action.is_usable);
+        let is_dithered = 2 * sites.iter().filter(is_dithered).count() > summaries.len();
+        let mut prior = Self { is_dithered, sensors, peers: Vec::new() };
         let count = sites.len().min(MAX_PEER_COUNT);
         prior.peers = (0..count).map(|index| prior.fit_peer(sites[index * sites.len() / count])).collect();
         for action in 0..sites[0].actions.len() {
@@ -120,7 +126,7 @@ impl FleetPrior {
         let actions = vec![PeerAction { baseline, gradient, ..Default::default() }; action_count];
         let peer = Peer { means: vec![0.0; sensor_count], scales: vec![0.0; sensor_count], actions };
         let sensor = FleetSensor { responses: vec![0.0; action_count], ..Default::default() };
-        let mut prior = Self { sensors: vec![sensor; sensor_count], peers: Vec::new() };
+        let mut prior = Self { sensors: vec![sensor; sensor_count], ..Self::default() };
         match tensor.get_values().len().checked_sub(prior.encode_values(FORMAT_VERSION).len()) {
             Some(count) => prior.peers.resize(count / (peer.encode_values(FORMAT_VERSION).len() - 1), peer),
             None => prior = Self::default(),
@@ -162,7 +168,10 @@ impl FleetPrior {
             let values = Matrix::from_fn(peers.len(), site.clusters.len(), |peer, cluster| {
                 compute_dot_product(terms[peer].get_row(cluster), get_curve(&peers[peer].actions[action]))
             });
-            adjust_for_constants(values, &differences)
+            let mut values = adjust_for_constants(values, &differences);
+            // One peer's overflow must not reach the others' statistics.
+            values.as_mut_slice().iter_mut().for_each(Record::limit_values);
+            values
         };
         let (baselines, gradients) =
             (predict_curves(|curves| &curves.baseline), predict_curves(|curves| &curves.gradient));
@@ -242,15 +251,18 @@ fn adjust_for_constants(mut values: Matrix, differences: &[Vec<f32>]) -> Matrix 
     let min_fraction = MIN_CONSTANT_EVIDENCE / values.get_row_count() as f64;
     for _ in differences {
         let columns: Vec<Vec<f32>> =
-            (0..values.get_column_count()).map(|cluster| copy_column(&values, cluster)).collect();
+            (0..values.get_column_count()).map(|cluster| winsorize_values(&copy_column(&values, cluster))).collect();
         let variance: f64 = columns.iter().map(|column| compute_covariance(column, column)).sum();
         let trends = differences.iter().map(|difference| {
-            let scale = compute_covariance(difference, difference);
+            let typical = &winsorize_values(difference);
+            let scale = compute_covariance(typical, typical);
             let slopes: Vec<f32> =
-                columns.iter().map(|column| (compute_covariance(column, difference) / scale) as f32).collect();
+                columns.iter().map(|column| (compute_covariance(column, typical) / scale) as f32).collect();
             (f64::from(compute_dot_product(&slopes, &slopes)) * scale / variance, slopes, difference)
         });
-        let strongest = trends.filter(|trend| trend.0 > min_fraction).max_by(|left, right| left.0.total_cmp(&right.0));
+        let strongest = trends
+            .filter(|trend| trend.0.is_finite() && trend.0 > min_fraction)
+            .max_by(|left, right| left.0.total_cmp(&right.0));
         let Some((_, slopes, difference)) = strongest else { break };
         values.iterate_rows_mut().zip(difference).for_each(|(row, difference)| add_scaled(row, -difference, &slopes));
     }
@@ -267,7 +279,7 @@ fn select_unit(site: &SiteSummary, sensor: usize, is_size_dependent: bool) -> f3
 }
 
 fn pool_sensor(sites: &[&SiteSummary], sensor: usize) -> FleetSensor {
-    let action_count = sites[0].actions.len();
+    let (peer_count, action_count) = (sites.len(), sites[0].actions.len());
     let sites: Vec<&SiteSummary> = sites.iter().copied().filter(|site| site.sensors[sensor].scale > 0.0).collect();
     let differs_widely = |get_magnitude: &dyn Fn(&SiteSummary) -> f32| {
         let [small, large] =
@@ -288,10 +300,9 @@ fn pool_sensor(sites: &[&SiteSummary], sensor: usize) -> FleetSensor {
     };
     FleetSensor {
         is_size_dependent,
-        is_constant: sites.is_empty(),
+        is_constant: 2 * sites.len() < peer_count,
         is_controlled: 2 * sites.iter().filter(|site| site.sensors[sensor].is_controlled).count() >= sites.len(),
-        has_range: 2 * sites.iter().filter(|site| site.sensors[sensor].is_guarded).count()
-            > sites.len().max(MIN_PEER_COUNT)
+        has_range: 2 * sites.iter().filter(|site| site.sensors[sensor].is_guarded).count() >= peer_count
             && !is_size_dependent,
         range: [0, 1].map(pool_bound),
         responses: (0..action_count).map(pool_response).collect(),

@@ -39,7 +39,7 @@ pub struct Effects {
 
 impl Effects {
     pub fn from_sample(sample: &Sample, basis: Basis, offsets: &Matrix, is_usable: &[bool]) -> Self {
-        let create_filter = |action| LagFilter::new(sample, &basis, &copy_column(offsets, action), is_usable[action]);
+        let create_filter = |action| LagFilter::new(sample, &basis, offsets, action, is_usable[action]);
         let filters: Vec<LagFilter> = (0..is_usable.len()).map(create_filter).collect();
         let mut outcomes = collect_outcomes(sample);
         let (filter, outcome_count) = (filters[0], outcomes.get_column_count());
@@ -169,7 +169,7 @@ impl Effects {
             filter.list_level_squares().map(get_coefficient).iter().sum::<f32>() * filter.inverse_scale.powi(2)
         };
         let error = compute_jackknife_error(&self.replicates.iter().map(sum_squares).collect::<Vec<_>>());
-        (-sum_squares(&self.coefficients) - 2.0 * error).max(0.0)
+        (-sum_squares(&self.coefficients) - error).max(0.0)
     }
 
     /// Returns the largest t-statistic of the action's mean effect on any outcome.

@@ -2,7 +2,6 @@
 
 use super::SiteModel;
 use super::effects::REWARD;
-use super::features::LAG_COUNT;
 use super::sample::invert_scale;
 use crate::region::{EXTRAPOLATION_DISCOUNT, TrustRegion};
 use crate::statistics::{compute_dot_product, compute_jackknife_error, compute_robust_moments, copy_column};
@@ -11,19 +10,29 @@ use crate::{GainEstimate, SitePolicy};
 /// The 95% quantile of Student's t for the jackknife's 31 degrees of freedom.
 const INTERVAL_QUANTILE: f32 = 1.7;
 /// The standard deviation of the model's bias, as a fraction of the gain.
-const MODEL_ERROR: f32 = 0.15;
+const MODEL_ERROR: f32 = 0.22;
+/// The same for a store, whose ends the linear model lacks.
+const STORE_MODEL_ERROR: f32 = 0.4;
 /// The standard deviation of [`EXTRAPOLATION_DISCOUNT`].
 const EXTRAPOLATION_ERROR: f32 = 0.2;
 
 /// The baseline imitates the plant's controller to about this fraction of the offsets' standard deviation.
 const BASELINE_ERROR: f32 = 0.1;
+/// Added for offsets that are held for long, since few of them average out.
+const HELD_BASELINE_ERROR: f32 = 0.12;
+/// The policy follows the gradient's estimation errors, which adds about this fraction of them to its estimated gain.
+const SELECTION_BIAS: f32 = 0.2;
 /// Offsets above this fraction of the action's range probably have a purpose that the baseline misses.
 const LARGE_OFFSET_FRACTION: f32 = 0.06;
+/// Standard deviations that are subtracted from an action's gain when its width is chosen.
+const RISK_AVERSION: f32 = 0.8;
 
 /// A gain as a fraction of today's cost.
 #[derive(Clone, Copy, Debug)]
 pub struct Gain {
     mean: f32,
+    /// What the gradient alone predicts.
+    linear: f32,
     /// Downwards and upwards. Independent between actions.
     sampling_errors: [f32; 2],
     /// Common to the actions.
@@ -36,13 +45,19 @@ impl Gain {
             |side: usize| gains.iter().fold(baseline_error, |sum, gain| gain.sampling_errors[side].hypot(sum));
         Self {
             mean: gains.iter().map(|gain| gain.mean).sum(),
+            linear: gains.iter().map(|gain| gain.linear).sum(),
             sampling_errors: [0, 1].map(sum_errors),
             systematic_error: gains.iter().map(|gain| gain.systematic_error).sum(),
         }
     }
 
-    pub fn is_probable(&self) -> bool {
-        self.mean > self.sampling_errors[0].hypot(self.systematic_error)
+    /// Returns the fraction of the linear gain that is expected.
+    pub fn compute_realized_fraction(&self) -> f32 {
+        if self.mean > 0.0 { (self.mean / self.linear.abs()).min(1.0) } else { 0.0 }
+    }
+
+    pub fn compute_merit(&self) -> f32 {
+        self.mean - RISK_AVERSION * self.sampling_errors[0].hypot(self.systematic_error)
     }
 
     pub fn to_estimate(self, reward_scale: f32) -> GainEstimate {
@@ -56,16 +71,17 @@ impl SiteModel {
     /// Returns the standard deviation of the gain from replacing the plant's controller by the baseline.
     pub(super) fn estimate_baseline_error(&self, region: &TrustRegion) -> f32 {
         let estimate_error = |action: usize| {
-            self.summary.average_clusters(|cluster| {
-                let local = &self.summary.clusters[cluster].actions[action];
-                let relative_scale =
-                    local.offset_scale / (LARGE_OFFSET_FRACTION * self.summary.actions[action].task_range);
-                relative_scale.powi(2).max(1.0)
-                    * local.offset_scale
-                    * region.gradients[(cluster, action)].hypot(local.gradient_error)
-            })
+            (BASELINE_ERROR + HELD_BASELINE_ERROR * self.effects.filters[action].persistence)
+                * self.summary.average_clusters(|cluster| {
+                    let local = &self.summary.clusters[cluster].actions[action];
+                    let relative_scale =
+                        local.offset_scale / (LARGE_OFFSET_FRACTION * self.summary.actions[action].task_range);
+                    relative_scale.powi(2).max(1.0)
+                        * local.offset_scale
+                        * region.gradients[(cluster, action)].hypot(local.gradient_error)
+                })
         };
-        BASELINE_ERROR * (0..self.baselines.len()).map(estimate_error).fold(0.0, f32::hypot)
+        (0..self.baselines.len()).map(estimate_error).fold(0.0, f32::hypot)
     }
 }
 
@@ -74,15 +90,23 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
     let effects = &model.effects;
     let trajectory = model.replay.run_policy(policy, effects, region);
     let estimate_gain = |action: usize| {
-        let count = effects.filters[action].count_features();
+        let filter = &effects.filters[action];
+        let count = filter.count_features();
         let predict_gain = |coefficients: &pessimist_nn::Matrix| {
             let get_term = |index: usize| {
                 trajectory.features[action * count + index] * coefficients[(action * count + index, REWARD)]
             };
-            let [linear, squares] =
-                [0..count - LAG_COUNT, count - LAG_COUNT..count].map(|range| range.map(get_term).sum::<f32>());
-            // Increasing returns are not credited.
-            (linear + squares.min(0.0)) * invert_scale(model.reward_scale)
+            let (mut level, mut timing, mut squares) = (0.0_f32, 0.0, 0.0_f32);
+            for index in 0..count {
+                match filter.get_function_index(index) {
+                    Some(0) => level += get_term(index),
+                    Some(_) => timing += get_term(index),
+                    None => squares += get_term(index),
+                }
+            }
+            // Neither increasing returns nor draining a store can last, so they count only as losses.
+            let level = if filter.fills_store { level.min(0.0) } else { level };
+            (level + timing + squares.min(0.0)) * invert_scale(model.reward_scale)
         };
         let own_error = compute_jackknife_error(&effects.replicates.iter().map(predict_gain).collect::<Vec<_>>());
         let offsets = copy_column(&trajectory.offsets, action);
@@ -96,13 +120,17 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
             &copy_column(&region.gradients, action),
             &copy_column(&trajectory.extrapolations, action),
         );
+        let magnitudes: Vec<f32> = offsets.iter().map(|offset| offset.abs()).collect();
+        let bias = SELECTION_BIAS * compute_dot_product(&copy_column(&region.gradient_errors, action), &magnitudes);
         let own_weight = region.own_weights[action];
-        let mean = own_weight * predict_gain(&effects.coefficients) + (1.0 - own_weight) * fleet_gain
+        let mean = own_weight * (predict_gain(&effects.coefficients) - bias) + (1.0 - own_weight) * fleet_gain
             - EXTRAPOLATION_DISCOUNT * extrapolated_gain.abs();
         Gain {
             mean,
+            linear: compute_dot_product(&copy_column(&region.gradients, action), &offsets),
             sampling_errors: fleet_errors.map(|error| (own_weight * own_error).hypot((1.0 - own_weight) * error)),
-            systematic_error: (MODEL_ERROR * mean).hypot(EXTRAPOLATION_ERROR * extrapolated_gain),
+            systematic_error: (if filter.fills_store { STORE_MODEL_ERROR } else { MODEL_ERROR } * mean)
+                .hypot(EXTRAPOLATION_ERROR * extrapolated_gain),
         }
     };
     (0..effects.filters.len()).map(estimate_gain).collect()

@@ -6,7 +6,7 @@ use super::clusters::{CLUSTER_COUNT, compute_memberships};
 use super::sample::{Sample, invert_scale};
 use crate::policy::AffineMap;
 use crate::statistics::{
-    compute_correlation, compute_cross_products, compute_mean, compute_quantile, compute_standard_deviation,
+    compute_cross_products, compute_mean, compute_quantile, compute_robust_correlation, compute_standard_deviation,
     copy_column, select_rows,
 };
 
@@ -84,6 +84,8 @@ pub struct LagFilter {
     pub inverse_scale: f32,
     /// The offsets' autocorrelation at half the horizon.
     pub persistence: f32,
+    /// Whether the action fills a store. A constant offset then only empties or fills it, and gains come from timing.
+    pub fills_store: bool,
     /// Squares are not extrapolated beyond this standardized offset.
     square_limit: f32,
     rates: [f32; LAG_COUNT],
@@ -92,15 +94,28 @@ pub struct LagFilter {
 }
 
 impl LagFilter {
-    pub fn new(sample: &Sample, basis: &Basis, offsets: &[f32], is_usable: bool) -> Self {
+    pub fn new(sample: &Sample, basis: &Basis, offsets: &Matrix, action: usize, is_usable: bool) -> Self {
+        let (offsets, fills_store) = (&copy_column(offsets, action), sample.fills_store(action));
         let inverse_scale = if is_usable { invert_scale(compute_standard_deviation(offsets)) } else { 0.0 };
         let square_limit = 1.3 * inverse_scale * compute_quantile(offsets.iter().map(|offset| offset.abs()), 0.995);
-        let correlate_lag = |lag: usize| compute_correlation(&offsets[lag..], &offsets[..offsets.len() - lag]);
+        let correlate_lag = |lag: usize| compute_robust_correlation(&offsets[lag..], &offsets[..offsets.len() - lag]);
         let autocorrelation = correlate_lag(1);
         let persistence = f32::from(is_usable) * correlate_lag(offsets.len().min(sample.horizon as usize / 2));
         let rates = LAG_FRACTIONS.map(|fraction| (1.0 + fraction * sample.horizon).recip());
         let start_rates = rates.map(|rate| rate / (1.0 - (1.0 - rate) * autocorrelation));
-        Self { function_count: basis.count_functions(), inverse_scale, persistence, square_limit, rates, start_rates }
+        Self {
+            function_count: basis.count_functions(),
+            inverse_scale,
+            persistence,
+            fills_store,
+            square_limit,
+            rates,
+            start_rates,
+        }
+    }
+
+    pub fn is_dithered(&self) -> bool {
+        self.persistence < 0.3
     }
 
     pub fn count_features(&self) -> usize {

@@ -7,7 +7,8 @@ use pessimist_nn::Matrix;
 
 use super::sample::Sample;
 use crate::statistics::{
-    compute_correlation, compute_residuals, compute_slope, compute_standard_deviation, copy_column,
+    compute_correlation, compute_residuals, compute_robust_correlation, compute_slope, compute_standard_deviation,
+    copy_column,
 };
 
 const MAX_ROW_COUNT: usize = 40_000;
@@ -54,7 +55,7 @@ impl Feedback {
         let mut selected: Vec<usize> = Vec::new();
         loop {
             let [current, previous] = [0, 1].map(|lag| collect_rows(&|row| offsets[(row - lag, 0)]));
-            let autocorrelation = compute_correlation(&current, &previous);
+            let autocorrelation = compute_robust_correlation(&current, &previous);
             let held_offsets = sample.smooth_rows(&offsets, sample.horizon / 16.0);
             let test_candidate = |index: usize| {
                 // The fits are free regressors: noise in a disturbance's sensor is common to all residuals.

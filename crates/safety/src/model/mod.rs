@@ -7,6 +7,7 @@ mod estimate;
 mod familiarity;
 mod features;
 mod feedback;
+mod limits;
 mod network;
 mod replay;
 mod roles;
@@ -32,7 +33,7 @@ use self::sample::Sample;
 pub(crate) use self::sample::{invert_scale, standardize_rows};
 pub use self::variation::{Variation, measure_variation};
 use crate::fleet::SiteSummary;
-use crate::policy::Parameters;
+use crate::policy::{LimitTests, Parameters};
 use crate::region::TrustRegion;
 use crate::statistics::compute_standard_deviation;
 use crate::{Error, Evaluator, FleetPrior, SitePolicy, Verdict, check_shape};
@@ -45,6 +46,8 @@ const MIN_SIGNIFICANCE: f32 = 6.5;
 const MAX_UNEXPLAINED_FRACTION: f32 = 0.25;
 /// The lower bound of the gain that adoption needs, as a fraction of today's cost.
 const MIN_GAIN: f32 = 1e-4;
+/// The fractions of the trust region that are tried.
+const WIDTH_FACTORS: [f32; 3] = [1.0, 0.65, 0.35];
 
 /// The baseline, the effects of the actions and the familiar states of one plant.
 pub struct SiteModel {
@@ -53,14 +56,15 @@ pub struct SiteModel {
     replay: Replay,
     familiarity: Familiarity,
     action_space: ActionSpace,
+    limit_tests: LimitTests,
     is_disturbance: Vec<bool>,
     reward_scale: f32,
     summary: SiteSummary,
     evaluator: Evaluator,
     /// Why no policy can be adopted on this log.
     log_defect: Option<String>,
-    /// `[clusters, actions]`, or NaN.
-    trial_offsets: Option<Matrix>,
+    /// The arguments of [`Self::set_trial_offsets`].
+    trial: Option<(Matrix, Matrix)>,
     /// The task, the sampled log and its own controller's rows. They are kept only if a role was inferred.
     source: Option<(Task, Log, Vec<bool>)>,
 }
@@ -105,14 +109,17 @@ impl SiteModel {
             format!("the log has {own_row_count} rows of the plant's own controller, and {min_row_count} are needed")
         });
         for (action, variation) in variations.iter_mut().enumerate() {
-            if variation.is_usable && effects.measure_significance(action) < MIN_SIGNIFICANCE {
-                let action_scale = compute_standard_deviation(&sample.copy_action(action));
-                if MAX_UNEXPLAINED_FRACTION * action_scale * effects.filters[action].inverse_scale < 1.0
-                    && !sample.controlled.iter().any(|&observation| sample.is_store(observation, action))
-                {
-                    let name = &variation.action;
-                    log_defect.get_or_insert(format!("neither the reward nor a sensor responds to the logged {name}"));
-                }
+            let filter = effects.filters[action];
+            let has_no_effect = variation.is_usable && effects.measure_significance(action) < MIN_SIGNIFICANCE;
+            let max_scale = MAX_UNEXPLAINED_FRACTION * compute_standard_deviation(&sample.copy_action(action));
+            let has_feedback =
+                sample.controlled.iter().any(|&index| baseline.policies[action].get_observation_scale()[index] > 0.0);
+            if has_no_effect && !filter.fills_store && (has_feedback || max_scale * filter.inverse_scale < 1.0) {
+                let name = &variation.action;
+                log_defect.get_or_insert(format!("neither the reward nor a sensor responds to the logged {name}"));
+            }
+            // Offsets that are held for days keep a store at one of its ends, and show nothing about timing.
+            if has_no_effect || (filter.fills_store && !filter.is_dithered()) {
                 (variation.is_usable, effects.filters[action].inverse_scale) = (false, 0.0);
             }
         }
@@ -124,13 +131,14 @@ impl SiteModel {
             baselines: baseline.policies,
             effects,
             familiarity: Familiarity::from_sample(&sample),
-            action_space: sample.get_action_space(),
+            action_space: limits::find_action_space(&sample),
+            limit_tests: limits::fit_limit_tests(&sample),
             is_disturbance: (0..sample.means.len()).map(|index| !sample.controlled.contains(&index)).collect(),
             reward_scale: sample.compute_reward_scale(),
             evaluator: summary.to_evaluator(),
             summary,
             log_defect,
-            trial_offsets: None,
+            trial: None,
             source: sample.task.observations.iter().any(|variable| variable.role.is_none()).then_some((
                 sample.task,
                 sample.log,
@@ -154,11 +162,11 @@ impl SiteModel {
                 let own_role = if self.is_disturbance[index] { Role::Disturbance } else { Role::Controlled };
                 variable.role = variable.role.or(prior.get_role(index)).or(Some(own_role));
             }
-            return Self::from_sample(Sample::from_log(&task, log)?, is_own_row.clone())?
-                .derive_site_policy(policy, prior);
+            let model = Self::from_sample(Sample::from_log(&task, log)?, is_own_row.clone())?;
+            return Self { trial: self.trial.clone(), ..model }.derive_site_policy(policy, prior);
         }
         let mut region = TrustRegion::new(&self.summary, prior);
-        let mut site_policy = self.bound_policy(policy, &region);
+        let mut site_policy = self.bound_policy(policy, &region, 0.0);
         if let Some(reason) = &self.log_defect {
             site_policy.verdict.reason = reason.clone();
             return Ok(site_policy);
@@ -169,21 +177,28 @@ impl SiteModel {
                 .into();
             return Ok(site_policy);
         }
-        let mut gains = estimate_gains(self, &site_policy, &region);
-        // An action that probably loses stays at the baseline, so that it does not veto the others.
-        let rejected: Vec<usize> = (0..gains.len()).filter(|&action| !gains[action].is_probable()).collect();
-        if !rejected.is_empty() && rejected.len() < gains.len() {
-            rejected.iter().for_each(|&action| region.freeze_action(action));
-            site_policy = self.bound_policy(policy, &region);
-            gains = estimate_gains(self, &site_policy, &region);
+        // Each action gets its best width, so that one that probably loses does not veto the others.
+        let (mut factors, mut best_merits) = (vec![0.0; shape.1], vec![0.0; shape.1]);
+        for factor in WIDTH_FACTORS {
+            let gains = estimate_gains(self, &self.bound_policy(policy, &region, factor), &region);
+            for (action, merit) in gains.iter().map(Gain::compute_merit).enumerate() {
+                if merit > best_merits[action] {
+                    (factors[action], best_merits[action]) = (factor, merit);
+                }
+            }
         }
+        region.bounds = region.scale_bounds(&factors);
         if let Some(mut trial_policy) = self.derive_trial_policy(policy, &mut region) {
             let estimate =
                 Gain::sum_actions(&estimate_gains(self, &trial_policy, &region), 0.0).to_estimate(self.reward_scale);
             trial_policy.verdict.estimated_gain = estimate.lower.is_finite().then_some(estimate);
             return Ok(trial_policy);
         }
-        let estimate = Gain::sum_actions(&gains, self.estimate_baseline_error(&region)).to_estimate(self.reward_scale);
+        site_policy = self.bound_policy(policy, &region, 1.0);
+        let gains = estimate_gains(self, &site_policy, &region);
+        let gain = Gain::sum_actions(&gains, self.estimate_baseline_error(&region));
+        site_policy.parameters.realized_fraction = gain.compute_realized_fraction();
+        let estimate = gain.to_estimate(self.reward_scale);
         let is_adopted = estimate.lower > f64::from(MIN_GAIN * self.reward_scale);
         let reason = match (is_adopted, region.has_evidence) {
             (true, _) => "the lower bound of the estimated gain is positive",
@@ -195,16 +210,20 @@ impl SiteModel {
         Ok(site_policy)
     }
 
-    fn bound_policy(&self, policy: &Policy, region: &TrustRegion) -> SitePolicy {
+    fn bound_policy(&self, policy: &Policy, region: &TrustRegion, width_factor: f32) -> SitePolicy {
         let mut shared = policy.clone();
         let scale_table = |table: &Matrix| table.as_slice().iter().map(|value| value * self.reward_scale).collect();
         let parameters = Parameters {
             state_tests: self.familiarity.create_tests(&region.list_sensor_shifts()),
             clusters: self.effects.basis.clusters.clone(),
-            offset_bounds: region.bounds.each_ref().map(|bounds| bounds.as_slice().to_vec()),
+            offset_bounds: region
+                .scale_bounds(&vec![width_factor; self.baselines.len()])
+                .map(|bounds| bounds.as_slice().to_vec()),
             gradients: scale_table(&region.gradients),
             gradient_errors: scale_table(&region.gradient_errors),
+            realized_fraction: 1.0,
             action_space: self.action_space.clone(),
+            limit_tests: self.limit_tests.clone(),
             is_disturbance: self.is_disturbance.clone(),
         };
         SitePolicy {

@@ -89,7 +89,7 @@ impl Replay {
             let (assessment, memberships) = policy.assess_with_memberships(&observations);
             for (index, window) in self.windows.iter().enumerate().filter(|(_, window)| step < window.len()) {
                 let mut offsets = vec![0.0; action_count];
-                if assessment.unfamiliar_observations[index].is_none() {
+                if assessment.unfamiliar_observations[index].is_none() && assessment.is_feasible[index] {
                     add_scaled(&mut offsets, 1.0, assessment.action.get_row(index));
                     add_scaled(&mut offsets, -1.0, assessment.baseline.get_row(index));
                 }

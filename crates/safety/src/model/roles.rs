@@ -1,4 +1,6 @@
 //! Infers which observations the actions influence, where the task does not say.
+//!
+//! The learner has its own inference. The veto must not share its errors, and here a wrong role makes a plant worse.
 
 use pessimist_nn::Matrix;
 

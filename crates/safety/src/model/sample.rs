@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pessimist_nn::{ActionSpace, Matrix, are_all_finite};
+use pessimist_nn::{Matrix, are_all_finite};
 use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;
@@ -77,21 +77,21 @@ impl Sample {
         compute_mean(self.log.rewards.iter().map(|reward| reward.abs()))
     }
 
-    pub fn get_action_space(&self) -> ActionSpace {
-        let limits = &self.log.action_limits;
-        let ranges = limits.iter().map(|limits| limits.shrink_to_steps((limits.range.min, limits.range.max)));
-        let (min, max) = ranges.map(|(min, max)| (min.min(max) as f32, max as f32)).unzip();
-        ActionSpace { min, max, steps: limits.iter().map(|limits| limits.step.unwrap_or(0.0) as f32).collect() }
-    }
-
     /// Returns whether an observation integrates an action, as a tank's level does.
     pub fn is_store(&self, observation: usize, action: usize) -> bool {
-        let pair_values = |row: usize| {
-            (self.states[(row + 1, observation)] - self.states[(row, observation)], self.log.get_action(row)[action])
-        };
-        let (changes, actions): (Vec<f32>, Vec<f32>) =
-            self.list_linked_rows().into_iter().step_by(7).map(pair_values).unzip();
-        self.controlled.contains(&observation) && compute_correlation(&changes, &actions).abs() > MIN_STORE_CORRELATION
+        let rows: Vec<usize> = self.list_linked_rows().into_iter().step_by(7).collect();
+        let actions: Vec<f32> = rows.iter().map(|&row| self.log.get_action(row)[action]).collect();
+        // A lagged response correlates with the action in its level too.
+        let [level, change] = [0.0, 1.0].map(|factor| {
+            let get_value =
+                |&row: &usize| self.states[(row + 1, observation)] - factor * self.states[(row, observation)];
+            compute_correlation(&rows.iter().map(get_value).collect::<Vec<_>>(), &actions)
+        });
+        self.controlled.contains(&observation) && change.abs() > MIN_STORE_CORRELATION && level / change < 0.5
+    }
+
+    pub fn fills_store(&self, action: usize) -> bool {
+        self.controlled.iter().any(|&observation| self.is_store(observation, action))
     }
 
     /// Returns the rows that have a successor.

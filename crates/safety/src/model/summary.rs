@@ -6,6 +6,7 @@ use super::baseline::Baseline;
 use super::clusters::compute_memberships;
 use super::effects::{Effects, REWARD, collect_outcomes};
 use super::features::LAG_COUNT;
+use super::limits::find_action_space;
 use super::sample::{Sample, invert_scale};
 use super::variation::Variation;
 use crate::fleet::{ActionSummary, SensorSummary, Shape, SiteSummary};
@@ -36,12 +37,13 @@ pub fn summarize_site(
     let outcomes = select_rows(&collect_outcomes(sample), &rows);
     site.sensors = (0..site.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
     let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
-    let space = sample.get_action_space();
+    let space = find_action_space(sample);
     for (index, (summary, variable)) in site.actions.iter_mut().zip(&task.actions).enumerate() {
         *summary = ActionSummary {
             limits: [space.min[index], space.max[index]],
             task_range: variable.max - variable.min,
             curvature: effects.estimate_curvature(index) * inverse_reward_scale,
+            is_dithered: effects.filters[index].is_dithered(),
             is_usable: variations[index].is_usable,
         };
     }
@@ -70,7 +72,9 @@ pub fn summarize_site(
             local.offset_scale = compute_standard_deviation(&values);
             local.baseline =
                 average_members(&|row| log.get_action(rows[row])[action] - baseline.offsets[(rows[row], action)]);
-            let (gradient, error) = effects.estimate_effect(&mean_functions, action, REWARD, LAG_COUNT);
+            let mut functions = mean_functions.clone();
+            functions[0] = f32::from(!effects.filters[action].fills_store);
+            let (gradient, error) = effects.estimate_effect(&functions, action, REWARD, LAG_COUNT);
             (local.gradient, local.gradient_error) = (gradient * inverse_reward_scale, error * inverse_reward_scale);
         }
         for (sensor, local) in cluster.sensors.iter_mut().enumerate() {

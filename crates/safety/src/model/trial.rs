@@ -15,9 +15,12 @@ const MIN_MEMBERSHIP: f32 = 0.5;
 impl SiteModel {
     /// `offsets` has a row for each row of `observations`, and is NaN for an action that the trial did not move.
     pub fn set_trial_offsets(&mut self, observations: &Matrix, offsets: &Matrix) {
-        if observations.get_row_count() == 0 {
-            return;
-        }
+        self.trial = (observations.get_row_count() > 0).then(|| (observations.clone(), offsets.clone()));
+    }
+
+    /// Returns `[clusters, actions]`, with NaN where the trial has no offset.
+    fn tabulate_trial_offsets(&self) -> Option<Matrix> {
+        let (observations, offsets) = self.trial.as_ref()?;
         let (mut states, tests) =
             (observations.clone(), self.familiarity.create_tests(&Matrix::create_zeros(1, self.is_disturbance.len())));
         standardize_rows(&mut states, &tests.means, &tests.scales);
@@ -31,12 +34,12 @@ impl SiteModel {
                 .filter(|(_, value)| **value >= threshold)
                 .for_each(|(rows, _)| rows.push(row));
         }
-        self.trial_offsets = Some(Matrix::from_fn(members.len(), offsets.get_column_count(), |cluster, action| {
+        Some(Matrix::from_fn(members.len(), offsets.get_column_count(), |cluster, action| {
             let values = members[cluster].iter().map(|&row| offsets[(row, action)]).filter(|offset| offset.is_finite());
             let [low, high] =
                 [EXCESS_FRACTION, 1.0 - EXCESS_FRACTION].map(|level| compute_quantile(values.clone(), level));
             if values.count() > 0 { low.max(0.0) + high.min(0.0) } else { f32::NAN }
-        }));
+        }))
     }
 
     /// Scales each cluster's offsets so that its own responses, which the trial knows for one season only, predict no violation.
@@ -59,13 +62,13 @@ impl SiteModel {
 
     /// Returns `None` unless a trial measured a saving. The measurement, not the model, decides the adoption.
     pub(super) fn derive_trial_policy(&self, policy: &Policy, region: &mut TrustRegion) -> Option<SitePolicy> {
-        let offsets = self.trial_offsets.as_ref()?.as_slice();
+        let offsets = self.tabulate_trial_offsets()?;
         for bounds in &mut region.bounds {
-            let pairs = bounds.as_mut_slice().iter_mut().zip(offsets);
+            let pairs = bounds.as_mut_slice().iter_mut().zip(offsets.as_slice());
             pairs.filter(|(_, offset)| offset.is_finite()).for_each(|(bound, offset)| *bound = *offset);
         }
         self.fit_to_constraints(region);
-        let mut site_policy = self.bound_policy(policy, region);
+        let mut site_policy = self.bound_policy(policy, region, 1.0);
         site_policy.verdict.is_adopted = true;
         site_policy.verdict.reason = "the plant's trial measured a saving with these offsets".into();
         Some(site_policy)

@@ -55,8 +55,22 @@ pub(crate) struct Parameters {
     /// Row-major `[clusters, actions]`.
     pub gradients: Vec<f32>,
     pub gradient_errors: Vec<f32>,
+    /// The policy's estimated gain as a fraction of what the gradients alone predict.
+    pub realized_fraction: f32,
     pub action_space: ActionSpace,
+    pub limit_tests: LimitTests,
     pub is_disturbance: Vec<bool>,
+}
+
+/// Finds the states in which the plant's limits allow no action that the log supports. Each pair is a lower and an
+/// upper bound per action.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LimitTests {
+    pub baseline_bounds: [Vec<f32>; 2],
+    /// From standardized observations to the value that each action is an offset from.
+    pub bases: AffineMap,
+    /// On the base plus the action.
+    pub absolute_bounds: [Vec<f32>; 2],
 }
 
 /// A state is familiar if `lower <= map(standardized state) <= upper`. Test `i` is about observation `i % count`.
@@ -106,17 +120,20 @@ pub struct Assessment {
     pub gradient: Matrix,
     /// The standard error of `gradient`.
     pub gradient_error: Matrix,
+    /// For each row, whether `action` obeys absolute limits and is not forced far from the baseline by other limits.
+    pub is_feasible: Vec<bool>,
     /// For each row, the index of an observation that is non-finite, out of range, or unusual given the others.
     pub unfamiliar_observations: Vec<Option<usize>>,
     /// The same among the disturbances only.
     pub unfamiliar_disturbances: Vec<Option<usize>>,
+    realized_fraction: f32,
 }
 
 impl Assessment {
-    /// Returns the first-order gain of taking `action` in `row` instead of the baseline's, in reward units per step.
+    /// Returns the expected gain of taking `action` in `row` instead of the baseline's, in reward units per step.
     pub fn estimate_gain(&self, row: usize, action: &[f32]) -> f32 {
         let offsets: Vec<f32> = action.iter().zip(self.baseline.get_row(row)).map(|(new, old)| new - old).collect();
-        compute_dot_product(self.gradient.get_row(row), &offsets)
+        self.realized_fraction * compute_dot_product(self.gradient.get_row(row), &offsets)
     }
 }
 
@@ -147,9 +164,13 @@ impl SitePolicy {
 
     /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
     pub fn compute_actions(&self, observations: &Matrix) -> (Matrix, Vec<bool>) {
-        let Assessment { baseline, mut action, unfamiliar_observations, .. } = self.assess_states(observations);
-        let is_valid: Vec<bool> =
-            unfamiliar_observations.iter().map(|index| self.verdict.is_adopted && index.is_none()).collect();
+        let Assessment { baseline, mut action, unfamiliar_observations, is_feasible, .. } =
+            self.assess_states(observations);
+        let is_valid: Vec<bool> = unfamiliar_observations
+            .iter()
+            .zip(is_feasible)
+            .map(|(index, is_feasible)| self.verdict.is_adopted && is_feasible && index.is_none())
+            .collect();
         for row in (0..is_valid.len()).filter(|&row| !is_valid[row]) {
             action.get_row_mut(row).copy_from_slice(baseline.get_row(row));
             self.parameters.action_space.limit_actions(action.get_row_mut(row));
@@ -198,7 +219,16 @@ impl SitePolicy {
             let failed = (0..tests.lower.len()).filter(has_failed).map(|test| test % count);
             unusable.chain(failed).find(|&column| is_selected(column))
         };
+        let LimitTests { baseline_bounds, bases, absolute_bounds } = &self.parameters.limit_tests;
+        let bases = bases.transform_rows(&states);
+        let passes_limits = |row: usize, index: usize| {
+            (baseline_bounds[0][index]..=baseline_bounds[1][index]).contains(&baseline[(row, index)])
+                && (absolute_bounds[0][index]..=absolute_bounds[1][index])
+                    .contains(&(bases[(row, index)] + action[(row, index)]))
+        };
         let assessment = Assessment {
+            realized_fraction: self.parameters.realized_fraction,
+            is_feasible: (0..row_count).map(|row| (0..action_count).all(|index| passes_limits(row, index))).collect(),
             baseline,
             lower,
             upper,

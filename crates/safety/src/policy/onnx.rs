@@ -3,7 +3,7 @@
 use pessimist_nn::{Architecture, OnnxFile, OnnxGraph, Policy};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_DEVIATIONS, Parameters, SitePolicy, Verdict};
+use super::{LimitTests, MAX_DEVIATIONS, Parameters, SitePolicy, Verdict};
 use crate::Error;
 use crate::model::invert_scale;
 
@@ -70,7 +70,10 @@ impl SitePolicy {
         } = &self.parameters;
         let (count, action_count) = (self.get_observation_count(), self.get_action_count());
         let have_length = |length: usize, vectors: &[&Vec<f32>]| vectors.iter().all(|vector| vector.len() == length);
-        have_length(count, &[&tests.means, &tests.scales])
+        let LimitTests { baseline_bounds, bases, absolute_bounds } = &self.parameters.limit_tests;
+        baseline_bounds.iter().chain(absolute_bounds).all(|bounds| have_length(action_count, &[bounds, &bases.bias]))
+            && have_length(count * action_count, &[&bases.weights])
+            && have_length(count, &[&tests.means, &tests.scales])
             && have_length(2 * count, &[&tests.lower, &tests.upper, &tests.map.bias])
             && have_length(2 * count * count, &[&tests.map.weights])
             && have_length(count * clusters.bias.len(), &[&clusters.weights])
@@ -121,11 +124,22 @@ impl SitePolicy {
         let mut failure_count =
             graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.verdict.is_adopted)]);
         let values = graph.apply_affine_map(&state, "tests", &tests.map.weights, &tests.map.bias);
-        for (operator, name, bounds) in [("Less", "test_min", &tests.lower), ("Greater", "test_max", &tests.upper)] {
-            let has_failed = graph.apply_vector(operator, &values, name, bounds);
-            let flags = graph.apply_operator("Where", &[&has_failed, &one, &zero]);
-            let sum = graph.apply_affine_map(&flags, &format!("{name}_sum"), &vec![1.0; bounds.len()], &[0.0]);
-            failure_count = graph.apply_operator("Add", &[&failure_count, &sum]);
+        let LimitTests { baseline_bounds, bases, absolute_bounds } = &self.parameters.limit_tests;
+        let action = graph.limit_actions("bounded.", action_space, &action);
+        let base = graph.apply_affine_map(&state, "base", &bases.weights, &bases.bias);
+        let absolute = graph.apply_operator("Add", &[&base, &action]);
+        for (name, values, bounds) in [
+            ("test", &values, [&tests.lower, &tests.upper]),
+            ("baseline", &baseline, baseline_bounds.each_ref()),
+            ("absolute", &absolute, absolute_bounds.each_ref()),
+        ] {
+            for ((operator, side), bounds) in [("Less", "min"), ("Greater", "max")].into_iter().zip(bounds) {
+                let has_failed = graph.apply_vector(operator, values, &format!("{name}_{side}"), bounds);
+                let flags = graph.apply_operator("Where", &[&has_failed, &one, &zero]);
+                let sum =
+                    graph.apply_affine_map(&flags, &format!("{name}_{side}_sum"), &vec![1.0; bounds.len()], &[0.0]);
+                failure_count = graph.apply_operator("Add", &[&failure_count, &sum]);
+            }
         }
         let is_valid = graph.apply_vector("Less", &failure_count, "max_failure_count", &[0.5]);
 

@@ -2,35 +2,66 @@
 //!
 //! It is a pure function of the site's evaluator and the fleet prior, so the site and the fleet check agree on it.
 
+mod peers;
+
 use pessimist_nn::Matrix;
 
+use self::peers::{
+    compute_own_weight, contradicts_peers, find_fleet_direction, has_common_optimum, lacks_sensor, measure_opposition,
+    pool_gradients,
+};
 use crate::fleet::{FleetPrior, PeerPrediction, SiteSummary};
-use crate::statistics::{compute_quantile, compute_robust_moments};
+use crate::statistics::{compute_quantile, compute_ramp};
 
 /// The directions of the two sides of a range.
 pub const SIGNS: [f32; 2] = [-1.0, 1.0];
-/// A side opens from this t-statistic of the gradient, and is fully open at 1 more.
-const OPENING_STATISTIC: f32 = 0.5;
-/// Between these t-statistics, the logged part of a side goes from optional to mandatory.
-const TUNING_STATISTICS: [f32; 2] = [2.0, 4.0];
+/// Between these t-statistics of the gradient, the logged part of a side goes from optional to mandatory.
+const TUNING_STATISTICS: [f32; 2] = [1.0, 2.5];
 /// The region extends this many standard deviations of the offsets beyond the logged ones.
 const EXTENSION_DEVIATIONS: f32 = 2.0;
-/// The extension's upper limit, as a fraction of the action's range.
-const MAX_EXTENSION_FRACTION: f32 = 0.05;
-/// An action is within the fleet's experience if all but this fraction of the peers have gone as far.
-const CAUTIOUS_PEER_FRACTION: f32 = 0.2;
-/// A site may also go this fraction of the way to the median peer. The rest allows for differences in design.
-const MEDIAN_PEER_STEP: f32 = 0.6;
-/// The factor on an action's width at a site that lacks a sensor which responds to it at the peers.
-const MISSING_SENSOR_FACTOR: f32 = 0.5;
-/// The region uses this fraction of a guarded sensor's distance from the end of its range.
-const GUARD_FRACTION: f32 = 0.7;
-/// A guarded sensor may leave its range by this many of its standard deviations, which absorbs estimation noise.
-const GUARD_TOLERANCE: f32 = 0.02;
+/// Quantiles of the distances to the peers' logged actions.
+const CAUTIOUS_PEER_LEVEL: f32 = 0.2;
+const LEADING_PEER_LEVEL: f32 = 0.85;
+/// A site that lacks a guarding sensor gets this fraction of the width that its peers support, and none of its own.
+const MISSING_SENSOR_FACTOR: f32 = 0.6;
 /// Returns diminish, so this fraction of the linear gain beyond the logged offsets is not expected.
 pub const EXTRAPOLATION_DISCOUNT: f32 = 0.2;
 /// The familiar states allow for this multiple of the predicted shift of the sensors.
 const SHIFT_FACTOR: f32 = 1.5;
+
+/// How far the region reaches.
+struct Reach {
+    /// Between these t-statistics of the gradient, its side goes from closed to open.
+    opening_statistics: [f32; 2],
+    /// The limit on the extension beyond the logged offsets, as a fraction of the action's range.
+    max_extension_fraction: f32,
+    /// A quantile of the distances to the peers' logged actions, and the fraction of it that the site may go.
+    peer_level: f32,
+    peer_step: f32,
+    /// The usable fraction of a guarded sensor's distance from the end of its range.
+    guard_fraction: f32,
+    /// A guarded sensor may always move by this many of its standard deviations.
+    guard_tolerance: f32,
+}
+
+const DEFAULT_REACH: Reach = Reach {
+    opening_statistics: [0.5, 1.5],
+    max_extension_fraction: 0.05,
+    peer_level: 0.5,
+    peer_step: 0.6,
+    guard_fraction: 0.7,
+    guard_tolerance: 0.02,
+};
+
+/// For dithered plants with a common optimum. Elsewhere it raised a plant's cost by 30% (journal/site-policies.md).
+const COMMON_OPTIMUM_REACH: Reach = Reach {
+    opening_statistics: [-0.5, 0.5],
+    max_extension_fraction: 0.1,
+    peer_level: 0.8,
+    peer_step: 1.0,
+    guard_fraction: 1.0,
+    guard_tolerance: 0.3,
+};
 
 /// Matrices are `[clusters, actions]` unless stated.
 pub struct TrustRegion {
@@ -51,6 +82,7 @@ pub struct TrustRegion {
     pub has_evidence: bool,
     /// Whether the reward's response to an action is the reverse of the peers', as with a wrong meter.
     pub contradicts_fleet: bool,
+    reach: Reach,
 }
 
 impl TrustRegion {
@@ -81,22 +113,34 @@ impl TrustRegion {
             own_weights: (0..action_count).map(|action| compute_own_weight(site, action, &peers[action])).collect(),
             has_evidence: (0..action_count).any(|action| site.actions[action].is_usable || !peers[action].is_empty()),
             contradicts_fleet: (0..action_count).any(|action| contradicts_peers(site, action, &peers[action])),
+            reach: if prior.is_dithered && has_common_optimum(site, &peers) {
+                COMMON_OPTIMUM_REACH
+            } else {
+                DEFAULT_REACH
+            },
             peers,
             responses: responses.collect(),
             fleet_responses,
         };
         if site.is_usable && !region.contradicts_fleet && !prior.disputes_roles(site) {
+            let directions: Vec<f32> = region.peers.iter().map(|peers| find_fleet_direction(site, peers)).collect();
             for cluster in (0..site.clusters.len()).filter(|&cluster| site.clusters[cluster].weight > 0.0) {
-                (0..action_count).for_each(|action| region.open_side(site, prior, cluster, action));
+                (0..action_count)
+                    .for_each(|action| region.open_side(site, prior, (cluster, action), directions[action]));
                 region.guard_sensors(site, prior, cluster);
             }
         }
         region
     }
 
-    /// Keeps `action` at the baseline.
-    pub fn freeze_action(&mut self, action: usize) {
-        self.bounds.iter_mut().flat_map(Matrix::iterate_rows_mut).for_each(|row| row[action] = 0.0);
+    /// Shrinks the bounds of each action towards the baseline by its factor.
+    pub fn scale_bounds(&self, factors: &[f32]) -> [Matrix; 2] {
+        let scale_table = |bounds: &Matrix| {
+            Matrix::from_fn(bounds.get_row_count(), factors.len(), |cluster, action| {
+                factors[action] * bounds[(cluster, action)]
+            })
+        };
+        self.bounds.each_ref().map(scale_table)
     }
 
     /// Returns rows that bound how far offsets within the region shift each sensor, in raw units.
@@ -108,7 +152,7 @@ impl TrustRegion {
     }
 
     /// Allows offsets on the side to which the gradient points.
-    fn open_side(&mut self, site: &SiteSummary, prior: &FleetPrior, cluster: usize, action: usize) {
+    fn open_side(&mut self, site: &SiteSummary, prior: &FleetPrior, (cluster, action): (usize, usize), direction: f32) {
         let (summary, local) = (&site.actions[action], &site.clusters[cluster].actions[action]);
         let (cell, peers, own_weight) = ((cluster, action), &self.peers[action], self.own_weights[action]);
         let (fleet_gradient, fleet_error) = pool_gradients(peers, cluster);
@@ -118,19 +162,24 @@ impl TrustRegion {
         let side = usize::from(gradient > 0.0);
 
         let support = if summary.is_usable { local.support } else { [0.0; 2] };
-        let extension = (EXTENSION_DEVIATIONS * local.offset_scale).min(MAX_EXTENSION_FRACTION * summary.task_range);
+        let extension =
+            (EXTENSION_DEVIATIONS * local.offset_scale).min(self.reach.max_extension_fraction * summary.task_range);
         let own_width = support[side] + if summary.is_usable { extension } else { 0.0 };
         let measure_distance =
             |peer: &PeerPrediction| SIGNS[side] * (peer.baselines[cluster] - local.baseline) + peer.support[side];
-        let [cautious, median] =
-            [CAUTIOUS_PEER_FRACTION, 0.5].map(|level| compute_quantile(peers.iter().map(measure_distance), level));
-        let fleet_width = cautious.max(MEDIAN_PEER_STEP * median);
-        let factor = if lacks_sensor(site, prior, cluster, action) { MISSING_SENSOR_FACTOR } else { 1.0 };
+        let find_distance = |level: f32| compute_quantile(peers.iter().map(measure_distance), level).max(0.0);
+        // Nearly all peers have gone this far.
+        let common_width = find_distance(CAUTIOUS_PEER_LEVEL);
+        let fleet_width = common_width.max(self.reach.peer_step * find_distance(self.reach.peer_level));
+        // A site that leads the fleet is the nearest to a limit that no log shows.
+        let frontier_width =
+            if peers.is_empty() { own_width } else { find_distance(LEADING_PEER_LEVEL).max(0.5 * support[side]) };
+        let full_width = match lacks_sensor(site, prior, cluster, action) {
+            true => MISSING_SENSOR_FACTOR * fleet_width,
+            false => own_width.min(frontier_width).max(fleet_width),
+        };
         let max_width = (SIGNS[side] * (summary.limits[side] - local.baseline)).max(0.0);
-        let width = (own_width.max(fleet_width)
-            * compute_ramp(statistic, [OPENING_STATISTIC, OPENING_STATISTIC + 1.0])
-            * factor)
-            .min(max_width);
+        let width = (full_width * compute_ramp(statistic, self.reach.opening_statistics)).min(max_width);
         let is_confirmed = peers.is_empty() || fleet_gradient * gradient > 0.0;
         let tuning = if is_confirmed {
             support[side].min(0.5 * gradient.abs() / summary.curvature) * compute_ramp(statistic, TUNING_STATISTICS)
@@ -138,6 +187,10 @@ impl TrustRegion {
             0.0
         };
 
+        // A wrong meter must not move a plant against the fleet.
+        let is_opposed =
+            measure_opposition(site, action, direction) > 0.5 || (!is_confirmed && direction * gradient < 0.0);
+        let width = if is_opposed { 0.0 } else { width };
         self.bounds[side][cell] = SIGNS[side] * width;
         self.bounds[1 - side][cell] = SIGNS[side] * tuning.min(width);
         [self.support[0][cell], self.support[1][cell]] = support;
@@ -154,8 +207,10 @@ impl TrustRegion {
                     (sign * summary.range[side]).max(pooled.map_or(f32::MIN, |pooled| sign * pooled.range[side]));
                 let margin = limit - sign * site.clusters[cluster].sensors[sensor].range[side];
                 let pushes = self.list_pushes(cluster, sensor, sign);
-                let max_push =
-                    find_water_level(&pushes, GUARD_FRACTION * margin.max(0.0) + GUARD_TOLERANCE * summary.scale);
+                let max_push = find_water_level(
+                    &pushes,
+                    self.reach.guard_fraction * margin.max(0.0) + self.reach.guard_tolerance * summary.scale,
+                );
                 for (action, &push) in pushes.iter().enumerate().filter(|(_, push)| **push > max_push.max(0.0)) {
                     let [lower, upper] = self.bounds.each_ref().map(|bounds| bounds[(cluster, action)]);
                     let width = max_push / push * lower.abs().max(upper.abs());
@@ -189,49 +244,4 @@ fn find_water_level(values: &[f32], mut total: f32) -> f32 {
         total -= value;
     }
     f32::INFINITY
-}
-
-fn compute_ramp(value: f32, [start, end]: [f32; 2]) -> f32 {
-    ((value - start) / (end - start)).clamp(0.0, 1.0)
-}
-
-/// Returns the median of the peers' gradients in a cluster, and their spread towards 0.
-fn pool_gradients(peers: &[PeerPrediction], cluster: usize) -> (f32, f32) {
-    let (median, spreads) =
-        compute_robust_moments(&peers.iter().map(|peer| peer.gradients[cluster]).collect::<Vec<_>>());
-    (median, spreads[usize::from(median < 0.0)])
-}
-
-fn compute_own_weight(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> f32 {
-    if peers.is_empty() || !site.actions[action].is_usable {
-        return f32::from(site.actions[action].is_usable);
-    }
-    let own_variance = site.average_clusters(|cluster| site.clusters[cluster].actions[action].gradient_error.powi(2));
-    let fleet_variance = site.average_clusters(|cluster| pool_gradients(peers, cluster).1.powi(2));
-    // Returns diminish, so the peers' gradient holds only for a site that has not gone further than they have.
-    let lagging_fraction = site.average_clusters(|cluster| {
-        let level = compute_quantile(peers.iter().map(|peer| peer.baselines[cluster]), 0.5);
-        f32::from((level - site.clusters[cluster].actions[action].baseline) * pool_gradients(peers, cluster).0 > 0.0)
-    });
-    1.0 - compute_ramp(lagging_fraction, [0.5, 0.9]) * own_variance
-        / (own_variance + fleet_variance).max(f32::MIN_POSITIVE)
-}
-
-/// Returns whether a sensor that guards `action` at the peers is absent or constant at `site`.
-fn lacks_sensor(site: &SiteSummary, prior: &FleetPrior, cluster: usize, action: usize) -> bool {
-    site.clusters[cluster].sensors.iter().zip(&prior.sensors).any(|(own, pooled)| {
-        let full_response = (pooled.responses[action] * site.actions[action].task_range).abs();
-        own.range[0] == own.range[1] && pooled.has_range && full_response > 0.5 * (pooled.range[1] - pooled.range[0])
-    })
-}
-
-fn contradicts_peers(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> bool {
-    let means: Vec<f32> = peers.iter().map(|peer| site.average_clusters(|cluster| peer.gradients[cluster])).collect();
-    let median = compute_quantile(means.iter().copied(), 0.5);
-    // The median absolute deviation, since a quarter of the peers may have the same fault.
-    let spread = 1.48 * compute_quantile(means.iter().map(|mean| (mean - median).abs()), 0.5);
-    let get_local = |cluster: usize| &site.clusters[cluster].actions[action];
-    let gradient = site.average_clusters(|cluster| get_local(cluster).gradient);
-    let error = site.average_clusters(|cluster| get_local(cluster).gradient_error);
-    site.actions[action].is_usable && gradient * median < 0.0 && (gradient - median).abs() > 3.0 * spread.hypot(error)
 }
