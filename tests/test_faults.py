@@ -2,48 +2,160 @@
 
 import copy
 import json
+import multiprocessing
 import os
 import socket
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
 from tools.fault_test.api import compute_hash
 from tools.fault_test.campaign import HISTORY_NAME, SCENARIOS, Campaign, run_campaign
 from tools.fault_test.checker import check_history
+from tools.fault_test.clocks import set_wrong_clocks
+from tools.fault_test.health import lose_unsynced_writes
 from tools.fault_test.history import read_history
+from tools.fault_test.plants import expect_release_installed, release_new_version
 from tools.fault_test.relay import find_socket_inode
-from tools.fault_test.scenarios import kill_processes, start_processes
+from tools.fault_test.scenarios import kill_processes
 
 SITE_COUNT = 20
 EARLY_WRITEBACK_BYTES = 2 << 20
 
 
-def run_faults(binary, directory, replica_count, score_sign, fault_names, **options):
-    campaign = Campaign(binary, directory, 1, replica_count, score_sign, SITE_COUNT, fault_names, **options)
-    verdict = run_campaign(campaign)
+async def ignore_fsync(injector):
+    """Every disk confirms its writes, and then loses those of three versions."""
+
+    async def publish_versions(*_):
+        for _ in range(3):
+            await injector.workload.wait_for_publication()
+
+    for replica in injector.replicas:
+        replica.fsync_failure_path = replica.directory / "unread"
+    injector.hold_fault = publish_versions
+    await lose_unsynced_writes(injector)
+
+
+async def set_all_clocks_ahead(injector):
+    await set_wrong_clocks(injector, injector.replicas, [3600, 7200, 7200])
+
+
+async def withdraw_from_dead_agents(injector):
+    await release_new_version(injector)
+    await expect_release_installed(injector)
+    kill_processes(list(injector.deployment.agents.values()))
+    await injector.workload.request_release("/v1/releases/withdrawal")
+
+
+# Each has its replica count, score sign, faults and options. The longest come first.
+CAMPAIGNS = {
+    "exclusion": (3, 1, ["restart_beside_silent_replica", "roll_back_to_ended_exclusion"], {}),
+    "operator": (
+        3,
+        1,
+        ["restart_removed_worker", "revoke_site", "override_without_model", "force_restore"],
+        {"certificate_lifetime_seconds": 60},
+    ),
+    "fleet": (
+        3,
+        1,
+        ["lie_in_fleet_check", "delay_fleet_minority", "withdraw_release", "change_task"],
+        {"has_fleet_check": True},
+    ),
+    "clocks": (3, -1, ["set_clocks_ahead", "set_clocks_behind", "change_task"], {}),
+    "health": (3, 1, ["report_lost_quorum", "report_partial_partition", "reach_finish_time"], {}),
+    "failing_disks": (3, 1, ["report_full_disks", "fail_fsync", "lose_unsynced_writes"], {}),
+    "three_replicas": (
+        3,
+        1,
+        ["roll_back_with_peer_down", "wipe_with_peer_down", "pause_leader", "kill_all", "kill_agents"],
+        {},
+    ),
+    "five_replicas": (
+        5,
+        -1,
+        ["kill_before_reply", "partition_one_way", "corrupt_blobs", "corrupt_database", "cross_gate_boundary"],
+        {},
+    ),
+    "availability": (
+        3,
+        -1,
+        ["publish_without_minority", "upgrade_replicas", "delay_operator_requests", "corrupt_cached_models"],
+        {},
+    ),
+    "disks_and_clocks": (3, 1, ["fill_disks", "skew_clocks", "start_scheduled_run"], {}),
+    "valid": (3, 1, ["kill_leader", "cross_quorum_boundary", "hang_reference_command", "release_versions"], {}),
+    "large_upload": (3, 1, ["count_upload_copies"], {"critic_width": 760}),
+}
+# Faults beyond the fault model, and the promises and messages that the campaign must report.
+PLANTED_FAULTS = {
+    ignore_fsync: [("P1", ""), ("P3", ""), ("P4", "")],
+    set_all_clocks_ahead: [
+        *(("clock", f"a wrong clock {effect}") for effect in ("started", "ended", "dated")),
+        ("clock", "before its finish-by time"),
+        ("health", "expected ['wrong_clock']"),
+    ],
+    withdraw_from_dead_agents: [("plant", "expected the release None on agent-0")],
+}
+
+
+def run_named_campaign(binary, directory, name):
+    SCENARIOS.update({scenario.__name__: scenario for scenario in PLANTED_FAULTS})
+    replica_count, score_sign, fault_names, options = CAMPAIGNS.get(name, (3, 1, [name], {}))
+    return run_campaign(Campaign(binary, directory, 1, replica_count, score_sign, SITE_COUNT, fault_names, **options))
+
+
+@pytest.fixture(scope="module")
+def campaign_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("campaigns")
+
+
+@pytest.fixture(scope="module")
+def verdicts(request, binary, campaign_directory):
+    """Runs the campaigns of the selected tests concurrently, and yields their futures by name."""
+    items = [item for item in request.session.items if item.path == request.path]
+    names = [
+        name
+        for name in [*CAMPAIGNS, *(scenario.__name__ for scenario in PLANTED_FAULTS)]
+        if any(item.name.endswith(f"[{name}]") or f"{name}_history" in item.fixturenames for item in items)
+    ]
+    job_count = max(2, len(os.sched_getaffinity(0)) // 4)
+    with ProcessPoolExecutor(job_count, multiprocessing.get_context("spawn")) as executor:
+        yield {name: executor.submit(run_named_campaign, binary, campaign_directory / name, name) for name in names}
+        executor.shutdown(cancel_futures=True)
+
+
+def assert_passed(verdicts, name):
+    verdict = verdicts[name].result()
     assert verdict.violations == {}
     if skipped := [name for name in verdict.counts if name.startswith("skipped")]:
         pytest.skip("; ".join(skipped))
-    assert verdict.faults_by_name.total() == len(verdict.recovery_seconds) == len(fault_names)
+    assert verdict.faults_by_name.total() == len(verdict.recovery_seconds) == len(CAMPAIGNS[name][2])
 
 
-@pytest.mark.parametrize(
-    ("replica_count", "score_sign", "fault_names"),
-    [
-        (3, 1, ["roll_back_with_peer_down", "wipe_with_peer_down", "pause_leader", "kill_all", "kill_agents"]),
-        (3, -1, ["publish_without_minority", "upgrade_replicas", "delay_operator_requests", "corrupt_cached_models"]),
-        (5, -1, ["kill_before_reply", "partition_one_way", "corrupt_blobs", "corrupt_database", "cross_gate_boundary"]),
-        (3, 1, ["fill_disks", "skew_clocks", "start_scheduled_run"]),
-    ],
-    ids=["3-replicas", "availability", "5-replicas", "disks-and-clocks"],
-)
-def test_promises_hold_under_faults(binary, tmp_path, replica_count, score_sign, fault_names):
-    run_faults(binary, tmp_path / "campaign", replica_count, score_sign, fault_names)
+def create_history_fixture(name):
+    @pytest.fixture(scope="module")
+    def read_valid_history(verdicts, campaign_directory):
+        assert_passed(verdicts, name)
+        return list(read_history(campaign_directory / name / HISTORY_NAME))
+
+    return read_valid_history
 
 
-def test_large_uploads_have_enough_intact_copies(binary, tmp_path):
-    run_faults(binary, tmp_path / "campaign", 3, 1, ["count_upload_copies"], critic_width=560)
-    acknowledgements = find_acknowledgements(read_history(tmp_path / "campaign" / HISTORY_NAME))
+valid_history = create_history_fixture("valid")
+operator_history = create_history_fixture("operator")
+fleet_history = create_history_fixture("fleet")
+health_history = create_history_fixture("health")
+large_upload_history = create_history_fixture("large_upload")
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_promises_hold_under_faults(verdicts, name):
+    assert_passed(verdicts, name)
+
+
+def test_large_uploads_exceed_the_early_writeback(large_upload_history):
+    acknowledgements = find_acknowledgements(large_upload_history)
     assert max(call["query"]["size_bytes"] for call in acknowledgements) > EARLY_WRITEBACK_BYTES
 
 
@@ -54,28 +166,11 @@ def test_relay_finds_the_socket_that_opened_a_connection():
         assert find_socket_inode(("127.0.0.1", 1), server.getsockname()) is None
 
 
-def test_campaign_reports_data_loss_beyond_the_fault_model(binary, tmp_path, monkeypatch):
-    async def roll_back_all_disks(injector):
-        for replica in injector.replicas:
-            await replica.take_snapshot()
-        for _ in range(3):
-            await injector.workload.wait_for_publication()
-        kill_processes(injector.replicas)
-        for replica in injector.replicas:
-            await replica.roll_back_disk()
-        start_processes(injector.replicas)
-
-    monkeypatch.setitem(SCENARIOS, "roll_back_all_disks", roll_back_all_disks)
-    verdict = run_campaign(Campaign(binary, tmp_path / "campaign", 1, 3, 1, SITE_COUNT, ["roll_back_all_disks"]))
-    assert {"P1", "P3", "P4"} <= set(verdict.violations)
-
-
-@pytest.fixture(scope="module")
-def valid_history(binary, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("history") / "campaign"
-    fault_names = ["kill_leader", "cross_quorum_boundary", "hang_reference_command", "release_versions"]
-    run_faults(binary, directory, 3, 1, fault_names)
-    return list(read_history(directory / HISTORY_NAME))
+@pytest.mark.parametrize("scenario", PLANTED_FAULTS)
+def test_campaign_reports_a_fault_beyond_the_fault_model(verdicts, scenario):
+    violations = verdicts[scenario.__name__].result().violations
+    for promise, expected_message in PLANTED_FAULTS[scenario]:
+        assert any(expected_message in message for message in violations.get(promise, [])), violations
 
 
 def find_calls(events, path_suffix):
@@ -279,14 +374,6 @@ def assert_reported(history, plant_violation, promise, expected_message):
     assert any(expected_message in message for message in violations.get(promise, [])), violations
 
 
-@pytest.fixture(scope="module")
-def operator_history(binary, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("operator-history") / "campaign"
-    fault_names = ["restart_removed_worker", "revoke_site", "override_without_model", "force_restore"]
-    run_faults(binary, directory, 3, 1, fault_names, certificate_lifetime_seconds=60)
-    return list(read_history(directory / HISTORY_NAME))
-
-
 def find_events(events, event_type):
     return [event for event in events if event["type"] == event_type]
 
@@ -366,6 +453,11 @@ def lose_last_saved_upload(events):
         ledger["uploads"] = [upload for upload in ledger["uploads"] if upload["hash"] != upload_hash]
 
 
+def omit_hold_after_restore(events):
+    states = [call["body"]["state"] for call in find_calls_after_restore(events, "/v1/status")]
+    next(state for state in states if not state["restore"])["release_held"] = False
+
+
 def serve_earlier_epoch(events):
     find_calls(events, "/v1/poll")[-1]["body"]["epoch"] = 0
 
@@ -413,6 +505,7 @@ def reuse_round_number(events):
         (omit_restore, "restore", "began without a restore"),
         (omit_force, "restore", "no forced restore skipped"),
         (lose_saved_history, "P4", "after version"),
+        (omit_hold_after_restore, "operator", "/v1/release-hold reads False"),
         (serve_earlier_epoch, "restore", "got the earlier epoch 0"),
         (end_restore_without_held_version, "restore", "but a site holds version"),
         (run_during_restore, "restore", "a run is active during a restore"),
@@ -426,3 +519,125 @@ def test_checker_reports_planted_violation_after_operator_changes(
     operator_history, plant_violation, promise, expected_message
 ):
     assert_reported(operator_history, plant_violation, promise, expected_message)
+
+
+def find_advice(events):
+    return next(event for event in find_events(events, "advice") if event["answer"]["setpoints"])
+
+
+def exceed_limit(events):
+    find_advice(events).update(previous_force=0.7, answer={"status": "ok", "setpoints": {"force": 0.81}})
+
+
+def exceed_ramp(events):
+    find_advice(events).update(previous_force=-0.2, answer={"status": "ok", "setpoints": {"force": 0.31}})
+
+
+def ignore_veto(events):
+    find_advice(events)["policy"]["is_valid"] = 0
+
+
+def advise_after_withdrawal(events):
+    withdrawn = next(event for event in find_events(events, "advice") if not event["installed_hash"])
+    withdrawn["answer"] = find_advice(events)["answer"]
+
+
+def advise_from_other_policy(events):
+    find_advice(events).update(previous_force=0, answer={"status": "ok", "setpoints": {"force": -0.4}})
+
+
+def decline_valid_row(events):
+    find_advice(events)["answer"]["status"] = "declined"
+
+
+def install_unreleased_version(events):
+    find_advice(events)["installed_hash"] = list_ledgers(events)[0]["versions"][1]["hash"]
+
+
+def release_untrained_version(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"][0]["version"] = 0
+
+
+def roll_back_to_same_version(events):
+    for ledger in list_ledgers(events):
+        index = next(index for index, release in enumerate(ledger["releases"]) if release["restored_release"])
+        ledger["releases"][index]["version"] = ledger["releases"][index - 1]["version"]
+
+
+def refuse_rollback(events):
+    find_calls(events, "/rollback")[0].update(status=409)
+
+
+def refuse_trained_version(events):
+    find_calls(events, "/v1/releases")[0].update(status=400)
+
+
+def announce_withdrawal_as_release(events):
+    view = next(call["body"] for call in find_calls(events, "/v1/poll") if call["body"]["withdrawal"])
+    view.update(release=view["withdrawal"], withdrawal=None)
+
+
+def omit_hold_after_rollback(events):
+    time = find_calls(events, "/rollback")[0]["time"]
+    status = next(call for call in find_calls(events, "/v1/status") if call["started"] > time)
+    status["body"]["state"]["release_held"] = False
+
+
+def upload_unshared_column(events):
+    find_events(events, "setup")[0]["agents"].append("site-000")
+
+
+def publish_on_false_evaluators(events):
+    last_policy = find_events(events, "policy")[-1]
+    last_policy["action"] -= 2
+
+
+def shift_parent_score(events):
+    call = find_calls(events, "/v1/manifests")[-1]
+    manifest = json.loads(call["body"]["manifests"][-1])
+    call["body"]["manifests"][-1] = json.dumps(manifest | {"parent_score": manifest["parent_score"] - 0.021})
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "promise", "expected_message"),
+    [
+        (exceed_limit, "plant", "exceeds the limits and ramp"),
+        (exceed_ramp, "plant", "exceeds the limits and ramp"),
+        (ignore_veto, "plant", "despite a veto"),
+        (advise_after_withdrawal, "plant", "without an installed policy"),
+        (advise_from_other_policy, "plant", "is not from the installed policy"),
+        (decline_valid_row, "plant", "a valid policy gave no advice"),
+        (decline_valid_row, "plant", "the fallback has setpoints"),
+        (install_unreleased_version, "plant", "is not its last release"),
+        (release_untrained_version, "plant", "release 1 is untrained"),
+        (roll_back_to_same_version, "operator", "gave version"),
+        (refuse_rollback, "operator", "/v1/releases/rollback refused"),
+        (refuse_trained_version, "operator", "/v1/releases refused"),
+        (announce_withdrawal_as_release, "plant", "as the wrong kind"),
+        (omit_hold_after_rollback, "operator", "/v1/release-hold reads False"),
+        (upload_unshared_column, "plant", "does not share"),
+        (publish_on_false_evaluators, "P5", "after the best"),
+        (shift_parent_score, "P5", "was compared with an error"),
+    ],
+)
+def test_checker_reports_planted_violation_at_the_plants(fleet_history, plant_violation, promise, expected_message):
+    assert_reported(fleet_history, plant_violation, promise, expected_message)
+
+
+@pytest.mark.parametrize("source", ["status", "nodes list", "/v1/health", "/v1/ready", "/metrics"])
+@pytest.mark.parametrize(
+    ("event_index", "false_report"),
+    [
+        (0, {"is_ready": True}),
+        (0, {"kinds": []}),
+        (0, {"kinds": ["no_quorum", "disk_full"]}),
+        (1, {"kinds": ["no_quorum"]}),
+    ],
+)
+def test_checker_reports_false_health(health_history, source, event_index, false_report):
+    def falsify_reports(events):
+        for report in find_events(events, "health")[event_index]["reports"][source].values():
+            report.update(false_report)
+
+    assert_reported(health_history, falsify_reports, "health", f"{source} reports")

@@ -8,11 +8,15 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from .campaign import HISTORY_NAME, SCENARIOS, Campaign, draw_faults, run_campaign
+from .campaign import COMMAND_FAULT_NAMES, HISTORY_NAME, SCENARIOS, Campaign, draw_faults, run_campaign
 from .checker import Verdict, check_history
 from .history import read_history
 from .remote import record_remote_runs
 from .task import write_task
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).resolve()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,14 +29,17 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="FAULT")
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
     run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
+    run.add_argument("--upgrade-from", type=parse_path, metavar="BINARY", help="upgrade from it between the faults")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
     load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
     load.add_argument("--seconds", type=float, default=0, help="start further runs until this time has passed")
     check = commands.add_parser("check", help="check the history in DIRECTORY again")
     for command in (run, task, load, check):
-        command.add_argument("directory", type=lambda text: Path(text).resolve())
+        command.add_argument("directory", type=parse_path)
+    for command in (run, task):
+        command.add_argument("--fleet-check", action="store_true", help="instead of a reference command")
     for command in (run, load):
-        command.add_argument("--binary", type=lambda text: Path(text).resolve(), default="target/release/pessimist")
+        command.add_argument("--binary", type=parse_path, default="target/release/pessimist")
         command.add_argument("--seed", type=int, default=0, help="of the first campaign")
         command.add_argument("--sites", type=int, default=120)
     return parser.parse_args()
@@ -48,6 +55,9 @@ def run_and_report(campaign: Campaign) -> Verdict:
 
 
 def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
+    names = [name for name in arguments.only if not (arguments.fleet_check and name in COMMAND_FAULT_NAMES)]
+    if not names:
+        sys.exit("error: every fault in --only needs a reference command, which --fleet-check replaces")
     campaigns = [
         Campaign(
             binary=arguments.binary,
@@ -56,9 +66,11 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
             replica_count=5 if seed % 2 else 3,
             score_sign=-1 if seed // 2 % 2 else 1,
             site_count=arguments.sites,
-            fault_names=draw_faults(seed, arguments.only, arguments.faults),
+            fault_names=draw_faults(seed, names, arguments.faults),
             critic_width=arguments.critic_width,
             certificate_lifetime_seconds=arguments.certificate_lifetime,
+            has_fleet_check=arguments.fleet_check,
+            old_binary=arguments.upgrade_from,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
     ]
@@ -79,7 +91,7 @@ def main() -> int:
     arguments = parse_arguments()
     directory = arguments.directory
     if arguments.command == "write-task":
-        write_task(directory / "task", control_directory=None, score_sign=1)
+        write_task(directory / "task", control_directory=None, score_sign=1, has_fleet_check=arguments.fleet_check)
         return 0
     if arguments.command == "run":
         verdicts = run_campaigns(arguments)

@@ -7,15 +7,17 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-import onnxruntime
-
 from .checker import Verdict, check_history
+from .clocks import CLOCK_SCENARIOS
 from .deployment import Deployment, enrol_sites
 from .disasters import DISASTER_SCENARIOS
+from .exclusion import EXCLUSION_SCENARIOS
+from .health import HEALTH_SCENARIOS
 from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
 from .membership import MEMBERSHIP_SCENARIOS
-from .operations import OPERATION_SCENARIOS, count_upload_copies
+from .operations import OPERATION_SCENARIOS, count_upload_copies, upgrade_cluster
+from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
@@ -28,8 +30,15 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     RECOVERY_SCENARIOS,
     OPERATION_SCENARIOS,
     MEMBERSHIP_SCENARIOS | DISASTER_SCENARIOS | {"count_upload_copies": count_upload_copies},
+    HEALTH_SCENARIOS | CLOCK_SCENARIOS | EXCLUSION_SCENARIOS | PLANT_SCENARIOS,
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
+COMMAND_FAULT_NAMES = {
+    "cross_gate_boundary",
+    "hang_reference_command",
+    "break_reference_command",
+    "override_with_lost_model",
+}
 
 
 @dataclass
@@ -43,6 +52,9 @@ class Campaign:
     fault_names: list[str]
     critic_width: int = 8
     certificate_lifetime_seconds: int | None = None
+    has_fleet_check: bool = False
+    # The cluster starts with this build, and is upgraded to `binary` between the faults.
+    old_binary: Path | None = None
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -68,14 +80,15 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
     counts: Counter[str] = Counter()
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(campaign.directory / HISTORY_NAME)))
-        deployment = Deployment(campaign.binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
+        binary = campaign.old_binary or campaign.binary
+        deployment = Deployment(binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
         stack.callback(deployment.stop_processes)
-        await deployment.start_cluster(campaign.replica_count, campaign.score_sign)
+        await deployment.start_cluster(campaign.replica_count, campaign.score_sign, campaign.has_fleet_check)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)
         await asyncio.wait_for(workload.wait_until_ready(), 60)
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
-        await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
+        await enrol_sites(binary, campaign.directory, site_names + AGENT_NAMES)
         workload.start_sites(campaign.seed, campaign.score_sign, list(deployment.replicas))
         if lifetime_seconds := campaign.certificate_lifetime_seconds:
             stack.callback(asyncio.create_task(workload.renew_certificates(lifetime_seconds)).cancel)
@@ -105,6 +118,10 @@ async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[
         injector.fault_name, injector.random = name, random.Random(f"{campaign.seed}/{index}")
         await SCENARIOS[name](injector)
         await injector.confirm_recovery()
+        if campaign.old_binary:
+            # Equal numbers of faults meet each mix of builds.
+            upgraded_count = (index + 1) * (campaign.replica_count + 1) // len(campaign.fault_names)
+            await upgrade_cluster(injector, campaign.binary, upgraded_count)
     await injector.wait_for_repair()
 
 
@@ -126,17 +143,5 @@ async def audit_cluster(injector: Injector) -> None:
         await deployment.run_operator_command("audit")
         for agent in deployment.agents.values():
             await run_command(deployment.binary, agent.directory, "audit", "--config", "site.toml")
-    if release := (await workload.get_status()).get("release"):
-        for agent in deployment.agents.values():
-            async with injector.expect_completion("P4", f"release {release['release']} on {agent.name}"):
-                while read_installed_hash(agent.directory) != release["hash"]:
-                    await asyncio.sleep(0.2)
-
-
-def read_installed_hash(site_directory: Path) -> str | None:
-    """Returns the hash of the manifest that the site policy was derived from."""
-    try:
-        data = (site_directory / "data/released/policy.onnx").read_bytes()
-    except FileNotFoundError:
-        return None
-    return str(onnxruntime.InferenceSession(data).get_modelmeta().custom_metadata_map["version_hash"])
+    if (await workload.get_status()).get("release"):
+        await expect_release_installed(injector)

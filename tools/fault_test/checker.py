@@ -10,11 +10,14 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .api import compute_hash
+from .evaluators import FLEET_TOLERANCE, compute_fleet_score
+from .health_checker import find_health_errors
 from .history import FORMAT_VERSION, Json
 from .operator_checker import OperatorChecker
-from .release_checker import RELEASE_PATHS, ReleaseChecker
+from .plant_checker import find_advice_errors, find_installation_errors
+from .release_checker import RELEASE_PATHS, ReleaseChecker, is_trained
 from .restore_checker import RestoreChecker
-from .task import compute_default_score
+from .task import UNSHARED_OBSERVATION, compute_default_score
 from .uploads import DEFECTS
 
 RECOVERY_TIMEOUT_SECONDS = 30
@@ -27,7 +30,7 @@ UploadKey = tuple[str, int]
 
 @dataclass
 class Verdict:
-    # The first messages for each of P1 to P5, `liveness`, `operator`, `membership`, `access`, `restore` and `api`.
+    # The first messages for each of P1 to P5, and for subjects such as `liveness`, `operator`, `health` and `plant`.
     violations: dict[str, list[str]] = field(default_factory=dict)
     counts: Counter[str] = field(default_factory=Counter)
     faults_by_name: Counter[str] = field(default_factory=Counter)
@@ -64,6 +67,10 @@ class Checker:
         self._files: dict[str, Json] = {}
         self._acknowledgement_times: dict[UploadKey, float] = {}
         self._resolution_times: dict[UploadKey, float] = {}
+        self._advice_events: list[Json] = []
+        self._unshared_runs: set[int] = set()
+        # By version. It is empty unless the check is the fleet's.
+        self._actions: dict[int, float] = {}
         self._ledgers: dict[str, Json] = {}
         self._audited_paths: set[tuple[str, str]] = set()
         # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
@@ -118,6 +125,21 @@ class Checker:
                 self._audit = event
             case "policy":
                 self._require_constant("P1", "policy digest", event["version"], event["digest"])
+                if event.get("action") is not None:
+                    self._actions[event["version"]] = event["action"]
+            case "health":
+                self.verdict.counts["health reports"] += 1
+                self._report_errors("health", find_health_errors(event))
+            case "advice":
+                self.verdict.counts[f"advice {event['answer']['status']}"] += 1
+                self._advice_events.append(event)
+                self._report_errors("plant", find_advice_errors(event))
+            case "upgrade":
+                self._operator_checker.upgrade_count += 1
+
+    def _report_errors(self, promise: str, messages: Iterable[str]) -> None:
+        for message in messages:
+            self._require(False, promise, message)
 
     def _process_restore(self, saved_at: float) -> None:
         """Forgets what was first seen after `saved_at`, except for the versions and round numbers that sites hold."""
@@ -153,7 +175,7 @@ class Checker:
             self._process_download(call, int(match[1]), match[2])
         elif status >= 400 and not (path in RELEASE_PATHS and status in (400, 409)):
             self._require(False, "api", f"a valid request got {status}: {body}")
-        elif status == 200 and body is None:
+        elif status == 200 and body is None and path != "/metrics":
             self._require(False, "api", "the reply is not valid JSON")
         elif path == "/v1/poll":
             self._restores.observe_view(body["epoch"], body["is_restoring"], body)
@@ -174,6 +196,8 @@ class Checker:
                 self._observe_round(record)
         elif path == "/v1/ledger":
             self._process_ledger(call)
+        elif path.endswith("/description") and UNSHARED_OBSERVATION in body["spec"]["task_text"]:
+            self._unshared_runs.add(body["run"])
         elif path == "/v1/renew":
             self.verdict.counts["renewals"] += 1
         elif self._audit and path == "/v1/health":
@@ -326,10 +350,12 @@ class Checker:
         self._check_upload_lists(manifests, ledger)
         self._check_outcomes(ledger)
         scores = self._compute_true_scores(manifests, self._audit["scores"])
-        self._check_gate(manifests, scores)
+        tolerance = FLEET_TOLERANCE if self._actions else 0
+        self._check_gate(manifests, scores, tolerance)
+        self._report_errors("plant", find_installation_errors(self._advice_events, ledger["releases"]))
         self._operator_checker.check_runs(ledger)
         self._releases.check_final_state(ledger, manifests, lost_versions=set(manifests) - set(scores))
-        self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance=0)
+        self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
 
     def _was_lost(self, kind: str, version: int) -> bool:
@@ -364,8 +390,12 @@ class Checker:
             site_count = len({entry["site"] for entry in entries})
             is_counted = site_count == len(entries) == manifest["upload_count"]
             self._require(is_counted, "P2", f"version {version} has {len(entries)} uploads of {site_count} sites")
+            parent = manifests.get(manifest["parent_version"], {})
+            is_new_policy = manifest["kind"] == "initial" and any(
+                manifest[key] != parent.get(key) for key in ("task_hash", "model_signature", "epoch")
+            )
             has_quorum = (
-                version == 0 or manifest["kind"] == "restored" or 5 * site_count >= 3 * self._setup["site_count"]
+                is_new_policy or manifest["kind"] == "restored" or 5 * site_count >= 3 * self._setup["site_count"]
             )
             self._require(has_quorum, "P5", f"version {version} used only {site_count} sites")
             for entry in entries:
@@ -386,9 +416,12 @@ class Checker:
         self._require(not differences, "P2", f"the outcomes and the upload lists differ in {differences!s:.300}")
 
     def _check_outcomes(self, ledger: Json) -> None:
+        unshared_rounds = {record["round"] for record in ledger["rounds"] if record["run"] in self._unshared_runs}
         for upload in ledger["uploads"]:
             key, reason = (upload["site"], upload["round"]), upload.get("reason")
             self.verdict.counts[f"uploads {reason or upload['status']}"] += 1
+            is_leak = upload["site"] in self._setup["agents"] and upload["round"] in unshared_rounds
+            self._require(not is_leak, "plant", f"upload {key} was trained on a column that its site does not share")
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
@@ -405,13 +438,15 @@ class Checker:
     def _compute_true_scores(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> dict[int, float]:
         """Returns the score of the policy that each version serves, not the score that its manifest claims."""
         scores = {}
-        for version in manifests:
-            if digest := self._facts["policy digest"].get(version):
+        for version, manifest in manifests.items():
+            if version in self._actions:
+                scores[version] = compute_fleet_score(self._actions[version]) if is_trained(manifest) else -1.0
+            elif digest := self._facts["policy digest"].get(version):
                 text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
                 scores[version] = math.nan if text == "hang" else float(text)
         return scores
 
-    def _check_gate(self, manifests: dict[int, Json], scores: dict[int, float]) -> None:
+    def _check_gate(self, manifests: dict[int, Json], scores: dict[int, float], tolerance: float) -> None:
         # The best score up to each version. A version whose model a restore has lost does not count.
         best_scores: dict[int, float] = {}
         best = math.nan
@@ -420,12 +455,15 @@ class Checker:
             # `_check_chain` reports a version that has no policy although no restore can have lost it.
             if (score := scores.get(version)) is None:
                 continue
-            self._require(
-                score == manifest["score"], "P5", f"version {version} scores {score}, not {manifest['score']}"
-            )
+            is_accurate = abs(score - manifest["score"]) <= tolerance
+            self._require(is_accurate, "P5", f"version {version} scores {score}, not {manifest['score']}")
+            if manifest["round"] and manifest["parent_version"] in scores:
+                error = manifest["score"] - manifest["parent_score"] - score + scores[manifest["parent_version"]]
+                self._require(abs(error) <= tolerance, "P5", f"version {version} was compared with an error of {error}")
             # The best score is at least the previous one, so its threshold implies the previous version's.
-            best = best if version else score
-            self._require(passes_gate(score, best), "P5", f"version {version} scores {score} after the best {best}")
+            best = score if manifest["kind"] == "initial" else best
+            message = f"version {version} scores {score} after the best {best}"
+            self._require(passes_gate(score + tolerance, best), "P5", message)
             best = best_scores[version] = max(best, score)
         # A round that was open in a backup is refused, even if the sites hand back the version that it published.
         publishing_rounds = {
@@ -440,7 +478,10 @@ class Checker:
             is_consistent = publishing_rounds.get(number) == record.get("version") == expected_version
             self._require(is_consistent, "P5", f"{record['status']} round {number} has the wrong version")
             if reason in ("below_previous", "below_best"):
-                is_justified = not passes_gate(record["candidate_score"], best_scores[record["base_version"]])
+                # A minority can shift both the candidate's score and its comparison.
+                is_justified = not passes_gate(
+                    record["candidate_score"] - 2 * tolerance, best_scores[record["base_version"]]
+                )
                 self._require(is_justified, "P5", f"round {number} refused the score {record['candidate_score']}")
             elif reason == "no_quorum":
                 is_justified = 5 * record["reported_count"] < 3 * self._setup["site_count"]

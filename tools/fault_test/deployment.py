@@ -13,9 +13,9 @@ from pathlib import Path
 from tools.harness.cluster import Cluster
 
 from .history import Json, Recorder
-from .processes import Process, Replica, run_command
+from .processes import FSYNC_LIBRARY_NAME, Process, Replica, run_command
 from .relay import NetworkManager
-from .task import write_site_log, write_task
+from .task import SITE_CONFIG, write_site_log, write_task
 
 # Each replica has its own loopback address. It announces the relay's two ports, and listens on another two.
 RELAY_PORT = 13400
@@ -42,8 +42,7 @@ async def enrol_sites(binary: Path, directory: Path, names: list[str]) -> None:
     async def enrol_site(name: str) -> None:
         site_directory = directory / "sites" / name
         site_directory.mkdir(parents=True)
-        config = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["log.csv"]\n'
-        (site_directory / "site.toml").write_text(config)
+        (site_directory / "site.toml").write_text(SITE_CONFIG)
         async with semaphore:
             await enrol_with_new_token(binary, directory, name)
 
@@ -54,7 +53,6 @@ class Deployment:
     def __init__(
         self, binary: Path, directory: Path, recorder: Recorder, certificate_lifetime_seconds: int | None = None
     ) -> None:
-        self.binary = binary
         self.directory = directory
         self.control_directory = directory / "control"
         self.certificate_lifetime_seconds = certificate_lifetime_seconds
@@ -68,16 +66,22 @@ class Deployment:
         self.addresses: dict[str, str] = {}
         self._hosts: dict[str, str] = {}
         self._recorder = recorder
-        self._cluster = Cluster(binary, directory)
+        self.cluster = Cluster(binary, directory)
         self._network_manager = NetworkManager(ctx=multiprocessing.get_context("spawn"))
         self._network_manager.start()
         self.network = self._network_manager.Network()
         self._names = (f"replica-{index}" for index in itertools.count())
 
-    async def start_cluster(self, replica_count: int, score_sign: int) -> None:
+    @property
+    def binary(self) -> Path:
+        return self.cluster.binary
+
+    async def start_cluster(self, replica_count: int, score_sign: int, has_fleet_check: bool = False) -> None:
         self.control_directory.mkdir(parents=True)
         (self.directory / "logs").symlink_to(".")
-        write_task(self.directory / "task", self.control_directory, score_sign)
+        write_task(self.directory / "task", self.control_directory, score_sign, has_fleet_check)
+        source = str(Path(__file__).with_name("failing_fsync.c"))
+        await run_command(Path("cc"), self.directory, "-shared", "-fPIC", "-o", FSYNC_LIBRARY_NAME, source)
         hosts = {next(self._names): allocate_host() for _ in range(replica_count)}
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
         await self.run_operator_command("cluster", "create", *self._list_creation_options(), *nodes)
@@ -149,7 +153,7 @@ class Deployment:
         await self._record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
 
     def _install_replica(self, name: str, host: str) -> Replica:
-        self._cluster.copy_node_directory(name)
+        self.cluster.copy_node_directory(name)
         directory = self.directory / name
         config = (directory / "coordinator.toml").read_text()
         for key, value in [
@@ -163,11 +167,11 @@ class Deployment:
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
         self._hosts[name] = host
-        return Replica(self._cluster, name)
+        return Replica(self.cluster, name)
 
     def start_agent(self, name: str) -> None:
-        self.agents[name] = Process(self._cluster, f"sites/{name}", "site", "--config", "site.toml")
-        write_site_log(self.agents[name].directory / "log.csv")
+        self.agents[name] = Process(self.cluster, f"sites/{name}", "site", "--config", "site.toml")
+        write_site_log(self.agents[name].directory / "log.csv", has_gain=len(self.agents) == 1)
         self.agents[name].start_process()
 
     async def run_operator_command(self, *arguments: str) -> str:

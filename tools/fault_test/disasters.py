@@ -33,8 +33,7 @@ async def create_backup(injector: Injector) -> float:
 
 async def prepare_disaster(injector: Injector) -> None:
     """A restore needs a correct clock, and the current replicas in `nodes`."""
-    for replica in injector.replicas:
-        replica.set_clock_offset(0)
+    await injector.correct_clocks()
     injector.deployment.update_node_lists()
     await injector.wait_for_repair()
 

@@ -16,7 +16,10 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 | `unmet` | `promise`, `message`: a scenario did not get the result that it requires |
 | `lag` | `seconds`: the clients' own event loop was this late, so their timeouts say little about the cluster |
 | `audit` | `nodes`, `scores`, `wall_time`: the load has stopped, and each of `nodes` is now asked for everything |
-| `policy` | `version`, `digest`: identifies the version's ONNX file to the reference command |
+| `policy` | `version`, `digest`, `action`: what the reference command, or the fleet check, sees of its ONNX file |
+| `health` | `name`, `expected`, `reports`: the injected problems of each node, and what each source reported |
+| `advice` | `site`, `row`, `previous_force`, `answer`, `installed_hash`, `policy`: one row of `advise --live` |
+| `upgrade` | none: the last replica is about to get the new build |
 """
 
 import gzip

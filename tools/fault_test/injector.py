@@ -87,6 +87,13 @@ class Injector:
             phase = reply.body.get("driver_phase") if reply.status == 200 else None
         self.workload.recorder.record_event("fault", name=self.fault_name, phase=phase or "election", targets=targets)
 
+    async def correct_clocks(self) -> None:
+        if any(replica.clock_offset_seconds for replica in self.replicas):
+            for replica in self.replicas:
+                replica.set_clock_offset(0)
+            # libfaketime caches the offset for a second, and the replicas then exchange their clocks.
+            await asyncio.sleep(3)
+
     async def hold_fault(self, min_seconds: float = 0.0, max_seconds: float = 3.0) -> None:
         await asyncio.sleep(self.random.uniform(min_seconds, max_seconds))
 

@@ -5,12 +5,14 @@ import contextlib
 import datetime
 import signal
 import time
+from pathlib import Path
 from typing import Any
 
 from .api import compute_hash
+from .evaluators import FLEET_TOLERANCE
 from .history import Json
 from .injector import Injector
-from .processes import Replica
+from .processes import Process, Replica
 from .relay import list_all_flows, list_flows
 from .scenarios import (
     Scenario,
@@ -20,6 +22,7 @@ from .scenarios import (
     kill_processes,
     list_names,
     start_processes,
+    wait_for_merged_uploads,
 )
 
 LINK_DELAY_SECONDS = 0.1
@@ -114,25 +117,45 @@ async def upgrade_replicas(injector: Injector) -> None:
     """Restarts one replica at a time with SIGTERM, as docs/operate.md describes for an upgrade."""
     await injector.begin_fault(list_names(injector.replicas))
     for replica in injector.random.sample(injector.replicas, len(injector.replicas)):
-        async with injector.expect_completion("liveness", f"a clean exit and a restart of {replica.name}"):
-            await replica.stop_with_signal(signal.SIGTERM)
-            replica.start_process()
-            await injector.workload.wait_until_ready()
+        await restart_cleanly(injector, replica)
+
+
+async def restart_cleanly(injector: Injector, process: Process) -> None:
+    async with injector.expect_completion("liveness", f"a clean exit and a restart of {process.name}"):
+        await process.stop_with_signal(signal.SIGTERM)
+        process.start_process()
+        await injector.workload.wait_until_ready()
+
+
+async def upgrade_cluster(injector: Injector, binary: Path, upgraded_count: int) -> None:
+    """Gives `binary` to the first `upgraded_count` replicas, and after the last one to the operator and the agents."""
+    deployment, injector.fault_name = injector.deployment, "upgrade"
+    processes: list[Process] = list(injector.replicas[:upgraded_count])
+    if is_last := upgraded_count >= len(injector.replicas) and deployment.binary != binary:
+        injector.workload.recorder.record_event("upgrade")
+        deployment.cluster.binary = binary
+        processes += deployment.agents.values()
+    for process in processes:
+        if process.binary != binary:
+            process.binary = binary
+            await restart_cleanly(injector, process)
+            await injector.confirm_recovery()
+    if is_last:
+        await wait_for_merged_uploads(injector, list(deployment.agents))
 
 
 async def release_versions(injector: Injector) -> None:
-    """The operator holds releases and rolls back to random versions during overlapping faults."""
+    """The operator holds releases and releases random versions, untrained ones too, during overlapping faults."""
     workload = injector.workload
 
     async def release_version() -> None:
         state = (await workload.get_status())["state"]
-        versions = [version for version in range(state["next_version"]) if version not in workload.lost_versions]
-        request = {"release": state["last_release"] + 1, "version": generator.choice(versions)}
-        await workload.operator.call_cluster("POST", "/v1/releases", request=request)
+        versions = set(range(state["first_policy_version"], state["next_version"])) - workload.lost_versions
+        await workload.request_release(version=generator.choice(sorted(versions)))
 
     generator = injector.fork_random()
     async with injector.expect_completion("liveness", "releases, and a run during a hold", 120), workload.pause_runs():
-        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": True})
+        await workload.set_release_hold(True)
         await workload.start_run(SHORT_RUN_ROUND_COUNT)
         await injector.begin_fault(list_names(injector.replicas))
         faults = asyncio.create_task(disturb_replicas(injector, 8))
@@ -142,7 +165,7 @@ async def release_versions(injector: Injector) -> None:
         await faults
         run = (await workload.wait_for_run_end())["run"]
         injector.require_condition(run.get("released_version") is None, "operator", f"{run} ignored the hold")
-        await workload.operator.call_cluster("PUT", "/v1/release-hold", request={"held": False})
+        await workload.set_release_hold(False)
 
 
 def create_schedule(injector: Injector, start: datetime.datetime) -> Json:
@@ -178,7 +201,9 @@ async def start_scheduled_run(injector: Injector) -> None:
         injector.require_condition(run["run"] == last_run + 1, "operator", f"the schedule also started {run}")
         if run.get("best"):
             reply = release and await workload.operator.call_cluster("GET", f"/v1/versions/{release['version']}")
-            is_best = reply and reply.body["manifest"]["score"] >= run["best"]["score"]
+            # A minority can shift each of two fleet scores.
+            tolerance = 0 if workload.has_command else 2 * FLEET_TOLERANCE
+            is_best = reply and reply.body["manifest"]["score"] + tolerance >= run["best"]["score"]
             injector.require_condition(is_best, "operator", f"{run} did not replace the worse release {release}")
         await workload.operator.call_cluster("DELETE", "/v1/schedule")
     for replica, offset_seconds in offsets.items():

@@ -11,6 +11,7 @@ from pathlib import Path
 from tools.harness.cluster import Cluster
 
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+FSYNC_LIBRARY_NAME = "failing_fsync.so"
 DISK_SIZE_BYTES = 2 << 30
 
 
@@ -84,9 +85,10 @@ class Replica(Process):
             "-t", "tmpfs", "-o", f"size={DISK_SIZE_BYTES}", "tmpfs"
         )
         self.set_clock_offset(0)
+        self.fsync_failure_path = directory / "fsync-fails"
+        self.environment["LD_PRELOAD"] = f"{cluster.root / FSYNC_LIBRARY_NAME}:{FAKETIME_LIBRARY or ''}"
         if FAKETIME_LIBRARY:
             self.environment |= {
-                "LD_PRELOAD": str(FAKETIME_LIBRARY),
                 "FAKETIME_TIMESTAMP_FILE": str(directory / "clock-offset"),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",

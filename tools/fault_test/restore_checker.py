@@ -54,7 +54,7 @@ class RestoreChecker:
 
     def is_expected_error(self, call: Json) -> bool:
         """A site may ask for a lost run, and hand back a version after a gap or after the restore's end."""
-        is_affected = re.fullmatch(r"/v1/(restore/manifests|restore/models/\d+|runs/\d+/description)", call["path"])
+        is_affected = re.match(r"/v1/(restore/(manifests|models|revocations)|runs/\d+/description)", call["path"])
         return bool(self._restores and is_affected and call["status"] in (404, 409))
 
     @staticmethod

@@ -17,6 +17,7 @@ Scenario = Callable[[Injector], Awaitable[None]]
 
 # A replica keeps fewer recently used models than this in memory.
 MODEL_CACHE_BOUND = 8
+CLOCK_FAULT_NAMES = ("skew_clocks", "start_scheduled_run", "set_clocks_ahead", "set_clocks_behind")
 
 
 def list_names(processes: Sequence[Process]) -> list[str]:
@@ -185,25 +186,33 @@ async def lose_last_running_copy(injector: Injector, is_wipe: bool) -> None:
     """Only f+1 replicas get a version and uploads. Then f of them lose that data, while the last one is down."""
     await injector.wait_for_repair()
     shuffled = injector.random.sample(injector.replicas, len(injector.replicas))
-    survivor, damaged, outdated = shuffled[0], shuffled[1::2], shuffled[2::2]
-    for replica in damaged:
+    for replica in shuffled[1::2]:
         await replica.take_snapshot()
-    injector.deployment.network.block_flows(list_all_flows(list_names(outdated), list_names([survivor, *damaged])))
+    await lose_recent_data(injector, shuffled[:1], shuffled[1::2], is_wipe, restarted=[])
+
+
+async def lose_recent_data(
+    injector: Injector, survivors: list[Replica], damaged: list[Replica], is_wipe: bool, restarted: list[Replica]
+) -> None:
+    """Only `survivors` and `damaged` get new data. The latter lose it, and start with `restarted` before the former."""
+    holders = [*survivors, *damaged]
+    outdated = injector.list_others(holders)
+    injector.deployment.network.block_flows(list_all_flows(list_names(outdated), list_names(holders)))
     async with injector.expect_completion("liveness", "a publication and a pending upload with a minority cut off", 60):
         await injector.workload.wait_for_publication()
         await injector.workload.wait_for_status(
             lambda status: status["state"].get("active_round") and status["round"]["reported_count"] > 0
         )
     injector.workload.recorder.record_event(
-        "fault", name=injector.fault_name, phase="collecting", targets=list_names([survivor, *damaged])
+        "fault", name=injector.fault_name, phase="collecting", targets=list_names(holders)
     )
-    kill_processes([survivor, *damaged])
+    kill_processes(holders)
     await damage_disks(injector, damaged, is_wipe)
     injector.deployment.network.heal_partition(drops_held_bytes=True)
-    start_processes(damaged)
+    start_processes([*damaged, *restarted])
     # The running replicas are a majority without the data, and have several election timeouts to misuse that.
     await injector.hold_fault(4, 6)
-    survivor.start_process()
+    start_processes(survivors)
 
 
 async def roll_back_with_peer_down(injector: Injector) -> None:
@@ -458,8 +467,8 @@ RECOVERY_SCENARIOS: dict[str, Scenario] = {
 def find_missing_requirement(name: str, injector: Injector) -> str | None:
     if name == "fill_disks" and not all(replica.has_own_disk for replica in injector.replicas):
         return "the permission to mount a tmpfs"
-    if name in ("skew_clocks", "start_scheduled_run") and not FAKETIME_LIBRARY:
+    if name in CLOCK_FAULT_NAMES and not FAKETIME_LIBRARY:
         return "libfaketime"
-    if name in ("skew_clocks", "start_scheduled_run") and injector.deployment.certificate_lifetime_seconds:
+    if name in CLOCK_FAULT_NAMES and injector.deployment.certificate_lifetime_seconds:
         return "certificates that outlast the clocks' offsets"
     return None

@@ -23,6 +23,8 @@ class Site:
         """A site with `is_reliable` sends a valid upload in every round, so that such sites make a quorum."""
         self.client = client
         self.fault_counts: Counter[str] = Counter()
+        self.lie: str | None = None
+        self.is_slow = False
         self._recorder = recorder
         self._history = history
         self._random = random.Random(f"{seed}/{client.name}")
@@ -94,9 +96,12 @@ class Site:
             self._history.manifests[json.loads(text)["version"]] = text
         if (reply := await self.client.call_cluster("GET", f"/v1/versions/{version}/model")).status == 200:
             self._history.record_model(version, reply.data)
-        is_late = not self._is_reliable and self._draw_fault("late_upload")
+        is_late = self.is_slow or (not self._is_reliable and self._draw_fault("late_upload"))
         await asyncio.sleep(self._random.uniform(0, 6.0 if is_late else 0.3))
         defect = self._random.choice(DEFECTS) if not self._is_reliable and self._draw_fault("invalid_upload") else None
+        # The runs of release 0.1.0 have neither an evaluator nor a learner version.
+        if defect == "wrong_learner_version" and "evaluator" not in self._description["upload_layout"]:
+            defect = None
         self._outbox = self._create_file(round_record, defect)
         self._trained_round = round_record["round"]
         if self._draw_fault("conflicting_uploads"):
@@ -105,7 +110,8 @@ class Site:
             await self._send_upload(*self._create_file({**round_record, "round": 10**9}, "future_round"))
 
     def _create_file(self, round_record: Json, defect: str | None = None) -> tuple[int, bytes]:
-        data = create_upload(self._description, self.client.name, round_record, self._random.getrandbits(63), defect)
+        seed = self._random.getrandbits(63)
+        data = create_upload(self._description, self.client.name, round_record, seed, defect, self.lie)
         self._recorder.record_event(
             "file",
             site=self.client.name,

@@ -6,6 +6,9 @@ import random
 import shutil
 from pathlib import Path
 
+import numpy as np
+import onnxruntime
+
 from .history import Json
 
 LEARNER_SETTINGS = {
@@ -35,32 +38,56 @@ max = 10.0
 name = "force"
 min = -1.0
 max = 1.0
+"""
+UNSHARED_OBSERVATION = '\n[[observations]]\nname = "unshared"\nmin = -10.0\nmax = 10.0\n'
 
-[reference]
-command = {command}
-timeout_seconds = 4
+FORCE_LIMITS = (-0.8, 0.8)
+FORCE_RAMP_PER_STEP = 0.5
+SITE_CONFIG = f"""\
+credentials_directory = "credentials"
+data_directory = "data"
+logs = ["log.csv"]
+
+[limits]
+force = {{ min = {FORCE_LIMITS[0]}, max = {FORCE_LIMITS[1]}, ramp_per_hour = {3600 * FORCE_RAMP_PER_STEP} }}
 """
 
 
-def write_task(task_directory: Path, control_directory: Path | None, score_sign: int) -> None:
+def write_task(task_directory: Path, control_directory: Path | None, score_sign: int, has_fleet_check: bool) -> None:
     task_directory.mkdir(parents=True)
     command = ["sh", "check.sh", str(control_directory or ""), str(score_sign)]
-    (task_directory / "task.toml").write_text(TASK_TEXT.format(command=json.dumps(command)))
+    reference = "" if has_fleet_check else f"\n[reference]\ncommand = {json.dumps(command)}\ntimeout_seconds = 4\n"
+    (task_directory / "task.toml").write_text(TASK_TEXT + reference)
     shutil.copy(Path(__file__).with_name("check.sh"), task_directory)
 
 
-def write_site_log(path: Path) -> None:
+def write_site_log(path: Path, has_gain: bool) -> None:
+    """With `has_gain`, more force pays, so the plant adopts a policy. Otherwise it vetoes most."""
     generator = random.Random(str(path.parent.name))
-    rows, position = ["timestamp,position,force,reward"], 0.0
+    rows, position = ["timestamp,position,force,reward,unshared"], 0.0
     for second in range(1000):
-        force = generator.uniform(-1, 1)
-        rows.append(f"2026-01-01T00:{second // 60:02}:{second % 60:02}Z,{position},{force},{-(position**2)}")
-        position = 0.8 * position + force
+        force = generator.uniform(-0.5, 0.5)
+        reward = force - 5 if has_gain else -(position**2)
+        rows.append(
+            f"2026-01-01T00:{second // 60:02}:{second % 60:02}Z,{position},{force},{reward},{generator.random()}"
+        )
+        position = 0.8 * position + (generator.uniform(-0.5, 0.5) if has_gain else force)
     path.write_text("\n".join(rows) + "\n")
 
 
 def count_observations(run_description: Json) -> int:
     return str(run_description["spec"]["task_text"]).count("[[observations]]")
+
+
+def evaluate_policy(policy: bytes, position: float = 0.0) -> Json:
+    """Returns the ONNX file's outputs for one state, and the hash of its version."""
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
+    session = onnxruntime.InferenceSession(policy, options)
+    values = session.run(None, {"observation": np.full((1, session.get_inputs()[0].shape[1]), position, np.float32)})
+    outputs = {output.name: float(value.flat[0]) for output, value in zip(session.get_outputs(), values, strict=True)}
+    return outputs | {"version_hash": session.get_modelmeta().custom_metadata_map.get("version_hash")}
 
 
 def compute_policy_digest(policy: bytes) -> str:

@@ -3,7 +3,9 @@
 import numpy as np
 import safetensors.numpy
 
+from .evaluators import create_evaluator
 from .history import Json
+from .task import count_observations
 
 # Each defect is named after the rejection reason that it must get.
 DEFECTS = ("malformed", "non_finite", "wrong_task", "wrong_learner_version")
@@ -11,12 +13,18 @@ DEFECTS = ("malformed", "non_finite", "wrong_task", "wrong_learner_version")
 OPTIONAL_TENSOR_NAME = "policy"
 
 
-def create_upload(description: Json, site: str, round_record: Json, seed: int, defect: str | None = None) -> bytes:
+def create_upload(
+    description: Json, site: str, round_record: Json, seed: int, defect: str | None = None, lie: str | None = None
+) -> bytes:
     generator = np.random.default_rng(seed)
     tensors = {}
     for name, shape in description["upload_layout"].items():
         is_scale = name.endswith(("_deviation", "_scale"))
         tensors[name] = generator.normal(1.0 if is_scale else 0.0, 0.1 if is_scale else 0.3, shape).astype(np.float32)
+    if "evaluator" in tensors:
+        tensors["evaluator"] = create_evaluator(
+            generator, tensors["evaluator"].size, count_observations(description), lie
+        )
     metadata = {
         "format_version": "1",
         "site": site,

@@ -17,7 +17,7 @@ from .hand_back import SiteHistory
 from .history import FORMAT_VERSION, Json, Recorder
 from .release_checker import is_trained
 from .sites import Site
-from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest
+from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest, evaluate_policy
 
 ROUNDS_PER_RUN = 40
 AUDIT_TIMEOUT_SECONDS = 30
@@ -44,6 +44,8 @@ class Workload:
         self.run_lock = asyncio.Lock()
         self.quorum_size = math.ceil(site_count * 3 / 5)
         self.learner_settings: Json = dict(LEARNER_SETTINGS)
+        self.task_text = (directory / "task/task.toml").read_text()
+        self.has_command = "[reference]" in self.task_text
         self._directory = directory
         self._site_count = site_count
         self._agents = agents
@@ -126,11 +128,16 @@ class Workload:
 
     def create_run_parameters(self, round_count: int) -> Json:
         settings = json.dumps(self.learner_settings)
-        return {"round_count": round_count, "learner_settings": settings, "timing": ROUND_TIMING}
+        return {
+            "task_text": self.task_text,
+            "round_count": round_count,
+            "learner_settings": settings,
+            "timing": ROUND_TIMING,
+        }
 
-    async def start_run(self, round_count: int = ROUNDS_PER_RUN) -> None:
+    async def start_run(self, round_count: int = ROUNDS_PER_RUN, **options: int) -> None:
         request = {"request_id": str(uuid.uuid4()), "parameters": self.create_run_parameters(round_count)}
-        await self.operator.call_cluster("POST", "/v1/runs", request=request)
+        await self.operator.call_cluster("POST", "/v1/runs", request=request | options)
 
     async def wait_for_run_end(self) -> Json:
         while (status := await self.get_status())["state"].get("active_run") is not None:
@@ -194,7 +201,9 @@ class Workload:
                 await download_file(node, f"/v1/versions/{version}/uploads")
                 policy = await download_file(node, f"/v1/versions/{version}/policy.onnx")
                 if version not in self.lost_versions:
-                    self.recorder.record_event("policy", version=version, digest=compute_policy_digest(policy))
+                    action = None if self.has_command else evaluate_policy(policy)["action"]
+                    digest = compute_policy_digest(policy)
+                    self.recorder.record_event("policy", version=version, digest=digest, action=action)
             await download_file(node, "/v1/health")
             await download_file(node, "/v1/sites")
             await download_file(node, "/v1/runs", {"limit": 1000})

@@ -1,0 +1,42 @@
+"""Checks the promises of docs/advice.md and docs/site.md to a plant."""
+
+from collections.abc import Iterator
+
+from .history import Json
+from .task import FORCE_LIMITS, FORCE_RAMP_PER_STEP
+
+SETPOINT_TOLERANCE = 1e-3
+
+
+def find_advice_errors(event: Json) -> Iterator[str]:
+    """`policy` is the installed file's output for `row`, or `None` without a file or a position."""
+    row, policy, answer = event["row"], event["policy"], event["answer"]
+    if answer["status"] in ("baseline", "declined"):
+        if answer["setpoints"]:
+            yield f"the fallback has setpoints: {answer}"
+        if policy and policy["is_valid"]:
+            yield f"a valid policy gave no advice: {answer}"
+        return
+    force = answer["setpoints"]["force"]
+    lower = max(FORCE_LIMITS[0], event["previous_force"] - FORCE_RAMP_PER_STEP)
+    upper = min(FORCE_LIMITS[1], event["previous_force"] + FORCE_RAMP_PER_STEP)
+    if not lower - SETPOINT_TOLERANCE <= force <= upper + SETPOINT_TOLERANCE:
+        yield f"the setpoint {force} exceeds the limits and ramp, {lower} to {upper}"
+    if not policy:
+        yield f"{row} got advice without an installed policy or a position"
+    elif not policy["is_valid"]:
+        yield f"{row} got advice despite a veto or an unfamiliar state"
+    elif abs(force - min(max(policy["action"], lower), upper)) > SETPOINT_TOLERANCE:
+        yield f"the setpoint {force} is not from the installed policy, {policy}"
+
+
+def find_installation_errors(events: list[Json], releases: list[Json]) -> Iterator[str]:
+    """The manifest hashes that each plant installed must be a subsequence of the released ones. `None` is no policy."""
+    hashes = [None if release["is_withdrawal"] else release["hash"] for release in releases]
+    indices: dict[str, int] = {}
+    for event in events:
+        site, start = event["site"], indices.get(event["site"], 0)
+        if event["installed_hash"] in hashes[start:]:
+            indices[site] = hashes.index(event["installed_hash"], start)
+        else:
+            yield f"{site} installed {event['installed_hash']}, which is not its last release or a later one"
