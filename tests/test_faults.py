@@ -328,6 +328,10 @@ def start_run_twice(events):
     runs[0]["trigger"] = runs[1]["trigger"]
 
 
+def change_upload_layout(events):
+    find_calls(events, "/description")[0]["body"]["upload_layout"].popitem()
+
+
 def fail_run(events):
     find_calls(events, "/v1/runs")[-1]["body"][0]["status"] = "failed"
 
@@ -360,6 +364,7 @@ def fail_run(events):
         (release_worse_version, "operator", "is not the best version"),
         (revert_setting, "operator", "/v1/release-hold reads True"),
         (start_run_twice, "operator", "started two runs"),
+        (change_upload_layout, "api", "upload layout of"),
         (fail_run, "operator", "ended failed"),
     ],
 )

@@ -12,8 +12,6 @@ from typing import Any
 import aiohttp
 from blake3 import blake3
 
-from tools.harness.https import create_tls_context as create_tls_context
-
 from .history import Json, Recorder
 
 SERVER_NAME = "node.pessimist.invalid"

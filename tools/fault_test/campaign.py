@@ -16,11 +16,12 @@ from .health import HEALTH_SCENARIOS
 from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
 from .membership import MEMBERSHIP_SCENARIOS
-from .operations import OPERATION_SCENARIOS, count_upload_copies, upgrade_cluster
+from .operations import OPERATION_SCENARIOS, count_upload_copies
 from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
+from .upgrade import upgrade_cluster
 from .workload import Workload, list_site_names
 
 AGENT_NAMES = ["agent-0", "agent-1"]

@@ -71,6 +71,7 @@ class Checker:
         self._unshared_runs: set[int] = set()
         # By version. It is empty unless the check is the fleet's.
         self._actions: dict[int, float] = {}
+        self._last_old_agent_round = 0
         self._ledgers: dict[str, Json] = {}
         self._audited_paths: set[tuple[str, str]] = set()
         # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
@@ -136,6 +137,8 @@ class Checker:
                 self._report_errors("plant", find_advice_errors(event))
             case "upgrade":
                 self._operator_checker.upgrade_count += 1
+            case "agents_upgraded":
+                self._last_old_agent_round = event["round"]
 
     def _report_errors(self, promise: str, messages: Iterable[str]) -> None:
         for message in messages:
@@ -196,8 +199,11 @@ class Checker:
                 self._observe_round(record)
         elif path == "/v1/ledger":
             self._process_ledger(call)
-        elif path.endswith("/description") and UNSHARED_OBSERVATION in body["spec"]["task_text"]:
-            self._unshared_runs.add(body["run"])
+        elif path.endswith("/description"):
+            key = body["run"], self._operator_checker.upgrade_count
+            self._require_constant("api", "upload layout", key, body["upload_layout"])
+            if UNSHARED_OBSERVATION in body["spec"]["task_text"]:
+                self._unshared_runs.add(body["run"])
         elif path == "/v1/renew":
             self.verdict.counts["renewals"] += 1
         elif self._audit and path == "/v1/health":
@@ -260,7 +266,9 @@ class Checker:
             is_expected = is_lost or version > self._get_announced_version()
             self._require(is_expected, "P1", f"an announced version got {call['status']}")
             return
-        self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", version, call["body_hash"])
+        # Each build exports its own file from the model. The upgrade compares their actions.
+        key = (version, self._operator_checker.upgrade_count) if name == "policy.onnx" else version
+        self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", key, call["body_hash"])
         if name == "uploads":
             self._facts["upload list"][version] = call["body"]
         if self._audit:
@@ -416,11 +424,12 @@ class Checker:
         self._require(not differences, "P2", f"the outcomes and the upload lists differ in {differences!s:.300}")
 
     def _check_outcomes(self, ledger: Json) -> None:
-        unshared_rounds = {record["round"] for record in ledger["rounds"] if record["run"] in self._unshared_runs}
+        runs_by_round = {record["round"]: record["run"] for record in ledger["rounds"]}
         for upload in ledger["uploads"]:
             key, reason = (upload["site"], upload["round"]), upload.get("reason")
             self.verdict.counts[f"uploads {reason or upload['status']}"] += 1
-            is_leak = upload["site"] in self._setup["agents"] and upload["round"] in unshared_rounds
+            run = runs_by_round.get(upload["round"], 0)
+            is_leak = upload["site"] in self._setup["agents"] and run in self._unshared_runs
             self._require(not is_leak, "plant", f"upload {key} was trained on a column that its site does not share")
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
@@ -430,10 +439,19 @@ class Checker:
                 lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
                 is_justified = self._operator_checker.can_have_status(key[0], reason.removeprefix("site_"), *lifetime)
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
+            elif reason == "malformed" and self._has_old_layout(upload):
+                self.verdict.counts["uploads of the old build after the upgrade"] += 1
+            elif reason == "wrong_task" and self._operator_checker.was_task_replaced(run):
+                self.verdict.counts["uploads that arrived after a change of the task"] += 1
             elif defect in DEFECTS:
                 self._require(reason in (defect, "run_finished", "stale"), "P3", f"{defect} upload {key} got {reason}")
             elif reason:
                 self._require(reason in VALID_UPLOAD_REASONS, "P3", f"valid upload {key} was rejected as {reason}")
+
+    def _has_old_layout(self, upload: Json) -> bool:
+        if file := self._files.get(upload["hash"]):
+            return not file["has_evaluator"] and "upgrade the site" in upload["detail"]
+        return self._operator_checker.upgrade_count > 0 and upload["round"] <= self._last_old_agent_round
 
     def _compute_true_scores(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> dict[int, float]:
         """Returns the score of the policy that each version serves, not the score that its manifest claims."""

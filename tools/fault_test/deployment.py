@@ -78,7 +78,6 @@ class Deployment:
 
     async def start_cluster(self, replica_count: int, score_sign: int, has_fleet_check: bool = False) -> None:
         self.control_directory.mkdir(parents=True)
-        (self.directory / "logs").symlink_to(".")
         write_task(self.directory / "task", self.control_directory, score_sign, has_fleet_check)
         source = str(Path(__file__).with_name("failing_fsync.c"))
         await run_command(Path("cc"), self.directory, "-shared", "-fPIC", "-o", FSYNC_LIBRARY_NAME, source)

@@ -117,9 +117,13 @@ async def report_full_disks(injector: Injector) -> None:
 
 
 async def fail_fsync(injector: Injector) -> None:
-    targets = await choose_faulty_disks(injector)
+    targets, leader = await choose_faulty_disks(injector), await injector.find_leader()
     for replica in targets:
         replica.fsync_failure_path.touch()
+    # Without a write to its log, Raft would keep a quorum that has only failing disks.
+    await injector.workload.operator.call_node(
+        leader.name, "PUT", "/v1/release-hold", request={"held": False}, timeout_seconds=0.5
+    )
     await expect_disk_problem(injector, "disk_failing", targets, has_quorum=False)
     for replica in targets:
         replica.fsync_failure_path.unlink()

@@ -5,7 +5,6 @@ import contextlib
 import datetime
 import signal
 import time
-from pathlib import Path
 from typing import Any
 
 from .api import compute_hash
@@ -22,7 +21,6 @@ from .scenarios import (
     kill_processes,
     list_names,
     start_processes,
-    wait_for_merged_uploads,
 )
 
 LINK_DELAY_SECONDS = 0.1
@@ -125,23 +123,6 @@ async def restart_cleanly(injector: Injector, process: Process) -> None:
         await process.stop_with_signal(signal.SIGTERM)
         process.start_process()
         await injector.workload.wait_until_ready()
-
-
-async def upgrade_cluster(injector: Injector, binary: Path, upgraded_count: int) -> None:
-    """Gives `binary` to the first `upgraded_count` replicas, and after the last one to the operator and the agents."""
-    deployment, injector.fault_name = injector.deployment, "upgrade"
-    processes: list[Process] = list(injector.replicas[:upgraded_count])
-    if is_last := upgraded_count >= len(injector.replicas) and deployment.binary != binary:
-        injector.workload.recorder.record_event("upgrade")
-        deployment.cluster.binary = binary
-        processes += deployment.agents.values()
-    for process in processes:
-        if process.binary != binary:
-            process.binary = binary
-            await restart_cleanly(injector, process)
-            await injector.confirm_recovery()
-    if is_last:
-        await wait_for_merged_uploads(injector, list(deployment.agents))
 
 
 async def release_versions(injector: Injector) -> None:

@@ -45,6 +45,10 @@ class OperatorChecker:
         """Returns true if the site can have had `status` at some time between `start` and `end`."""
         return status in self._find_possible_values(f"/v1/sites/{site}/status", start, end)
 
+    def was_task_replaced(self, run: int) -> bool:
+        """Returns true if one of the next two runs, which a late upload can meet, has another task."""
+        return len({self._runs[number]["task_hash"] for number in range(run, run + 3) if number in self._runs}) > 1
+
     def _find_possible_values(self, path: str, start: float, end: float) -> set[Any]:
         """Returns the last value acknowledged before `start`, and those sent later. An older attempt has no effect."""
         writes = [write for write in self._writes.get(path, []) if write.started < end]

@@ -123,7 +123,11 @@ class ReleaseChecker:
         for call in self._refusals:
             request = call["request"]
             if call["status"] == 400:
-                is_justified = "version" in request and not is_trained(manifests[request["version"]])
+                manifest = manifests.get(request.get("version"))
+                # Release 0.1.0 does not mark its first merge as untrained.
+                is_justified = manifest is not None and not is_trained(
+                    {"is_untrained": manifest["version"] == 1} | manifest
+                )
             elif releases.get(request["release"], {}).get("run"):
                 is_justified = releases[request["release"]]["version"] != request.get("version")
             else:

@@ -119,6 +119,7 @@ class Site:
             hash=compute_hash(data),
             base_version=round_record["base_version"],
             defect=defect,
+            has_evaluator="evaluator" in self._description["upload_layout"],
         )
         return round_record["round"], data
 

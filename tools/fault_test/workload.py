@@ -179,35 +179,32 @@ class Workload:
         await asyncio.gather(*(site.abort_cycles() for site in self.sites + self.replaced_sites))
         return sum((site.fault_counts for site in self.sites), Counter())
 
+    async def download_file(self, node: str, path: str, query: Json | None = None) -> bytes:
+        async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
+            while not (reply := await self.operator.call_node(node, "GET", path, query, timeout_seconds=20)).is_final:
+                await asyncio.sleep(0.2)
+        return reply.data
+
     async def record_audit(self, scores: dict[str, str]) -> None:
         """Asks each node for the ledger, and for every version's manifest, model, upload list and policy."""
         self.recorder.record_event("audit", nodes=list(self.operator.addresses), scores=scores, wall_time=time.time())
         versions = [manifest["version"] for manifest in await self.list_manifests()]
-
-        async def download_file(node: str, path: str, query: Json | None = None) -> bytes:
-            async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
-                while not (
-                    reply := await self.operator.call_node(node, "GET", path, query, timeout_seconds=20)
-                ).is_final:
-                    await asyncio.sleep(0.2)
-            return reply.data
-
         for node in self.operator.addresses:
             for first_number in range(0, (await self.get_status())["state"]["last_round"] + 1, 1000):
-                await download_file(node, "/v1/manifests", {"from": first_number})
-                await download_file(node, "/v1/rounds", {"from": first_number})
+                await self.download_file(node, "/v1/manifests", {"from": first_number})
+                await self.download_file(node, "/v1/rounds", {"from": first_number})
             for version in versions:
-                await download_file(node, f"/v1/versions/{version}/model")
-                await download_file(node, f"/v1/versions/{version}/uploads")
-                policy = await download_file(node, f"/v1/versions/{version}/policy.onnx")
+                await self.download_file(node, f"/v1/versions/{version}/model")
+                await self.download_file(node, f"/v1/versions/{version}/uploads")
+                policy = await self.download_file(node, f"/v1/versions/{version}/policy.onnx")
                 if version not in self.lost_versions:
                     action = None if self.has_command else evaluate_policy(policy)["action"]
                     digest = compute_policy_digest(policy)
                     self.recorder.record_event("policy", version=version, digest=digest, action=action)
-            await download_file(node, "/v1/health")
-            await download_file(node, "/v1/sites")
-            await download_file(node, "/v1/runs", {"limit": 1000})
-            await download_file(node, "/v1/ledger")
+            await self.download_file(node, "/v1/health")
+            await self.download_file(node, "/v1/sites")
+            await self.download_file(node, "/v1/runs", {"limit": 1000})
+            await self.download_file(node, "/v1/ledger")
 
     async def close_clients(self) -> None:
         await self.stop_sites()
