@@ -144,5 +144,6 @@ async def audit_cluster(injector: Injector) -> None:
         await deployment.run_operator_command("audit")
         for agent in deployment.agents.values():
             await run_command(deployment.binary, agent.directory, "audit", "--config", "site.toml")
-    if (await workload.get_status()).get("release"):
+    # After a restore that lost every release, the plants keep the policy that they have.
+    if (await workload.operator.call_cluster("GET", "/v1/releases")).body:
         await expect_release_installed(injector)

@@ -14,8 +14,10 @@ from .evaluators import LIES
 from .injector import Injector
 from .operations import SHORT_RUN_ROUND_COUNT, expect_new_round_published
 from .processes import Process
-from .scenarios import Scenario, disturb_replicas, kill_processes, list_names, start_processes
+from .scenarios import Scenario, disturb_replicas, kill_processes, list_names, start_processes, wait_for_round
 from .task import FORCE_LIMITS, UNSHARED_OBSERVATION, evaluate_policy
+
+DESCENT_ROUND_COUNT = 25
 
 
 def read_installed_policy(agent: Process) -> bytes | None:
@@ -138,12 +140,24 @@ async def change_task(injector: Injector) -> None:
 
 
 async def lie_in_fleet_check(injector: Injector) -> None:
-    """Only a quorum reports, and its largest minority sends false evaluators. The agents count as part of it."""
+    """Only a quorum reports, and its largest minority sends false evaluators. The agents count as part of it.
+
+    At first the critics make the policy worse, and the minority reports each loss as a gain.
+    """
     workload, agent_count = injector.workload, len(injector.deployment.agents)
     liars = workload.sites[: (workload.quorum_size - 1) // 2 - agent_count]
     absent = workload.sites[workload.quorum_size - agent_count :]
     await injector.begin_fault([site.client.name for site in liars])
     await asyncio.gather(*(site.abort_cycles() for site in absent))
+    for site in workload.sites:
+        site.direction, site.lie = -1, "reversed" if site in liars else None
+    last_round = (await workload.get_status())["state"]["last_round"] + DESCENT_ROUND_COUNT
+    await wait_for_round(
+        injector, "a refusal of a worse policy", lambda record: record["reason"] in ("below_previous", "below_best")
+    )
+    await wait_for_round(injector, f"round {last_round}", lambda record: record["round"] >= last_round)
+    for site in workload.sites:
+        site.direction = 1
     for lie in [*injector.random.sample(LIES, len(LIES)), None]:
         for site in liars:
             site.lie = lie

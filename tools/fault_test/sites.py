@@ -25,6 +25,7 @@ class Site:
         self.fault_counts: Counter[str] = Counter()
         self.lie: str | None = None
         self.is_slow = False
+        self.direction = 0
         self._recorder = recorder
         self._history = history
         self._random = random.Random(f"{seed}/{client.name}")
@@ -111,7 +112,7 @@ class Site:
 
     def _create_file(self, round_record: Json, defect: str | None = None) -> tuple[int, bytes]:
         seed = self._random.getrandbits(63)
-        data = create_upload(self._description, self.client.name, round_record, seed, defect, self.lie)
+        data = create_upload(self._description, self.client.name, round_record, seed, defect, self.lie, self.direction)
         self._recorder.record_event(
             "file",
             site=self.client.name,

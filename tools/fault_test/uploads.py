@@ -13,14 +13,40 @@ DEFECTS = ("malformed", "non_finite", "wrong_task", "wrong_learner_version")
 OPTIONAL_TENSOR_NAME = "policy"
 
 
+def steer_policy(tensors: Json, direction: int) -> None:
+    """Makes the upload credible, and its critics favor higher actions for a `direction` of 1, or lower for -1."""
+    for name, biases in [
+        ("critic", [direction, 0, -2]),
+        ("behavior_critic", [direction, 0, -2]),
+        ("behavior", [0, 0.5]),
+    ]:
+        tensors[name] *= 0.01
+        tensors[name][-len(biases) :] = biases
+    tensors["statistics"][:] = 0.5
+    # The model's errors, and the reward's drift.
+    tensors["statistics"][-5:] = 0
+    for name in ("logged_states", "visited_states"):
+        tensors[name][:, 0] = 1 / len(tensors[name])
+    tensors["action_moments"][:] = 0, 0.4
+    tensors["observation_moments"][:] = np.repeat([0, 1], tensors["observation_moments"].size // 2)
+
+
 def create_upload(
-    description: Json, site: str, round_record: Json, seed: int, defect: str | None = None, lie: str | None = None
+    description: Json,
+    site: str,
+    round_record: Json,
+    seed: int,
+    defect: str | None = None,
+    lie: str | None = None,
+    direction: int = 0,
 ) -> bytes:
     generator = np.random.default_rng(seed)
     tensors = {}
     for name, shape in description["upload_layout"].items():
         is_scale = name.endswith(("_deviation", "_scale"))
         tensors[name] = generator.normal(1.0 if is_scale else 0.0, 0.1 if is_scale else 0.3, shape).astype(np.float32)
+    if direction:
+        steer_policy(tensors, direction)
     if "evaluator" in tensors:
         tensors["evaluator"] = create_evaluator(
             generator, tensors["evaluator"].size, count_observations(description), lie

@@ -64,6 +64,8 @@ class Workload:
         tls_context = create_tls_context(self._get_credentials_directory(name))
         client = Client(name, tls_context, self.operator.addresses, self.recorder)
         self.sites.append(Site(client, self.recorder, self.site_history, seed, is_reliable))
+        # Random critics would lead the policy to the gate's limit, where the fleet check rightly refuses most rounds.
+        self.sites[-1].direction = 0 if self.has_command else 1
         self.sites[-1].start_cycles()
 
     def replace_last_site(self, key_index: int) -> None:
