@@ -1,58 +1,66 @@
-"""Compares the learning methods, and writes the tables and plots of docs/results.md.
+"""Runs the learner's whole suite with `pessimist compare`, and prints one Markdown table.
 
-Finished experiments are skipped, so an interrupted comparison resumes, and machines that share a comparison through
---only can merge their output directories.
+Finished experiments are skipped, so an interrupted run resumes, and machines that divide the suite with --shard can
+merge their output directories.
 """
 
 import argparse
+import itertools
+import json
 import re
 import subprocess
 import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from experiments import EXAMPLES, LEARNERS, PROBLEMS, Experiment, list_experiments
-from report import write_report
-from results import get_result_path
-
-GENERATOR_PATH = Path(__file__).parents[2] / "examples" / "generate.py"
+from experiments import ALLIANCES, FLEETS, PROBLEMS, VARIANTS, Experiment
+from report import format_table
 
 
-def prepare_problem(problem: str, seed: int, output_directory: Path) -> list[str]:
-    """Returns the problem's arguments, after generating its task directory if it needs one."""
-    if problem not in EXAMPLES:
-        return PROBLEMS[problem]
-    directory = output_directory / "tasks" / f"{problem}-{seed}"
-    if not (directory / "task.toml").exists():
-        subprocess.run([sys.executable, GENERATOR_PATH, problem, directory, "--seed", str(seed)], check=True)
-    return [str(directory)]
-
-
-def run_experiment(binary: str, experiment: Experiment, output_directory: Path) -> None:
-    path = get_result_path(output_directory, experiment)
+def run_experiment(arguments: argparse.Namespace, experiment: Experiment) -> None:
+    """Writes the result of the experiment's last night, with the scores of all its nights."""
+    path = arguments.output_directory / f"{experiment}.json"
     if path.exists():
         return
-    print(f"running {experiment}", flush=True)
+    print(f"running {experiment}", file=sys.stderr)
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        for generator_command in experiment.list_generator_commands(directory, arguments.alliance):
+            subprocess.run(generator_command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+        command = [arguments.binary, "compare", "--json", "--seed", str(experiment.seed), *VARIANTS[experiment.variant]]
+        command += FLEETS[experiment.problem].split() if experiment.problem in FLEETS else [name]
+        if experiment.variant == "single-site":
+            command += ["--single-site", str(directory / "single-site")]
+        nights = [json.loads(line) for line in subprocess.check_output(command).splitlines()]
+        result = nights[-1] | {"episode_scores": None, "night_scores": [night["score"] for night in nights]}
+        if experiment.problem not in FLEETS:
+            result["ceiling"] = json.loads((directory / "held-out.json").read_text()).get("ceiling")
     path.parent.mkdir(parents=True, exist_ok=True)
-    command = [binary, "compare", "--seed", str(experiment.seed)]
-    command += prepare_problem(experiment.problem, experiment.seed, output_directory)
-    if experiment.needs_best_plant():
-        command += ["--single-site", str(output_directory / "single-site")]
-    path.write_bytes(subprocess.check_output([*command, "--json", *LEARNERS[experiment.learner]]))
+    path.write_text(json.dumps(result))
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--binary", default="target/release/pessimist", help="default: %(default)s")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202, 203], help="default: 201 202 203")
-    parser.add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/LEARNER/SEED names")
+    parser.add_argument("--binary", default="target/release/pessimist", help="the program to measure")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[300], help="seeds below 100 were used for tuning")
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=["no-check"], help="learners to run")
+    parser.add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/VARIANT/SEED names")
+    parser.add_argument("--alliance", type=lambda path: Path(path).resolve(), help="an external workload's directory")
+    parser.add_argument("--jobs", type=int, default=2, help="number of experiments that run at once")
+    parser.add_argument("--shard", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="run one part")
     arguments = parser.parse_args()
-    arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    for experiment in list_experiments(arguments.seeds):
-        if arguments.only.search(str(experiment)):
-            run_experiment(arguments.binary, experiment, arguments.output_directory)
-    write_report(arguments.output_directory, arguments.seeds)
-    print(f"wrote {arguments.output_directory / 'tables.md'} and its plots")
+    problems = [problem for problem in PROBLEMS if arguments.alliance or problem not in ALLIANCES]
+    experiments = itertools.starmap(Experiment, itertools.product(problems, arguments.variants, arguments.seeds))
+    selected = [experiment for experiment in experiments if arguments.only.search(str(experiment))]
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        start, step = arguments.shard
+        futures = [executor.submit(partial(run_experiment, arguments), item) for item in selected[start::step]]
+    print(format_table(arguments.output_directory))
+    for future in futures:
+        future.result()
 
 
 if __name__ == "__main__":

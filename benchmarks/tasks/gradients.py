@@ -48,7 +48,7 @@ def measure_gradients(simulator_type: type[Simulator], policy: Controller) -> tu
         for _ in range(simulator.episode_step_count // TIME_COUNT + 4):
             advance_plants(simulator, policy)
         returns = [[compute_return(simulator, policy, sign * change) for change in changes] for sign in (1, -1)]
-        gradients.append(np.subtract(*returns).T)
+        gradients.append((np.array(returns[0]) - np.array(returns[1])).T)
         observations.append(advance_plants(simulator, policy)[0].T)
     return np.vstack(observations), np.vstack(gradients)
 
