@@ -155,11 +155,10 @@ pub const SITE_ERROR_FRACTION: f32 = 0.4;
 /// In the first policy, the best operator outweighs the worst by the exponential of this.
 pub const OPERATOR_PREFERENCE: f32 = 8.0;
 /// The first policy is at most this far from the median operator.
-pub const MAX_INITIAL_OFFSET: f32 = 3.0;
+pub const MAX_INITIAL_OFFSET: f32 = 7.0;
 /// Operators are compared under this power of the state weights, since they lead a plant to different states.
 pub const COMPARISON_WEIGHT_EXPONENT: f32 = 0.15;
-pub const JOINT: f32 = 0.0;
-pub const DEAD: f32 = 0.0;
+
 /// The number of sites whose behavior cloning policies a check ranks.
 pub const RANKED_POLICY_COUNT: usize = 6;
 /// `Settings::step_size` suits a run of this many rounds. A shorter run starts with up to twice as long steps.
@@ -203,4 +202,3 @@ pub const UNUSUAL_PLANT_FRACTION: f32 = 0.25;
 pub const GAIN_PERIOD_COUNT: usize = 16;
 /// The rate at which one row moves its period's gain.
 pub const GAIN_LEARNING_RATE: f32 = 0.003;
-pub const EXO: f32 = 1.0;

@@ -59,7 +59,8 @@ mod schedule;
 mod settings;
 mod site;
 mod states;
-mod statistics;
+#[doc(hidden)]
+pub mod statistics;
 mod training;
 mod upload;
 mod version_1;

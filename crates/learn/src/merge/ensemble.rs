@@ -195,11 +195,7 @@ impl<'a> Ensemble<'a> {
         let mut total_weight = 0.0;
         let offset = compute_weighted_mean(self.members.iter().map(|member| {
             let estimate = member.get_estimate(index);
-            let state_weight = if self.has_unlike_plants {
-                member.state_weights[index / action_count]
-            } else {
-                member.state_weights[index / action_count].powf(JOINT)
-            };
+            let state_weight = if self.has_unlike_plants { member.state_weights[index / action_count] } else { 1.0 };
             let weight = member.identifiabilities[index % action_count] * state_weight;
             total_weight += weight * (-0.5 * estimate.get_squared_distance().min(60.0)).exp();
             // The heavy-tailed kernel still tells the nearest sites when the action is far from all of them.

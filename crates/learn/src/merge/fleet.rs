@@ -29,12 +29,12 @@ pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeS
         compute_median_and_deviation(&sites.iter().filter_map(|site| get_value(site)).collect::<Vec<_>>())
     };
     let get_spread = |index| summarize_sites(&|site| get_logarithm(site, index)).1;
-    // The actions do not move a disturbance, so its magnitude describes the plant and not its operators.
     let is_size = |&index: &usize| {
-        let is_varying = compute_median(sites.iter().map(|site| site.moments.observation.scale[index])) > 0.0;
-        roles[index] == Role::Disturbance
+        let is_positive = |site: &&&LogStatistics| {
+            (f32::MIN_POSITIVE..site.moments.observation.mean[index]).contains(&site.moments.observation.scale[index])
+        };
+        2 * sites.iter().filter(is_positive).count() > sites.len()
             && !model.header.observations[index].optional
-            && is_varying
             && get_spread(index) > MIN_SIZE_SPREAD
     };
     let list_proportional = |size: usize| -> Vec<usize> {
@@ -44,7 +44,14 @@ pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeS
         };
         [size].into_iter().chain((0..roles.len()).filter(is_proportional)).collect()
     };
-    let observations = (0..roles.len()).rev().filter(is_size).map(list_proportional).max_by_key(Vec::len);
+    // The operators move a controlled observation, so it measures size only together with another.
+    let is_disturbance = |observations: &[usize]| roles[observations[0]] == Role::Disturbance;
+    let groups = (0..roles.len())
+        .rev()
+        .filter(is_size)
+        .map(list_proportional)
+        .filter(|group| group.len() > 1 || is_disturbance(group));
+    let observations = groups.max_by_key(|group| (group.len(), is_disturbance(group)));
     observations.map_or_else(SizeScaling::default, |observations| SizeScaling {
         unit_magnitude: summarize_sites(&|site| get_logarithm(site, observations[0])).0.exp(),
         observations,

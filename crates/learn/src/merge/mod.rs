@@ -100,6 +100,9 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let participation_rate = state.record_supports(input, &ensemble);
 
     // 2. Update the policy. That needs a usable site, and states in which plants of different sizes are comparable.
+    // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once.
+    let may_resize = !model.is_trained() || input.position.index_in_run == 0;
+    let size_scaling = if may_resize { size_scaling } else { model.header.size_scaling.clone() };
     let is_ready = states.count_states() > 0
         && !ensemble.is_empty()
         && size_scaling.observations == model.header.size_scaling.observations;

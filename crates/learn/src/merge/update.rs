@@ -28,8 +28,7 @@ pub fn compute_step_size(input: MergeInput, participation_rate: f32) -> f32 {
 /// distance from the logged actions, so the policy leaves them by one standard deviation for every `pessimism` standard
 /// errors in the gradient.
 fn compute_lower_bound_gradient(estimate: &AggregateEstimate, pessimism: f32) -> f32 {
-    let gradient = estimate.gradient + pessimism * estimate.standard_error * estimate.behavior_offset;
-    gradient.signum() * (gradient.abs() - DEAD * estimate.standard_error).max(0.0)
+    estimate.gradient + pessimism * estimate.standard_error * estimate.behavior_offset
 }
 
 /// Returns the change of one action: a damped Newton step on the lower bound where the logs support the action, and a

@@ -202,7 +202,7 @@ impl Transitions {
                 averages
                     .iter_mut()
                     .zip(behaviors.get_row(row))
-                    .for_each(|(average, mean)| *average += rate * (EXO * mean - *average));
+                    .for_each(|(average, mean)| *average += rate * (mean - *average));
             }
             input[self.columns.get_time() + 1..].copy_from_slice(&averages);
         }
