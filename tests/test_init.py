@@ -177,3 +177,10 @@ def test_what_is_ambiguous_is_asked_and_tags_stay_text(run_command, tmp_path):
     site_format = tomllib.loads((tmp_path / "site.toml").read_text())["format"]
     assert (site_format["date_column"], site_format["columns"]["süd_1"]["tag"]) == ("Date", tag)
     assert len(tomllib.loads((tmp_path / "task.toml").read_text())["observations"]) == 2
+
+
+def test_an_unused_tag_that_could_be_an_optional_sensor_is_a_question(run_command, tmp_path):
+    header = "timestamp,fuel_meter,outdoor_temperature,heat_load,supply_temperature,return_temperature,flow"
+    rows = (f"2024-01-01T00:{minute:02}:00Z,{minute},1,5,80,45,120,81,90\n" for minute in range(0, 60, 5))
+    (tmp_path / "log.csv").write_text(f"{header},supply_setpoint,X901 [kPa]\n" + "".join(rows))
+    assert "remote_pressure: Which tag is it?" in run_command("init", "log.csv", "--template", "district-heating")

@@ -33,6 +33,8 @@ pub struct Field {
     /// `None` for a column that is read from the log.
     pub expression: Option<Expression>,
     pub is_optional: bool,
+    /// The field is absent if any of these is.
+    required_slots: Vec<Slot>,
     /// Whether the plant does not share this optional column, so that it is absent whatever the log holds.
     pub is_withheld: bool,
     /// The value at a site where the field is absent.
@@ -49,6 +51,7 @@ impl Field {
             unit: None,
             expression,
             is_optional: false,
+            required_slots: Vec::new(),
             is_withheld: false,
             placeholder: MISSING,
         }
@@ -116,7 +119,13 @@ impl Schema {
                 let setpoint = task.find_setpoint_input(variable).map(|index| &task.inputs[index].name);
                 expression = expression.or(setpoint.map(|setpoint| format!("{{{setpoint}}} - ({base})")));
             }
+            let find_required_slot = |required: &String| match columns.iter().find(|(name, _)| name == required) {
+                Some(&(_, slot)) if variable.optional => Ok(slot),
+                Some(_) => Err(format!("{name:?} has `requires`, so it needs optional = true")),
+                None => Err(format!("{name:?} requires {required:?}, which is not a column of the task")),
+            };
             fields.push(Field {
+                required_slots: variable.requires.iter().map(find_required_slot).collect::<Result<_, _>>()?,
                 min: f64::from(*min),
                 max: f64::from(*max),
                 unit: variable.unit.clone(),
@@ -162,7 +171,7 @@ impl Schema {
         };
         let lacking_indexes: Vec<_> = fields().filter(is_lacking).map(|(index, _)| index).collect();
         let is_absent = |field: &Field| {
-            let is_needed = self.mark_dependencies(|slot| slot == field.slot);
+            let is_needed = self.mark_dependencies(|slot| slot == field.slot || field.required_slots.contains(&slot));
             lacking_indexes.iter().any(|&index| is_needed[index])
         };
         self.fields.iter().map(|field| field.is_optional && is_absent(field)).collect()

@@ -96,6 +96,9 @@ pub struct Variable {
     /// Whether a site's log may lack the column, or a column that its expression reads.
     #[serde(default, skip_serializing_if = "is_default")]
     pub optional: bool,
+    /// For an optional column: the columns without which it counts as absent, such as the sensor that guards an action.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub requires: Vec<String>,
     /// For an action that takes only the values `min + n * step`.
     pub step: Option<f32>,
     /// For an action that is an offset: the expression to which it is added to give `setpoint`.
@@ -191,6 +194,7 @@ impl Task {
             if *optional || step.is_some() || offset_from.is_some() {
                 append_value(json!([name, optional, step, offset_from.as_ref().map(remove_spaces), setpoint]));
             }
+            variable.requires.iter().for_each(|required| append_value(json!([name, required])));
         }
         for Constraint { name, expression, min, max, .. } in &self.constraints {
             append_value(json!([name, remove_spaces(expression), min, max]));

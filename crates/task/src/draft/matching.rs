@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::profile::{ExportProfile, TagProfile};
+use super::site_file::USUAL_UNITS;
 use crate::Task;
 use crate::rows::normalize_column_name;
 use crate::schema::{Field, Schema, Slot};
@@ -108,7 +109,11 @@ pub(super) fn match_columns<'a>(task: &Task, export: &'a ExportProfile) -> Resul
     };
     let match_field = |(field, namesakes): &(&Field, Vec<&'a TagProfile>)| {
         let is_plausible = |tag: &&TagProfile| {
-            let is_in_range = (field.min..=field.max).contains(&tag.values[tag.values.len() / 2]);
+            let median = tag.values[tag.values.len() / 2];
+            let conversions =
+                USUAL_UNITS.split(' ').filter_map(|unit| find_conversion(unit, field.unit.as_ref()?).ok());
+            let mut medians = conversions.map(|conversion| conversion.convert_value(median)).chain([median]);
+            let is_in_range = medians.any(|median| (field.min..=field.max).contains(&median));
             count_claims(tag) == 0 && !has_other_quantity(field, tag) && (is_in_range || tag.unit.is_some())
         };
         let is_optional = field.is_optional || field.slot == Slot::Terminal;

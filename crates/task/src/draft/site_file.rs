@@ -12,7 +12,7 @@ use crate::{Columns, Task};
 /// A setpoint that is stored on change can rest for a season.
 const SETPOINT_HOLD_SECONDS: f64 = 180.0 * 86_400.0;
 /// The units that a tag may have if it states none.
-const USUAL_UNITS: &str = "degC degF K bar kPa psi kW MW kWh MWh GJ m3/h l/s kg/s t/h m/s km/h % fraction";
+pub(super) const USUAL_UNITS: &str = "degC degF K bar kPa psi kW MW kWh MWh GJ m3/h l/s kg/s t/h m/s km/h % fraction";
 const MAX_CANDIDATE_COUNT: usize = 12;
 
 pub(super) fn draft_site(
@@ -57,7 +57,7 @@ pub(super) fn draft_site(
 
     file.push_line("");
     file.push_comment(
-        "The plant's own limits, in its units. They bind training and advice. These examples are the logged ranges.",
+        "The plant's own limits, in its units. They bind training and advice. The examples are the ranges in a sample of the log, and the task's constraints.",
     );
     file.push_line("[limits]");
     for (column, tag) in columns
@@ -72,6 +72,21 @@ pub(super) fn draft_site(
             min as f32,
             max as f32
         ));
+    }
+    for constraint in task.iter().flat_map(|task| &task.constraints) {
+        let bounds = [("min", constraint.min), ("max", constraint.max)];
+        let bounds: Vec<_> = bounds.iter().filter_map(|&(key, bound)| Some(format!("{key} = {:?}", bound?))).collect();
+        file.push_comment(&format!("{} = {{ {} }}", quote_key(&constraint.name), bounds.join(", ")));
+    }
+    let inputs = task.iter().flat_map(|task| &task.inputs);
+    let constants: Vec<_> =
+        inputs.filter_map(|input| Some((&input.name, input.expression.as_ref()?.parse::<f64>().ok()?))).collect();
+    if !constants.is_empty() {
+        file.push_line("\n[constants]");
+        file.push_comment("The plant's own values replace these of the task.");
+    }
+    for (name, value) in constants {
+        file.push_comment(&format!("{} = {value:?}", quote_key(name)));
     }
     file
 }
@@ -154,10 +169,17 @@ fn draft_column(file: &mut DraftFile, column: &ColumnMatch, columns: &[ColumnMat
             let unit =
                 column.unit.as_ref().map(|unit| format!(" Add its unit unless that is {unit}.")).unwrap_or_default();
             let sign = if column.is_reward { " For a cost, add scale = -1." } else { "" };
-            if column.is_optional {
+            let takes_candidate = |other: &&ColumnMatch| {
+                let is_candidate = |tag: &&TagProfile| candidates.iter().any(|candidate| candidate.name == tag.name);
+                !other.is_optional
+                    && other.tag.as_ref().is_err_and(|tags| !tags.is_empty() && tags.iter().all(is_candidate))
+            };
+            if column.is_optional && candidates.len() <= columns.iter().filter(takes_candidate).count() {
                 return file.push_comment(&format!("{key} = \"...\" is optional.{tags}"));
             }
-            file.push_question(format!("{key}: Which tag is it?{unit}{sign}{tags}"));
+            // Omitting a sensor unasked would also omit its constraint.
+            let removal = if column.is_optional { " Delete the line if the plant has none." } else { "" };
+            file.push_question(format!("{key}: Which tag is it?{removal}{unit}{sign}{tags}"));
             (UNANSWERED, None)
         }
     };

@@ -42,6 +42,18 @@ pub fn parse_plant(config: &str) -> pessimist_task::PlantConfig {
 }
 
 #[test]
+fn an_action_is_absent_without_the_sensor_that_it_requires() {
+    let parse_task =
+        |name| Task::parse_toml(&PLANT_TASK.replace("step = 1,", &format!("step = 1, requires = ['{name}'],")));
+    for (text, is_absent) in [(LARGE_PLANT, false), (&LARGE_PLANT.replace("pressure", "unused"), true)] {
+        let (_directory, paths) = write_files(&[text]);
+        let (log, _) = import_log(&parse_task("pressure").unwrap(), &paths, &parse_plant("")).unwrap();
+        assert_eq!(log.is_action_absent, [false, is_absent]);
+    }
+    assert!(parse_task("presure").unwrap_err().to_string().contains("not a column"));
+}
+
+#[test]
 fn absent_columns_hold_placeholders_and_disable_their_constraints() {
     let (log, report) = import_plant(SMALL_PLANT, "").unwrap();
     assert_eq!(
