@@ -72,6 +72,8 @@ class Checker:
         # By version. It is empty unless the check is the fleet's.
         self._actions: dict[int, float] = {}
         self._last_old_agent_round = 0
+        # Another build describes a finished run with its own layout.
+        self._layout_change_times: dict[int, float] = {}
         self._ledgers: dict[str, Json] = {}
         self._audited_paths: set[tuple[str, str]] = set()
         # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
@@ -137,6 +139,7 @@ class Checker:
                 self._report_errors("plant", find_advice_errors(event))
             case "upgrade":
                 self._operator_checker.upgrade_count += 1
+                self._releases.process_upgrade()
             case "agents_upgraded":
                 self._last_old_agent_round = event["round"]
 
@@ -149,6 +152,7 @@ class Checker:
         self.verdict.counts["restores"] += 1
         self._operator_checker.process_restore(saved_at, self._event["time"])
         self._releases.process_restore(saved_at)
+        self._facts["upload layout"].clear()
         del self._announcement_times[bisect.bisect_left(self._announcement_times, saved_at) :]
         self._restores.process_restore(first_unsaved_version=len(self._announcement_times))
         for (kind, key), seen_at in list(self._fact_times.items()):
@@ -185,6 +189,8 @@ class Checker:
             self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
             if record := body.get("round"):
                 self._require_constant("restore", "opening time of round", record["round"], record["opened_at_ms"])
+            is_changed = self._layout_change_times.get(body["active_run"], math.inf) < call["started"]
+            self._require(not is_changed, "api", f"the upload layout of active run {body['active_run']} changed")
             if body.get("last_upload"):
                 self._observe_upload(body["last_upload"])
         elif path == "/v1/status":
@@ -200,8 +206,8 @@ class Checker:
         elif path == "/v1/ledger":
             self._process_ledger(call)
         elif path.endswith("/description"):
-            key = body["run"], self._operator_checker.upgrade_count
-            self._require_constant("api", "upload layout", key, body["upload_layout"])
+            if self._facts["upload layout"].setdefault(body["run"], body["upload_layout"]) != body["upload_layout"]:
+                self._layout_change_times.setdefault(body["run"], call["time"])
             if UNSHARED_OBSERVATION in body["spec"]["task_text"]:
                 self._unshared_runs.add(body["run"])
         elif path == "/v1/renew":
@@ -337,6 +343,8 @@ class Checker:
     def check_final_state(self) -> None:
         self._event = {}
         self._operator_checker.check_reads()
+        is_expected = self._operator_checker.upgrade_count or not self._layout_change_times
+        self._require(is_expected, "api", f"the upload layout of runs {list(self._layout_change_times)} changed")
         for heal in self._open_heals:
             self._require(False, "liveness", f"nothing was published after {heal['name']}")
         if not self._audit or set(self._ledgers) != set(self._audit["nodes"]):
@@ -439,8 +447,8 @@ class Checker:
                 lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
                 is_justified = self._operator_checker.can_have_status(key[0], reason.removeprefix("site_"), *lifetime)
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
-            elif reason == "malformed" and self._has_old_layout(upload):
-                self.verdict.counts["uploads of the old build after the upgrade"] += 1
+            elif reason == "malformed" and (run in self._layout_change_times or self._has_old_layout(upload)):
+                self.verdict.counts["uploads with the layout of another build"] += 1
             elif reason == "wrong_task" and self._operator_checker.was_task_replaced(run):
                 self.verdict.counts["uploads that arrived after a change of the task"] += 1
             elif defect in DEFECTS:

@@ -42,7 +42,12 @@ async def record_advice(injector: Injector, agent: Process, generator: random.Ra
     """Feeds `advise --live` until it is cancelled. Some positions are missing or unfamiliar."""
     arguments = "advise", "--config", "site.toml", "--live", "--json"
     process = await asyncio.create_subprocess_exec(
-        agent.binary, *arguments, cwd=agent.directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        agent.binary,
+        *arguments,
+        cwd=agent.directory,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
     )
     assert process.stdin and process.stdout
     start, force = datetime.datetime(2026, 2, 1, tzinfo=datetime.UTC), 0.0

@@ -22,6 +22,7 @@ class ReleaseChecker:
         self._require = require
         self._releases: dict[int, Json] = {}
         self._highest_site_release = 0
+        self._last_old_release = 0
         self._lost_releases: set[int] = set()
         # Element n is the time at which a reply first announced release n + 1 or a later one.
         self._release_times: list[float] = []
@@ -37,6 +38,10 @@ class ReleaseChecker:
         self._lost_releases |= set(range(saved_count + 1, len(self._release_times) + 2))
         del self._release_times[saved_count:]
         self._forget_releases(max(saved_count, self._highest_site_release))
+
+    def process_upgrade(self) -> None:
+        """Release 0.1.0 also releases untrained versions."""
+        self._last_old_release = len(self._release_times)
 
     def process_force(self) -> None:
         """A silent site's release numbers are unknown to the cluster."""
@@ -99,7 +104,7 @@ class ReleaseChecker:
             self._require(is_withdrawn, "P4", f"got release 0 after release {announced}")
         for number, release in releases.items():
             is_allowed = release["is_withdrawal"] or is_trained(manifests[release["version"]])
-            self._require(is_allowed, "plant", f"release {number} is untrained")
+            self._require(is_allowed or number <= self._last_old_release, "plant", f"release {number} is untrained")
         self._check_refusals(releases, manifests, self._check_rollbacks(releases, lost_versions))
 
     def _check_rollbacks(self, releases: dict[int, Json], lost_versions: set[int]) -> set[int]:

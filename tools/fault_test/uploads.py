@@ -15,11 +15,8 @@ OPTIONAL_TENSOR_NAME = "policy"
 
 def steer_policy(tensors: Json, direction: int) -> None:
     """Makes the upload credible, and its critics favor higher actions for a `direction` of 1, or lower for -1."""
-    for name, biases in [
-        ("critic", [direction, 0, -2]),
-        ("behavior_critic", [direction, 0, -2]),
-        ("behavior", [0, 0.5]),
-    ]:
+    critic_biases = [direction, 0.0, -2.0]
+    for name, biases in [("critic", critic_biases), ("behavior_critic", critic_biases), ("behavior", [0.0, 0.5])]:
         tensors[name] *= 0.01
         tensors[name][-len(biases) :] = biases
     tensors["statistics"][:] = 0.5
