@@ -18,6 +18,8 @@ const WIDTH: usize = 48;
 const STEP_COUNT: usize = 4000;
 /// The fraction of an input's predicted effect on the action's changes that the log must confirm.
 const MIN_FOLLOWED_FRACTION: f32 = 0.4;
+/// Removed inputs may explain this fraction of the action's variance. A slow curve explains no change, yet must stay.
+const MAX_LOST_VARIANCE: f32 = 0.02;
 
 pub struct Baseline {
     /// One policy with a single output for each action.
@@ -122,7 +124,9 @@ impl ActionFit<'_> {
             let reduced = self.fit_network();
             let [old_error, new_error] =
                 [&*residuals, &reduced.1].map(|values| compute_standard_deviation(list_changes(values).as_slice()));
-            match new_error < 1.05 * old_error {
+            let [old_level, new_level] =
+                [&*residuals, &reduced.1].map(|values| compute_standard_deviation(values).powi(2));
+            match new_error < 1.05 * old_error && new_level < old_level + MAX_LOST_VARIANCE {
                 true => (*network, *residuals) = reduced,
                 false => self.columns = all_columns,
             }

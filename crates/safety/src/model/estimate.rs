@@ -11,7 +11,9 @@ use crate::{GainEstimate, SitePolicy};
 const INTERVAL_QUANTILE: f32 = 1.7;
 /// The standard deviation of the model's bias, as a fraction of the gain.
 const MODEL_ERROR: f32 = 0.22;
-/// The same for a store, whose ends the linear model lacks.
+/// The part of the peers' spread that is due to real differences. The rest is their estimation error.
+const PEER_SPREAD_FRACTION: f32 = 0.7;
+/// [`MODEL_ERROR`] for a store, whose ends the linear model lacks.
 const STORE_MODEL_ERROR: f32 = 0.4;
 /// The standard deviation of [`EXTRAPOLATION_DISCOUNT`].
 const EXTRAPOLATION_ERROR: f32 = 0.2;
@@ -25,7 +27,7 @@ const SELECTION_BIAS: f32 = 0.2;
 /// Offsets above this fraction of the action's range probably have a purpose that the baseline misses.
 const LARGE_OFFSET_FRACTION: f32 = 0.06;
 /// Standard deviations that are subtracted from an action's gain when its width is chosen.
-const RISK_AVERSION: f32 = 0.8;
+const RISK_AVERSION: f32 = 0.5;
 
 /// A gain as a fraction of today's cost.
 #[derive(Clone, Copy, Debug)]
@@ -128,7 +130,8 @@ pub fn estimate_gains(model: &SiteModel, policy: &SitePolicy, region: &TrustRegi
         Gain {
             mean,
             linear: compute_dot_product(&copy_column(&region.gradients, action), &offsets),
-            sampling_errors: fleet_errors.map(|error| (own_weight * own_error).hypot((1.0 - own_weight) * error)),
+            sampling_errors: fleet_errors
+                .map(|error| (own_weight * own_error).hypot((1.0 - own_weight) * PEER_SPREAD_FRACTION * error)),
             systematic_error: (if filter.fills_store { STORE_MODEL_ERROR } else { MODEL_ERROR } * mean)
                 .hypot(EXTRAPOLATION_ERROR * extrapolated_gain),
         }

@@ -22,7 +22,7 @@ const MAX_ROW_COUNT: usize = 60_000;
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;
 const MIN_RESPONSE_STATISTIC: f32 = 2.0;
 const RANGE_TAIL: f32 = 0.005;
-const CLUSTER_TAIL: f32 = 0.02;
+const CLUSTER_TAIL: f32 = 0.01;
 
 pub fn summarize_site(
     sample: &Sample,

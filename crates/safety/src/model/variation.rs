@@ -64,25 +64,30 @@ pub fn summarize_offsets(sample: &Sample, offsets: &Matrix) -> Vec<Variation> {
     let features = Matrix::from_fn(blocks.len(), 3 * sample.disturbances.len(), |block, column| {
         compute_mean(blocks[block].clone().map(|row| history[column % 3][(row, column / 3)]))
     });
-    let medians = compute_residuals(&features, &medians);
+    let residuals = compute_residuals(&features, &medians);
 
     let summarize_action = |(action, variable): (usize, &pessimist_task::Variable)| {
-        let values = copy_column(&medians, action);
+        let (values, actions) = (copy_column(&residuals, action), sample.copy_action(action));
         let standard_deviation = compute_standard_deviation(&values);
-        let threshold = (MIN_OFFSET_DEVIATIONS * compute_standard_deviation(&sample.copy_action(action)))
+        let threshold = (MIN_OFFSET_DEVIATIONS * compute_standard_deviation(&actions))
             .max(MIN_OFFSET_FRACTION * (variable.max - variable.min));
-        let mut level = 0.0;
-        let is_change = |&&value: &&f32| {
-            let has_changed = (value - level).abs() > threshold.max(0.5 * standard_deviation);
-            level = if has_changed { value } else { level };
-            has_changed
-        };
-        let independent_change_count = values.iter().filter(is_change).count();
+        // Around a seasonal switch, the offset also moves with the baseline while the action stays where it is.
+        let levels: Vec<f32> =
+            blocks.iter().map(|rows| compute_quantile(actions[rows.clone()].iter().copied(), 0.5)).collect();
+        let (mut independent_change_count, mut apparent_change_count) = (0, 0);
+        for block in (1..blocks.len()).filter(|&block| blocks[block - 1].end == blocks[block].start) {
+            let change = medians[(block, action)] - medians[(block - 1, action)];
+            if change.abs() > threshold {
+                apparent_change_count += 1;
+                independent_change_count += usize::from((levels[block] - levels[block - 1]) / change > 0.3);
+            }
+        }
         // A trial may be a small part of the log, so the period with the most variation decides.
         let compute_magnitude = |period: &[f32]| compute_quantile(period.iter().map(|value| value.abs()), 0.7);
         let magnitude =
             values.rchunks(256).filter(|period| period.len() >= 64).map(compute_magnitude).fold(0.0, f32::max);
-        let is_usable = magnitude > threshold && independent_change_count >= MIN_CHANGE_COUNT;
+        let is_usable =
+            magnitude > threshold && independent_change_count >= MIN_CHANGE_COUNT.max(apparent_change_count / 3);
         Variation { action: variable.name.clone(), standard_deviation, independent_change_count, is_usable }
     };
     sample.task.actions.iter().enumerate().map(summarize_action).collect()

@@ -60,7 +60,7 @@ const COMMON_OPTIMUM_REACH: Reach = Reach {
     peer_level: 0.8,
     peer_step: 1.0,
     guard_fraction: 1.0,
-    guard_tolerance: 0.3,
+    guard_tolerance: 1.0,
 };
 
 /// Matrices are `[clusters, actions]` unless stated.

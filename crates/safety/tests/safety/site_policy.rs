@@ -134,6 +134,24 @@ fn trial_widens_the_region_and_keeps_the_baseline() {
 }
 
 #[test]
+fn baseline_keeps_a_curve_that_the_controller_follows_in_rare_jumps() {
+    let mut log = Plant::default().simulate_log();
+    log.actions = (0..ROW_COUNT).map(|row| 80.0 - 12.0 * ((row / 40 * 40 + 20) as f32 / 150.0).sin()).collect();
+    let policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), 0.0);
+    let baseline = policy.assess_states(&Matrix::from_slice(1, 5, &create_state(-8.0, 0.0))).baseline[(0, 0)];
+    assert!((baseline - 88.0).abs() < 1.0, "{baseline}");
+}
+
+#[test]
+fn seasonal_switch_is_not_usable_variation() {
+    let mut log = Plant::default().simulate_log();
+    log.actions = (0..ROW_COUNT).map(|row| 80.0 - 10.0 * (row as f32 / 150.0).sin().signum()).collect();
+    let log = log.copy_segments(&[Segment { end_row: 2500, ..log.segments[0] }]);
+    let variation = &measure_variation(&TASK, &log).unwrap()[0];
+    assert_eq!((variation.independent_change_count, variation.is_usable), (5, false));
+}
+
+#[test]
 fn echo_is_found_without_declared_roles() {
     let mut task = TASK.clone();
     task.observations.iter_mut().for_each(|variable| variable.role = None);
