@@ -71,7 +71,7 @@ class Operation:
                 # The product knows the previous setpoint only to the historian's two decimals.
                 change = abs(supply - round(network.supply_setpoint, 2))
                 ramp_excess = max(0.0, change - plant.ramp_per_hour / STEPS_PER_HOUR)
-                if pressure_channel:
+                if pressure_channel and setpoints.get("pressure_setpoint") is not None:
                     pressure = setpoints["pressure_setpoint"] / pressure_channel.scale
                     lower, upper = plant.pressure_limits
                     limit_excess = max(limit_excess, lower - pressure, pressure - upper)
