@@ -78,6 +78,7 @@ impl Advisor {
     /// Decides a row whose advice the plant is meant to follow. Each series' rows must be in time order.
     pub fn decide_row(&mut self, row: &Row) -> Decision {
         let (Some(trial), Ok(policy), Ok(())) = (&mut self.trial, &self.policy, check_row(row)) else {
+            self.trial.iter_mut().for_each(|trial| trial.report_violation(row));
             return self.preview_rows(std::slice::from_ref(row)).remove(0);
         };
         let proposal = policy.propose_actions(&[&row.observation]).remove(0);
@@ -163,7 +164,7 @@ impl Advisor {
             let absolute = f64::from(row.action_bases[index] + values[index]);
             decision.absolute_setpoints[index] = absolute.is_finite().then_some(absolute);
             if let Some(guidance) = proposal.guidance.get(index) {
-                let gain = f64::from(guidance.gradient * (values[index] - proposal.baseline[index]));
+                let gain = f64::from(guidance.unit_gain * (values[index] - proposal.baseline[index]));
                 *decision.expected_gain.get_or_insert(0.0) += gain;
                 reasons.push((
                     gain,
@@ -199,6 +200,9 @@ fn limit_action(
     values: &[f32],
     is_limited: &mut bool,
 ) -> Result<Vec<f32>, String> {
+    if !proposal.is_feasible {
+        return Err("the plant's limits exclude the setpoints that its log supports in this state".into());
+    }
     let limit_value = |(index, action): (usize, &PlantAction)| {
         if proposal.is_absent[index] {
             return Ok(proposal.action[index]);

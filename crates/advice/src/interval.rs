@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const ERROR_PROBABILITY: f64 = 0.1;
 /// The precision of the mixture over standardised effects. This value gives narrow intervals for 6 to 100 blocks.
 const MIXTURE_PRECISION: f64 = 1.0;
+/// See `journal/trials.md`.
+const CARRY_OVER_FRACTION: f64 = 0.3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
@@ -30,6 +32,12 @@ impl Interval {
             lower: mean - radius,
             upper: mean + radius,
         })
+    }
+
+    /// Effects that outlast half a block make the baseline blocks resemble the policy's, and so understate a difference.
+    pub(crate) fn allow_carry_over(self) -> Self {
+        let bias = CARRY_OVER_FRACTION * self.mean;
+        Self { lower: self.lower + bias.min(0.0), upper: self.upper + bias.max(0.0), ..self }
     }
 }
 
@@ -61,7 +69,7 @@ impl PercentEstimate {
         let (mean, standard_error_percent) =
             (sum_plants(|plant| plant.percent.mean) / plants.len() as f64, variance.sqrt() / plants.len() as f64);
         Some(Self {
-            percent: Interval::from_mean(mean, standard_error_percent, effective_count)?,
+            percent: Interval::from_mean(mean, standard_error_percent, effective_count)?.allow_carry_over(),
             standard_error_percent,
             baseline_block_count: sum_plants(|plant| plant.baseline_block_count as f64) as usize,
         })
@@ -99,7 +107,10 @@ mod tests {
             standard_error_percent: 1.0,
             baseline_block_count: 11,
         });
-        assert_eq!(PercentEstimate::pool_plants(&plants).unwrap().percent, Interval::from_mean(3.0, 0.5, 41).unwrap());
+        assert_eq!(
+            PercentEstimate::pool_plants(&plants).unwrap().percent,
+            Interval::from_mean(3.0, 0.5, 41).unwrap().allow_carry_over()
+        );
         assert_eq!(PercentEstimate::pool_plants(&[]), None);
     }
 }

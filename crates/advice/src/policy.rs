@@ -24,6 +24,8 @@ enum PolicyKind {
 pub(crate) struct Proposal {
     pub action: Vec<f32>,
     pub is_absent: Vec<bool>,
+    /// False where the plant's limits force the action far from the baseline.
+    pub is_feasible: bool,
     /// These two are empty for a shared policy.
     pub baseline: Vec<f32>,
     pub guidance: Vec<Guidance>,
@@ -39,6 +41,8 @@ pub(crate) struct Guidance {
     pub region: [f32; 2],
     pub gradient: f32,
     pub gradient_error: f32,
+    /// The expected gain per unit of deviation, which unlike `gradient` allows for diminishing returns.
+    pub unit_gain: f32,
 }
 
 /// What a trial needs to know about a site.
@@ -135,10 +139,16 @@ impl AdvicePolicy {
             region: [&assessment.lower, &assessment.upper].map(|bound| bound[cell] - assessment.baseline[cell]),
             gradient: assessment.gradient[cell],
             gradient_error: assessment.gradient_error[cell],
+            unit_gain: {
+                let mut action = assessment.baseline.get_row(cell.0).to_vec();
+                action[cell.1] += 1.0;
+                assessment.estimate_gain(cell.0, &action)
+            },
         };
         let propose_row = |row: usize| Proposal {
             action: actions.get_row(row).to_vec(),
             is_absent: (0..policy.get_action_count()).map(|index| policy.is_action_fixed(index)).collect(),
+            is_feasible: assessment.is_feasible[row],
             baseline: assessment.baseline.get_row(row).to_vec(),
             guidance: (0..policy.get_action_count()).map(|action| create_guidance((row, action))).collect(),
             unfamiliar: (assessment.unfamiliar_disturbances[row].or(assessment.unfamiliar_observations[row]))
@@ -155,6 +165,7 @@ impl AdvicePolicy {
         let propose_row = |(observation, action): (&[f32], &[f32])| Proposal {
             action: action.to_vec(),
             is_absent: vec![false; action.len()],
+            is_feasible: true,
             baseline: Vec::new(),
             guidance: Vec::new(),
             unfamiliar: coverage.find_unseen_value(observation).map(|(index, low, high)| {

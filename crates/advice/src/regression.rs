@@ -1,5 +1,7 @@
 //! Weighted ridge regression by the normal equations.
 
+use nalgebra::{Cholesky, DMatrix, DVector, Dyn};
+
 /// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
 const RELATIVE_PENALTY: f64 = 1e-4;
 
@@ -7,9 +9,9 @@ const RELATIVE_PENALTY: f64 = 1e-4;
 #[derive(Clone)]
 struct GramMatrix(Vec<f64>);
 
-/// The lower Cholesky factor of a penalised [`GramMatrix`].
+/// The Cholesky factor of a penalised [`GramMatrix`], or `None` if its sums overflowed.
 #[derive(Clone)]
-pub(crate) struct Factor(Vec<f64>);
+pub(crate) struct Factor(Option<Cholesky<f64, Dyn>>);
 
 impl GramMatrix {
     pub fn new(feature_count: usize) -> Self {
@@ -27,41 +29,24 @@ impl GramMatrix {
 
     pub fn add_penalty(&mut self) {
         let count = self.0.len().isqrt();
-        self.0.iter_mut().step_by(count + 1).for_each(|entry| *entry *= 1.0 + RELATIVE_PENALTY);
+        for entry in self.0.iter_mut().step_by(count + 1) {
+            // A feature that is always 0 gets the coefficient 0.
+            *entry = if *entry > 0.0 { *entry * (1.0 + RELATIVE_PENALTY) } else { 1.0 };
+        }
     }
 
     pub fn compute_factor(self) -> Factor {
-        let (count, mut factor) = (self.0.len().isqrt(), self.0);
-        for row in 0..count {
-            for column in 0..=row {
-                let entry = factor[row * count + column];
-                let remainder = entry - compute_dot(&factor[row * count..][..column], &factor[column * count..]);
-                factor[row * count + column] = match column == row {
-                    // A feature that is always 0 gets the coefficient 0.
-                    true if remainder <= 0.0 => f64::INFINITY,
-                    true => remainder.sqrt(),
-                    false => remainder / factor[column * count + column],
-                };
-            }
-        }
-        Factor(factor)
+        let count = self.0.len().isqrt();
+        Factor(DMatrix::from_row_slice(count, count, &self.0).cholesky())
     }
 }
 
 impl Factor {
     /// Returns the inverse of the penalised Gram matrix times `vector`.
     pub fn solve_system(&self, vector: &[f64]) -> Vec<f64> {
-        let mut result = vector.to_vec();
-        let rows = self.0.chunks_exact(vector.len()).enumerate();
-        for (index, row) in rows.clone() {
-            result[index] = (result[index] - compute_dot(&row[..index], &result)) / row[index];
-        }
-        for (index, row) in rows.rev() {
-            result[index] /= row[index];
-            let value = result[index];
-            add_scaled(&mut result, &row[..index], -value);
-        }
-        result
+        self.0
+            .as_ref()
+            .map_or(vec![0.0; vector.len()], |factor| factor.solve(&DVector::from_column_slice(vector)).data.into())
     }
 }
 

@@ -22,6 +22,8 @@ const PERIODS_PER_BLOCK: i64 = 6;
 const KNOT_ROW_COUNT: usize = 20_000;
 /// The weight of rows from outside the trial, which may be from other seasons or from before a change to the plant.
 const HISTORY_WEIGHT: f64 = 0.1;
+/// Rare costly hours are often absent from the baseline blocks, whose variance then understates the error.
+const HEAVY_TAIL_FACTOR: f64 = 1.15;
 
 /// A positive value is a saving. The intervals are 90% confidence sequences.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +87,8 @@ impl MeasuredSavings {
         let bias = residual / weight;
         let compute_influence = |sums: &[f64; 2]| (sums[0] - bias * sums[1]) / (weight - sums[1]);
         let variance: f64 = blocks.values().map(|sums| compute_influence(sums).powi(2)).sum();
-        let (total, standard_error) = (residual_sum - bias * step_count, variance.sqrt() * step_count);
+        let (total, standard_error) =
+            (residual_sum - bias * step_count, HEAVY_TAIL_FACTOR * variance.sqrt() * step_count);
         let percent_factor = 100.0 / (policy_cost + bias * policy_step_count).abs();
         Some(Self {
             trial_days: block_count as f64 * state.schedule.block_microseconds as f64 / 86_400e6,
@@ -93,8 +96,9 @@ impl MeasuredSavings {
             block_count,
             baseline_block_count: count,
             fallback_count: state.series.values().map(|series| series.fallback_count).sum(),
-            total: Interval::from_mean(total, standard_error, count)?,
-            percent: Interval::from_mean(percent_factor * total, percent_factor * standard_error, count)?,
+            total: Interval::from_mean(total, standard_error, count)?.allow_carry_over(),
+            percent: Interval::from_mean(percent_factor * total, percent_factor * standard_error, count)?
+                .allow_carry_over(),
             standard_error_percent: percent_factor * standard_error,
         })
     }

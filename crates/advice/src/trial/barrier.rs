@@ -12,7 +12,7 @@ const APPROACH_RATE: f64 = 0.3;
 const BUFFER_NOISE_FACTOR: f64 = 1.5;
 /// A violation multiplies the buffer by this, and the increase decays with this time constant in blocks.
 const BUFFER_GROWTH: f64 = 1.25;
-const BUFFER_DECAY_BLOCK_COUNT: f64 = 30.0;
+const BUFFER_DECAY_BLOCK_COUNT: f64 = 60.0;
 const MAX_BUFFER_SCALE: f64 = 4.0;
 /// How many amplitudes an immediate action may go beyond the baseline to protect a margin.
 const MAX_EXCESS: f64 = 4.0;
@@ -22,7 +22,7 @@ const LEVEL_BLOCK_FRACTION: f64 = 0.3;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Barriers {
-    buffer_scales: Vec<f64>,
+    pub buffer_scales: Vec<f64>,
     /// Moving averages of the margins and of the delayed actions, over steps at which the plant has settled.
     margin_levels: Vec<f64>,
     action_levels: Vec<f64>,

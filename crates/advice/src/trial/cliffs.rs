@@ -82,7 +82,9 @@ impl Cliffs {
                 let earlier = self.suspected.extract_if(.., |earlier| earlier.has_same_side(&cliff)).next();
                 if let Some(earlier) = earlier.filter(|earlier| (f64::from(earlier.bound) - value).abs() < tolerance) {
                     self.confirmed.retain(|confirmed| !confirmed.has_same_side(&cliff));
-                    self.confirmed.push(Cliff { bound: cliff.bound.max(earlier.bound), ..cliff });
+                    // A loss is detected only some way past the edge.
+                    self.confirmed
+                        .push(Cliff { bound: cliff.bound.max(earlier.bound) + tolerance as f32 / 3.0, ..cliff });
                     is_changed = true;
                 }
                 self.suspected.push(cliff);

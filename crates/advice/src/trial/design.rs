@@ -86,6 +86,8 @@ pub(super) struct Sample {
     pub guidance: Vec<Guidance>,
     /// The change that limits and constraints made to the planned action.
     pub corrections: Vec<f32>,
+    /// The logged action minus the advised one, or minus the baseline's.
+    pub execution_errors: Vec<f32>,
     pub is_policy_block: bool,
     /// Whether setpoints were advised, which a fallback prevents in a policy block.
     pub is_controlled: bool,

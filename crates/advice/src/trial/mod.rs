@@ -106,6 +106,13 @@ impl Trial {
         Ok(())
     }
 
+    pub fn report_violation(&mut self, row: &Row) {
+        let series = self.state.as_mut().and_then(|state| state.series.get_mut(&row.series));
+        if let Some((series, violation)) = series.zip(row.violation.as_ref()).filter(|_| row.is_running) {
+            series.report_violation(&self.design, row.timestamp.as_microsecond(), violation);
+        }
+    }
+
     pub fn freeze_search(&mut self) {
         self.design.is_frozen = true;
     }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::barrier::DELAY_BLOCK_FRACTIONS;
 use super::monitor::Monitor;
-use super::{Design, Sample};
+use super::{Design, Sample, partition_observations};
 use crate::covariates::Covariates;
-use crate::regression::{Estimate, Jackknife, Regression, RegressionRow, add_scaled, compute_quantile};
+use crate::regression::{Estimate, Jackknife, Regression, RegressionRow, add_scaled, compute_mean, compute_quantile};
 
 const PERIODS_PER_BLOCK: i64 = 5;
 const LAG_BLOCK_FRACTIONS: [f64; 2] = [0.05, 0.2];
@@ -19,6 +19,7 @@ const DIFFERENCING: f64 = 0.5;
 const MIN_BLOCK_COUNT: usize = 4;
 /// A sensitivity counts if it is this many standard errors from 0.
 const MIN_SENSITIVITY_SCORE: f64 = 3.0;
+const MIN_STORE_CORRELATION: f64 = 0.65;
 const MIN_EFFECT_FRACTION: f64 = 0.3;
 
 type Transition<'a> = [&'a Sample; 2];
@@ -218,4 +219,30 @@ impl MarginResponse {
     pub fn is_immediate(&self, action: usize) -> bool {
         2.0 * self.immediate_sensitivities[action].abs() > self.steady_sensitivities[action].abs()
     }
+}
+
+/// Returns whether an observation changes at a rate that follows `action`, both early and late in a hold.
+pub(super) fn is_integrated(design: &Design, samples: &[Sample], action: usize) -> bool {
+    let mean_action = compute_mean(samples.iter().map(|sample| sample.action[action].into())) as f32;
+    let compute_correlation = |index: usize, half: i64| {
+        let is_in_half = |pair: &&[Sample]| {
+            pair[0].is_controlled
+                && 2 * pair[0].microseconds.rem_euclid(design.hold_microseconds) / design.hold_microseconds == half
+        };
+        let mut sums = [0.0; 3];
+        let pairs = samples.windows(2).filter(is_in_half);
+        for pair in pairs.clone() {
+            let (value, change) = (
+                f64::from(pair[0].action[action] - mean_action),
+                f64::from(pair[1].observation[index] - pair[0].observation[index]),
+            );
+            add_scaled(&mut sums, &[value * change, value * value, change * change], 1.0);
+        }
+        // Two blocks have enough holds to tell the actions' dithers apart.
+        if pairs.count() < design.count_block_steps() { 0.0 } else { sums[0].abs() / (sums[1] * sums[2]).sqrt() }
+    };
+    partition_observations(&design.observations)
+        .1
+        .into_iter()
+        .any(|index| (0..2).all(|half| compute_correlation(index, half) > MIN_STORE_CORRELATION))
 }

@@ -9,21 +9,32 @@ use crate::policy::Guidance;
 use crate::regression::{Estimate, compute_mean, compute_quantile};
 
 /// The steps of the offsets are computed on the controlled samples of about this many blocks.
-const RECENT_BLOCK_COUNT: usize = 4;
+const RECENT_BLOCK_COUNT: usize = 6;
 /// The largest step after a block, in amplitudes. A plant's own evidence reaches only as far as its dither.
 const LOCAL_STEP: f64 = 1.0;
-/// The same toward a barrier, and up to one amplitude more if the last night's gradient agrees.
-const GUARDED_STEP: f64 = 1.5;
+/// The same toward a barrier that acts at once.
+const IMMEDIATE_STEP: f64 = 1.5;
 /// The largest step toward the shared policy, in amplitudes and as a fraction of the distance to it.
-const FLEET_STEP: f64 = 3.0;
+const FLEET_STEP: f64 = 1.5;
 const FLEET_STEP_FRACTION: f64 = 0.4;
 /// The relative error of a slope that was measured at another offset.
 const CURVATURE_ERROR: f64 = 0.35;
 /// The site policy of a plant that lacks a constraint's sensor goes half as far as its peers have. Its trial may go this
 /// much further.
-const BLIND_REGION_FACTOR: f64 = 1.7;
+const BLIND_REGION_FACTOR: f64 = 2.0;
 const UNVISITED_FRACTION: f64 = 0.5;
 const UNVISITED_FADE_RATE: f64 = 4.0;
+/// Operation is manual if the plant misses the advised setpoints on more than this fraction of the steps.
+const MAX_MISSED_FRACTION: f64 = 0.1;
+/// The fraction of the states in which an offset may exceed the slack and leave the rest to the barrier: one that
+/// corrects this action, and one that corrects another.
+const SLACK_LEVELS: [f64; 2] = [0.4, 0.05];
+/// Where a barrier has failed, delayed actions leave this many times its extra buffer unused.
+const VIOLATION_RESERVE: f64 = 6.0;
+const BOUND_FRACTION_AFTER_VIOLATION: f64 = 0.65;
+const BOUND_FRACTION_AFTER_LOSS: f64 = 0.9;
+/// Such a bound grows by this fraction after each block.
+const BOUND_GROWTH: f64 = 0.01;
 const MIN_DITHER_SCALE: f64 = 0.35;
 /// A fallback takes back this fraction of the deviation, and at least this many amplitudes.
 const RETREAT_FRACTION: f64 = 0.15;
@@ -48,10 +59,19 @@ pub(super) struct Search {
     pub policy_block_count: i64,
     /// Earlier blocks have already been judged to be a loss.
     pub evidence_start_microseconds: i64,
-    /// As of the last update: the site policy's mean deviation for each action that the search moves, with
-    /// whether a barrier guards it, and the margins' responses.
-    mean_policy_deviations: Vec<Option<(f64, bool)>>,
+    /// As of the last update: the site policy's mean deviation for each action that the search moves, and
+    /// the margins' responses.
+    mean_policy_deviations: Vec<Option<f64>>,
     pub margin_responses: Vec<MarginResponse>,
+    /// Whether advice is followed late or only sometimes, so that an offset may stay in force for a whole block.
+    is_manual: bool,
+    declared_margin_count: usize,
+    /// For each action, the bound that fallbacks have set on the size of its deviation in every state.
+    max_deviations: Vec<f64>,
+    /// A further factor on steps that no declared constraint guards. It recovers slowly, so a cliff is not tried again soon.
+    loss_scale: f64,
+    /// For each action, whether it charges a store, which a lasting offset would only fill or empty.
+    pub is_store: Vec<bool>,
 }
 
 /// A recent controlled sample, with what the search would plan there now.
@@ -76,6 +96,11 @@ impl Search {
             evidence_start_microseconds: i64::MIN,
             mean_policy_deviations: vec![None; design.amplitudes.len()],
             margin_responses: Vec::new(),
+            is_manual: false,
+            declared_margin_count: 2 * design.constraint_bounds.len(),
+            max_deviations: vec![f64::MAX; design.amplitudes.len()],
+            loss_scale: 1.0,
+            is_store: vec![false; design.amplitudes.len()],
         }
     }
 
@@ -83,13 +108,53 @@ impl Search {
     pub fn plan_deviations(&self, design: &Design, sample: &Sample) -> Vec<f64> {
         let weights = compute_knot_weights(&design.observations, &sample.observation);
         // Only a barrier that acts at once makes an offset safe in states that the trial has not visited.
-        let support = self.compute_support(&weights).max(0.0);
+        let support = self.compute_support(&weights).max(0.2);
         let plan_action = |(action, &deviation)| {
-            let is_immediate = self.margin_responses.iter().any(|margin| margin.is_immediate(action));
-            self.policy_weight * f64::from(deviation)
-                + if is_immediate { 1.0 } else { support } * self.offsets.compute_offset(action, &weights)
+            let offset =
+                if self.is_immediate(action) { 1.0 } else { support } * self.offsets.compute_offset(action, &weights);
+            self.bound_deviation(action, self.policy_weight * f64::from(deviation) + offset)
         };
         sample.policy_deviations.iter().enumerate().map(plan_action).collect()
+    }
+
+    /// Returns whether `action` acts at once on a declared constraint. A learned one may hold for one season only.
+    fn is_immediate(&self, action: usize) -> bool {
+        self.margin_responses.iter().take(self.declared_margin_count).any(|margin| margin.is_immediate(action))
+    }
+
+    /// Keeps each action within what `samples` applied. An offset may lie far beyond the barrier that has just expired.
+    pub fn bound_to_applied(&mut self, design: &Design, samples: &[Sample]) {
+        for (action, &amplitude) in design.amplitudes.iter().enumerate().filter(|(_, amplitude)| **amplitude > 0.0) {
+            let size = compute_quantile(samples.iter().map(|sample| sample.deviations[action].abs().into()), 0.75);
+            self.max_deviations[action] = self.max_deviations[action].min(size.max(amplitude));
+        }
+    }
+
+    fn bound_deviation(&self, action: usize, deviation: f64) -> f64 {
+        deviation.clamp(-self.max_deviations[action], self.max_deviations[action])
+    }
+
+    /// Bounds the delayed actions below their values in `applied`, after a fallback that no wider buffer would have prevented.
+    /// `violated` has the responses of the violated margins, and is empty after a loss.
+    pub fn shrink_globally(&mut self, design: &Design, applied: &Sample, violated: &[MarginResponse]) {
+        let has_reserve = |margin: &MarginResponse| {
+            let sensitivities = margin.list_guarding_sensitivities();
+            sensitivities
+                .iter()
+                .zip(&applied.deviations)
+                .any(|(sensitivity, &value)| sensitivity * f64::from(value) < 0.0)
+        };
+        if !violated.is_empty() && violated.iter().all(has_reserve) {
+            return;
+        }
+        let fraction = if violated.is_empty() { BOUND_FRACTION_AFTER_LOSS } else { BOUND_FRACTION_AFTER_VIOLATION };
+        for action in 0..design.amplitudes.len() {
+            if design.amplitudes[action] > 0.0 && !self.is_store[action] && !self.is_immediate(action) {
+                let bound = &mut self.max_deviations[action];
+                *bound =
+                    bound.min((fraction * f64::from(applied.deviations[action].abs())).max(design.amplitudes[action]));
+            }
+        }
     }
 
     /// Returns 1 in the states that the trial has visited, and falls to 0 away from them.
@@ -99,15 +164,40 @@ impl Search {
         (1.0 - UNVISITED_FADE_RATE * unvisited_weight).max(0.0)
     }
 
-    /// Approximates [`Self::plan_deviations`] without the site policy. An action that the search does not move gets NaN.
+    /// Approximates [`Self::plan_deviations`] without the site policy. An action that the search does not
+    /// move gets NaN, and so does a delayed one in a state that the trial has not visited.
     pub fn extrapolate_deviations(&self, scales: &[ObservationScale], observation: &[f32]) -> Vec<f64> {
         let weights = compute_knot_weights(scales, observation);
-        let factor = self.compute_support(&weights).max(UNVISITED_FRACTION);
-        let add_offset = |(action, mean): (usize, &Option<(f64, bool)>)| {
-            let (mean, is_guarded) = mean.unwrap_or((f64::NAN, false));
-            (mean + self.offsets.compute_offset(action, &weights)) * if is_guarded { 1.0 } else { factor }
+        let is_visited = self.compute_support(&weights) > 0.8;
+        let add_offset = |(action, mean): (usize, &Option<f64>)| {
+            let mean = mean.filter(|_| is_visited || self.is_immediate(action));
+            mean.map_or(f64::NAN, |mean| {
+                self.bound_deviation(action, mean + self.offsets.compute_offset(action, &weights))
+            })
         };
         self.mean_policy_deviations.iter().enumerate().map(add_offset).collect()
+    }
+
+    /// Under manual operation no action counts as immediate.
+    pub fn detect_manual_operation(&mut self, design: &Design, samples: &[Sample]) {
+        let is_missed = |sample: &Sample| {
+            sample
+                .execution_errors
+                .iter()
+                .zip(&design.amplitudes)
+                .any(|(&error, &amplitude)| amplitude > 0.0 && f64::from(error.abs()) > 0.4 * amplitude)
+        };
+        self.is_manual =
+            compute_mean(samples.iter().filter(|sample| sample.is_controlled).map(|sample| is_missed(sample).into()))
+                > MAX_MISSED_FRACTION;
+        for margin in self.margin_responses.iter_mut().filter(|_| self.is_manual) {
+            margin.immediate_sensitivities.fill(0.0);
+        }
+    }
+
+    /// Returns for how many steps an offset may act on a margin after it was advised.
+    pub fn count_delay_steps(&self, block_step_count: usize) -> usize {
+        if self.is_manual { 2 * block_step_count } else { block_step_count / 4 }
     }
 
     pub fn list_dither_amplitudes(&self, design: &Design) -> Vec<f64> {
@@ -119,12 +209,17 @@ impl Search {
     pub fn shrink_locally(&mut self, design: &Design, sample: &Sample, violated: Option<&MarginResponse>) {
         let weights = compute_knot_weights(&design.observations, &sample.observation);
         for (action, deviation) in self.plan_deviations(design, sample).into_iter().enumerate() {
-            if violated.is_some_and(|margin| margin.steady_sensitivities[action] * deviation >= 0.0) {
+            // An immediate barrier fails only if something else used the margin, which may be an action with no known effect.
+            let is_cleared = |margin: &MarginResponse| {
+                !margin.has_immediate_action() && margin.steady_sensitivities[action] * deviation >= 0.0
+            };
+            if violated.is_some_and(is_cleared) {
                 continue;
             }
             let size = (RETREAT_FRACTION * deviation.abs()).max(RETREAT_STEP * design.amplitudes[action]);
             self.offsets.shift_offset(action, &weights, -deviation.clamp(-size, size));
         }
+        self.loss_scale *= if violated.is_none() { 0.3 } else { 1.0 };
         self.step_scale *= 0.7;
     }
 
@@ -159,7 +254,14 @@ impl Search {
     }
 
     /// Call it after each of the policy's blocks.
-    pub fn update_region(&mut self, design: &Design, samples: &[Sample], response: &Response, is_blind: bool) {
+    pub fn update_region(
+        &mut self,
+        design: &Design,
+        samples: &[Sample],
+        response: &Response,
+        buffer_scales: &[f64],
+        is_blind: bool,
+    ) {
         let score = response.block_gain.map_or(0.0, Estimate::get_score);
 
         if score < -BLOCK_LOSS_SCORE || design.is_reward_suspect {
@@ -176,16 +278,17 @@ impl Search {
             self.policy_block_count = (self.policy_block_count + 1).min(GROUP_BLOCK_COUNT - 1);
             self.policy_weight = (self.policy_weight + 0.05 * self.step_scale).min(1.0);
         }
-        let points = self.list_points(design, samples, &self.margin_responses);
+        let points = self.list_points(design, samples, buffer_scales);
         let all_points: Vec<_> = points.iter().map(|point| (point, 1.0)).collect();
-        let dithered_actions = (0..design.amplitudes.len()).filter(|&action| design.amplitudes[action] > 0.0);
-        for action in dithered_actions {
+        let dithered_actions =
+            (0..design.amplitudes.len()).filter(|&action| design.amplitudes[action] > 0.0 && !self.is_store[action]);
+        for action in dithered_actions.collect::<Vec<_>>() {
             let (_, is_guarded) = self.compute_step(design, response, &all_points, action, is_blind);
             let mean_deviation = compute_mean(points.iter().map(|point| point.sample.policy_deviations[action].into()));
             let has_moved =
                 compute_mean(points.iter().map(|point| point.deviations[action])).abs() > design.amplitudes[action];
             self.mean_policy_deviations[action] =
-                (is_guarded || has_moved && !is_blind).then_some((self.policy_weight * mean_deviation, is_guarded));
+                (is_guarded || has_moved && !is_blind).then_some(self.policy_weight * mean_deviation);
             // Once an action moves toward a constraint, its dither costs margin and has little left to show.
             let scale = &mut self.dither_scales[action];
             *scale = (*scale * if is_guarded { 0.95 } else { 1.05 }).clamp(MIN_DITHER_SCALE, 1.0);
@@ -213,30 +316,44 @@ impl Search {
             );
         }
 
+        self.loss_scale += 0.01 * (1.0 - self.loss_scale);
+        self.max_deviations.iter_mut().for_each(|bound| *bound = (*bound * (1.0 + BOUND_GROWTH)).min(f64::MAX));
         self.step_scale += 0.1 * (1.0 - self.step_scale);
     }
 
-    fn list_points<'a>(&self, design: &Design, samples: &'a [Sample], margins: &[MarginResponse]) -> Vec<Point<'a>> {
+    fn list_points<'a>(&self, design: &Design, samples: &'a [Sample], buffer_scales: &[f64]) -> Vec<Point<'a>> {
         let create_point = |(index, sample): (usize, &'a Sample)| {
             let deviations = self.plan_deviations(design, sample);
             let predict_slack = |(margin, response): (usize, &MarginResponse)| {
                 // An action that acts at once is withdrawn when the margin needs it.
                 let withdraw_immediate = |later: &Sample| {
-                    let effects = response.immediate_sensitivities.iter().zip(&later.deviations);
+                    let sensitivities =
+                        if self.is_manual { &response.steady_sensitivities } else { &response.immediate_sensitivities };
+                    let applied = later
+                        .deviations
+                        .iter()
+                        .zip(&later.execution_errors)
+                        .map(|(advised, error)| f64::from(advised + error));
                     f64::from(later.margins[margin])
-                        - effects.map(|(sensitivity, &value)| sensitivity * f64::from(value)).sum::<f64>()
+                        - sensitivities.iter().zip(applied).map(|(sensitivity, value)| sensitivity * value).sum::<f64>()
                 };
-                let later_samples = samples[index..].iter().take(design.count_block_steps() / 4);
+                let later_samples =
+                    samples[index..].iter().take(self.count_delay_steps(design.count_block_steps())).step_by(2);
                 let mut slack = later_samples.map(withdraw_immediate).fold(f64::MAX, f64::min);
                 for (action, deviation) in
                     deviations.iter().enumerate().filter(|(action, _)| !response.is_immediate(*action))
                 {
-                    let applied = f64::from(sample.deviations[action] - sample.dither[action]);
+                    let applied = if self.is_manual {
+                        design.amplitudes[action].copysign(response.steady_sensitivities[action])
+                    } else {
+                        f64::from(sample.deviations[action] - sample.dither[action])
+                    };
                     slack += response.steady_sensitivities[action] * (deviation - applied);
                 }
-                slack - 1.0 * response.noise
+                let excess = buffer_scales.get(margin).map_or(0.0, |scale| scale - 1.0);
+                slack - response.noise * (1.0 + f64::from(response.has_immediate_action()) * VIOLATION_RESERVE * excess)
             };
-            let slacks = margins.iter().enumerate().map(predict_slack).collect();
+            let slacks = self.margin_responses.iter().enumerate().map(predict_slack).collect();
             Point {
                 sample,
                 knot_weights: compute_knot_weights(&design.observations, &sample.observation),
@@ -278,9 +395,9 @@ impl Search {
         });
         let shared_distance = direction * (average_guidance(&|guidance| guidance.shared_deviation) - deviation);
         let fleet_step = (FLEET_STEP_FRACTION * shared_distance).min(FLEET_STEP * amplitude);
+
         let max_step = match is_guarded {
-            true => ((GUARDED_STEP + (direction * model_slope.get_score() - 0.5).clamp(0.0, 1.0)) * amplitude)
-                .max(fleet_step),
+            true => (if self.is_immediate(action) { IMMEDIATE_STEP } else { LOCAL_STEP } * amplitude).max(fleet_step),
             false if response.monitor.is_none() => 0.0,
             false if is_blind => {
                 let bound = average_guidance(&|guidance| guidance.region[usize::from(direction > 0.0)]);
@@ -298,16 +415,30 @@ impl Search {
         };
         let confidence = (score.abs() - if is_guarded { 0.2 } else { 1.5 }).clamp(0.0, 1.0)
             * (2.0 * average(&is_applied) - 0.5).clamp(0.0, 1.0);
-        let mut step = direction * self.step_scale * confidence * max_step;
+        let mut guards = self
+            .margin_responses
+            .iter()
+            .enumerate()
+            .filter(|(_, margin)| direction * margin.list_guarding_sensitivities()[action] < 0.0);
+        let is_reliable =
+            guards.any(|(index, margin)| index < self.declared_margin_count || margin.is_immediate(action));
+        let scale = if direction * deviation < -amplitude {
+            1.0
+        } else {
+            self.step_scale * if is_reliable { 1.0 } else { self.loss_scale }
+        };
+        let mut step = direction * scale * confidence * max_step;
         for (index, margin) in
             self.margin_responses.iter().enumerate().filter(|(_, margin)| !margin.is_immediate(action))
         {
             let sensitivity = margin.steady_sensitivities[action];
-            let level = if margin.has_immediate_action() { 0.05 } else { 0.3 };
+            let level = if self.is_manual { 0.0 } else { SLACK_LEVELS[usize::from(margin.has_immediate_action())] };
             let slack = compute_quantile(neighbours.iter().map(|(point, _)| point.slacks[index]), level);
-            if sensitivity != 0.0 && sensitivity * step < -0.5 * slack {
+            // Sensitivities grow near a constraint, so a step uses little of the slack.
+            let allowance = (0.2 * slack).min(0.5 * slack);
+            if sensitivity != 0.0 && sensitivity * step < -allowance {
                 let max_retreat = (-sensitivity.signum() * deviation).clamp(0.0, amplitude);
-                step = sensitivity.signum() * (-0.5 * slack / sensitivity.abs()).min(max_retreat);
+                step = sensitivity.signum() * (-allowance / sensitivity.abs()).min(max_retreat);
             }
         }
         (step, is_guarded)

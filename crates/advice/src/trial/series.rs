@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::barrier::Barriers;
 use super::cliffs::Cliffs;
-use super::response::Response;
+use super::response::{Response, is_integrated};
 use super::search::Search;
 use super::{Design, Sample};
 use crate::HOLD_OFF_STEP_COUNT;
@@ -19,6 +19,7 @@ const WINDOW_BLOCK_COUNT: usize = 36;
 const FALLBACKS_PER_BLOCK: i64 = 5;
 /// A sensor is frozen once its repeated readings would be this improbable for a working one.
 const FROZEN_PROBABILITY: f64 = 1e-6;
+const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
 const MIN_FROZEN_STEP_COUNT: usize = 3;
 /// The fraction of its range or size by which a controlled observation may leave the window's values in one step.
 const OBSERVATION_STEP_FRACTION: f32 = 0.25;
@@ -104,6 +105,10 @@ impl SeriesTrial {
                 Some(_) => {}
             }
         }
+        self.search.detect_manual_operation(design, &self.samples);
+        for (action, is_store) in self.search.is_store.iter_mut().enumerate() {
+            *is_store |= is_integrated(design, &self.samples, action);
+        }
     }
 
     /// Records a row whose observations are usable, and returns its action. `limit_action` applies the plant's limits.
@@ -115,9 +120,17 @@ impl SeriesTrial {
         limit_action: impl FnOnce(&[f32]) -> Result<Vec<f32>, String>,
     ) -> Result<Vec<f32>, Fallback> {
         let mut sample = create_sample(design, row, proposal);
-        self.check_sensors(design, &sample).map_err(Fallback::Declined)?;
+        if let Err(reason) = self.check_clock(&sample).and_then(|()| self.check_sensors(design, &sample)) {
+            if let Some(violation) = &row.violation {
+                self.start_fallback(design, &sample, violation, true);
+            }
+            return Err(Fallback::Declined(reason));
+        }
         let is_loss = self.complete_previous_sample(design, row, proposal, &sample);
         let has_expired = !design.is_frozen && self.cliffs.remove_expired(design, sample.microseconds);
+        if has_expired {
+            self.search.bound_to_applied(design, &self.samples);
+        }
         if has_expired || is_loss && row.violation.is_none() && self.cliffs.record_loss(design, &self.samples, &sample)
         {
             self.samples.iter_mut().for_each(|earlier| self.cliffs.update_margins(design, earlier));
@@ -163,6 +176,20 @@ impl SeriesTrial {
         result
     }
 
+    /// Starts a fallback for a violation in a row whose observations are unusable.
+    pub fn report_violation(&mut self, design: &Design, microseconds: i64, violation: &str) {
+        if let Some(last) = self.samples.last() {
+            self.start_fallback(design, &Sample { microseconds, ..last.clone() }, violation, true);
+        }
+    }
+
+    /// A row from before the window replaces it, which a clock that was reset must not cause.
+    fn check_clock(&self, sample: &Sample) -> Result<(), String> {
+        let is_reset =
+            self.samples.first().is_some_and(|first| first.microseconds - sample.microseconds > YEAR_MICROSECONDS);
+        if is_reset { Err("the timestamp is over a year before the trial's recent rows".into()) } else { Ok(()) }
+    }
+
     /// Detects a frozen sensor sooner than import does, since the constraints depend on it.
     fn check_sensors(&mut self, design: &Design, sample: &Sample) -> Result<(), String> {
         for (repeat, &value) in self.repeats.iter_mut().zip(&sample.observation) {
@@ -191,12 +218,8 @@ impl SeriesTrial {
         self.samples.truncate(self.samples.partition_point(|earlier| earlier.microseconds < sample.microseconds));
         let is_previous = |previous: &&mut Sample| design.is_next_step(previous.microseconds, sample.microseconds);
         let Some(previous) = self.samples.last_mut().filter(is_previous) else { return false };
-        // A feed may show a setpoint in the row of its decision, or only in the next.
-        for (index, value) in previous.action.iter_mut().enumerate() {
-            let logged =
-                [row.previous_action[index], row.action[index]].into_iter().filter(|logged| logged.is_finite());
-            *value =
-                logged.min_by(|left, right| (left - *value).abs().total_cmp(&(right - *value).abs())).unwrap_or(*value);
+        for (index, logged) in row.previous_action.iter().enumerate().filter(|(_, logged)| logged.is_finite()) {
+            previous.execution_errors[index] = logged - std::mem::replace(&mut previous.action[index], *logged);
         }
         // The advice counts as followed if the logged action is nearer to it than to the baseline, or is unknown.
         let compare_distances = |action: usize| {
@@ -217,14 +240,17 @@ impl SeriesTrial {
         let now = sample.microseconds;
         let is_recent = |earlier: &&Sample| now - earlier.microseconds <= design.hold_microseconds;
         let mut recent = self.samples.iter().rev().take_while(is_recent);
-        let is_caused = self.find_fallback_cause(now).is_none()
-            && recent.any(|earlier| earlier.is_controlled && earlier.is_followed);
-        if is_caused {
+        let applied = recent
+            .find(|earlier| earlier.is_controlled && earlier.is_followed)
+            .filter(|_| self.find_fallback_cause(now).is_none());
+        let is_caused = applied.is_some();
+        if let Some(applied) = applied {
             self.barriers.widen_buffers(sample);
-            let responses = self.response.iter().flat_map(|response| &response.margins);
-            let violated =
-                responses.zip(&sample.margins).find(|(response, margin)| **margin < 0.0 && response.has_barrier());
-            self.search.shrink_locally(design, sample, violated.map(|(response, _)| response));
+            let responses = self.search.margin_responses.iter().zip(&sample.margins);
+            let violated: Vec<_> =
+                responses.filter(|(_, margin)| **margin < 0.0).map(|(response, _)| response.clone()).collect();
+            self.search.shrink_locally(design, sample, violated.iter().find(|response| response.has_barrier()));
+            self.search.shrink_globally(design, applied, &violated);
             self.fallback_count += 1;
         }
         if is_caused || is_violation {
@@ -259,7 +285,7 @@ impl SeriesTrial {
                 self.samples.iter().rev().take_while(is_in_last_block).any(|sample| sample.is_controlled);
             if let Some(response) = self.response.as_ref().filter(|_| has_evidence) {
                 let is_blind = row.constraints.iter().any(|value| value.is_nan());
-                self.search.update_region(design, &self.samples, response, is_blind);
+                self.search.update_region(design, &self.samples, response, &self.barriers.buffer_scales, is_blind);
             }
             self.blocks.insert(index, self.search.policy_block_count);
         }
@@ -290,7 +316,6 @@ impl SeriesTrial {
             scale.is_disturbance || self.samples.iter().rev().any(is_near)
         };
         let is_explained = !design.observations[*unfamiliar_index].is_disturbance
-            && self.samples.iter().rev().take(design.count_block_steps()).any(|earlier| earlier.is_controlled)
             && design.observations.iter().enumerate().all(is_near_window);
         (!is_explained).then_some(reason)
     }
@@ -298,7 +323,14 @@ impl SeriesTrial {
     fn draw_dither(&self, design: &Design, row: &Row) -> Vec<f64> {
         let hold_index = row.timestamp.as_microsecond().div_euclid(design.hold_microseconds);
         let draw_action = |(action, amplitude): (usize, f64)| {
-            amplitude * design.schedule.draw_dither_level(&row.series, action, hold_index)
+            {
+                // A store would integrate the dither into a random walk that outlasts the block, so each hold undoes its own.
+                let is_reversed = self.search.is_store[action]
+                    && 2 * row.timestamp.as_microsecond().rem_euclid(design.hold_microseconds)
+                        >= design.hold_microseconds;
+                design.schedule.draw_dither_level(&row.series, action, hold_index)
+                    * if is_reversed { -amplitude } else { amplitude }
+            }
         };
         self.search.list_dither_amplitudes(design).into_iter().enumerate().map(draw_action).collect()
     }
@@ -318,6 +350,7 @@ fn create_sample(design: &Design, row: &Row, proposal: &Proposal) -> Sample {
         guidance: proposal.guidance.clone(),
         deviations: zeros.clone(),
         dither: zeros.clone(),
+        execution_errors: zeros.clone(),
         corrections: zeros,
         is_policy_block: false,
         is_controlled: false,

@@ -9,7 +9,7 @@ use crate::MeasuredSavings;
 
 const MAX_ROW_COUNT: usize = 20_000;
 /// The measured saving must be this many standard errors.
-const MIN_SAVING_SCORE: f64 = 2.0;
+const MIN_SAVING_SCORE: f64 = 1.65;
 /// The fraction of a logged margin that the offsets may use.
 const MARGIN_FRACTION: f64 = 0.85;
 
@@ -49,21 +49,24 @@ fn list_offsets(state: &TrialState, task: &Task, log: &Log, is_own_row: impl Fn(
         });
         pairs.flatten().collect()
     };
-    let delay_step_count = (state.schedule.block_microseconds / state.step_microseconds / 4) as usize;
+    let block_step_count = (state.schedule.block_microseconds / state.step_microseconds) as usize;
     let (mut observations, mut offsets) = (Vec::new(), Vec::new());
     for row in (0..log.count_rows()).step_by(log.count_rows().div_ceil(MAX_ROW_COUNT) | 1) {
         let segment = log.find_segment(row);
         let name = &log.series_names[segment.series_index];
-        let later_rows = row + 1..segment.end_row.min(row + delay_step_count);
+        let Some(series) = state.series.get(name) else { continue };
+        let later_rows = row + 1..segment.end_row.min(row + series.search.count_delay_steps(block_step_count));
         let get_time =
             |row: usize| segment.start_microseconds + (row - segment.start_row) as i64 * state.step_microseconds;
         let is_own =
             !later_rows.is_empty() && [row, later_rows.end].into_iter().all(|row| is_own_row(name, get_time(row)));
-        let Some(series) = state.series.get(name).filter(|_| is_own) else { continue };
+        if !is_own {
+            continue;
+        }
         let mut deviations = series.search.extrapolate_deviations(&state.observations, log.get_observation(row));
         let append_cliffs =
             |row| list_margins(row).into_iter().chain(series.cliffs.list_margins(log.get_observation(row))).collect();
-        let margins: Vec<Vec<f32>> = later_rows.map(append_cliffs).collect();
+        let margins: Vec<Vec<f32>> = later_rows.step_by(3).map(append_cliffs).collect();
         // Delayed actions get the margin first, as in the trial.
         for is_immediate in [false, true] {
             for (index, response) in series.search.margin_responses.iter().enumerate().take(margins[0].len()) {

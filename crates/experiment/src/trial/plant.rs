@@ -126,7 +126,8 @@ impl<'a> TrialPlant<'a> {
 
     fn run_step(&mut self, step: usize) -> [Totals; 2] {
         let advice = request_advice(self.fleet, self.site_index, &mut self.reader, &mut self.advisor, &self.plant);
-        let own_action = self.plant.get_row().action;
+        // The twin gives it, since the ramp limit ties this plant's own action to the previous one.
+        let own_action = self.twin.get_row().action;
         let action = match self.options.compliance {
             Compliance::Full => advice,
             Compliance::None => None,

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::{bail, ensure};
 use pessimist_advice::{AdvicePolicy, Advisor, Decision, HOLD_OFF_STEP_COUNT, LiveAdvisor};
-use pessimist_task::RowReader;
+use pessimist_task::{Row, RowReader};
 use rayon::prelude::*;
 
 use super::encoding::{EncodedBatch, Encoder};
@@ -46,12 +46,20 @@ fn follow_input(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow:
         bail!("{error}");
     }
     let decisions = reader.follow_stream(io::stdin().lock())?.map(|row| match row {
-        Ok(row) => advisor.decide_row(&row),
+        Ok(row) => advisor.decide_row(&assign_to_previous_step(row)),
         Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
     });
     let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));
     advisor.save_state()?;
     ignore_broken_pipe(result)
+}
+
+/// A live row is read before its decision, so its setpoints and its reward are those of the step before.
+fn assign_to_previous_step(mut row: Row) -> Row {
+    for index in (0..row.action.len()).filter(|&index| row.action[index].is_finite()) {
+        (row.previous_action[index], row.previous_action_bases[index]) = (row.action[index], row.action_bases[index]);
+    }
+    Row { previous_reward: if row.reward.is_finite() { row.reward } else { row.previous_reward }, ..row }
 }
 
 fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
