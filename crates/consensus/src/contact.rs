@@ -19,7 +19,7 @@ const REPORTED_SILENCE: Duration = Duration::from_secs(3);
 /// A node's current view of the other voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contact {
-    /// False after a few seconds in which a follower heard no leader, or a leader no majority.
+    /// False after a few seconds in which this node heard no leader, or its leader no majority.
     pub has_quorum: bool,
     pub silent_names: Vec<String>,
     /// The silent voters that a restart does not wait for.
@@ -38,6 +38,7 @@ struct Table {
     /// For each voter of the last poll, when the first of its consecutive unanswered polls began.
     silent_since: HashMap<NodeId, Option<Instant>>,
     has_intact_majority: bool,
+    isolated_leader_ids: BTreeSet<NodeId>,
     waived_names: BTreeSet<String>,
 }
 
@@ -58,6 +59,11 @@ impl ContactTable {
         let intact_count =
             poll.list_reports(cluster).filter(|report| voters.iter().any(|voter| voter.id == report.node_id)).count();
         table.has_intact_majority = 2 * intact_count > voters.len();
+        table.isolated_leader_ids = poll
+            .list_reports(cluster)
+            .filter(|report| report.is_leader && report.is_isolated)
+            .map(|report| report.node_id)
+            .collect();
         table.waived_names.retain(|name| poll.reports.iter().all(|report| report.peer.name != *name));
     }
 
@@ -94,8 +100,12 @@ impl Consensus {
             silent.iter().filter(|voter| is_listed(&voter.id)).map(|voter| voter.peer.name.clone()).collect()
         };
         let has_stage = |stage| exclusion.stage == stage;
+        // A leader without a majority still sends heartbeats to the followers that it reaches.
+        let is_leader_isolated =
+            status.leader.is_some_and(|id| node.contact.lock_table().isolated_leader_ids.contains(&id));
         Contact {
-            has_quorum: node.get_current_session().is_ok_and(|session| !session.is_isolated(node)),
+            has_quorum: !is_leader_isolated
+                && node.get_current_session().is_ok_and(|session| !session.is_isolated(node)),
             silent_names: list_names(&|_| true),
             excluded_names: list_names(&|id| has_stage(ExclusionStage::Stored) && exclusion.excluded_ids.contains(id)),
             awaited_names: match status.phase {

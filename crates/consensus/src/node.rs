@@ -189,6 +189,7 @@ impl Node {
             State::Running(session) => {
                 report.is_leader = session.get_metrics().state.is_leader();
                 report.is_leaderless = session.is_leaderless(2 * HEARTBEAT_INTERVAL);
+                report.is_isolated = session.is_isolated(self);
                 report.has_caught_up = session.has_caught_up.load(Ordering::Acquire);
                 &session.storage
             }

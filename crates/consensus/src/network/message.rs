@@ -111,6 +111,9 @@ pub struct NodeReport {
     pub has_caught_up: bool,
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub exclusion: Exclusion,
+    /// The node has heard no leader, or as the leader no majority, for a few seconds.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub is_isolated: bool,
 }
 
 /// An older build ignores a message's trailing bytes, and its own messages end before this field.

@@ -166,3 +166,15 @@ async fn data_directory_and_port_are_exclusive() {
     cluster.configs[0].data_directory.push("other");
     assert!(get_start_error(cluster.configs[0].clone()).contains("cannot listen on"));
 }
+
+#[tokio::test]
+async fn follower_of_a_leader_without_a_majority_reports_no_quorum() {
+    let cluster = TestCluster::start_voters(5).await;
+    let leader = cluster.sort_by_leadership().await[0];
+    let follower = (leader + 1) % 5;
+    let has_quorum = || cluster.get_node(follower).get_contact().has_quorum;
+    (2..5).for_each(|offset| cluster.isolate_node((leader + offset) % 5));
+    cluster.wait_until("the follower has no quorum", async || (!has_quorum()).then_some(())).await;
+    cluster.heal_network();
+    cluster.wait_until("the follower has a quorum", async || has_quorum().then_some(())).await;
+}
