@@ -134,7 +134,8 @@ async fn download_policy(
 ) -> Result<Vec<u8>> {
     let bytes = load_model(&coordinator, version).await?;
     run_blocking(move || {
-        let model = GlobalModel::from_bytes(&bytes).map_err(|error| Error::new(ErrorCode::Internal, error))?;
+        // The bytes match their hash, so a retry cannot succeed.
+        let model = GlobalModel::from_bytes(&bytes).map_err(|error| Error::new(ErrorCode::Conflict, error))?;
         Ok(model.get_policy().to_onnx())
     })
     .await
