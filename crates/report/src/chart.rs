@@ -116,9 +116,12 @@ pub fn render_chart(Chart { x_label, x_scale, y_label, mut layers }: Chart) -> M
                         @if let Shape::Points(points) = shape {
                             @for &[x, y] in points { circle cx={ (format_x(x)) "%" } cy={ (format_y(y)) "%" } r="3" {} }
                         } @else {
-                            @let points = html! { @for [x, y] in shape.list_vertices() { (format_x(x)) "," (format_y(y)) " " } };
+                            @let points = html! {
+                                @for [x, y] in shape.list_vertices() { (format_x(x)) "," (format_y(y)) " " }
+                            };
                             svg viewBox="0 0 100 100" preserveAspectRatio="none" {
-                                @if let Shape::Band(_) = shape { polygon points=(points) {} } @else { polyline points=(points) {} }
+                                @if let Shape::Band(_) = shape { polygon points=(points) {} } @else
+                                { polyline points=(points) {} }
                             }
                         }
                     }

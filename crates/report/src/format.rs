@@ -1,6 +1,7 @@
 //! Text forms of the values in the pages.
 
 use pessimist_protocol::wire::GainInterval;
+use pessimist_task::Task;
 use serde::Serialize;
 
 /// Stands for an absent value in a table.
@@ -38,6 +39,10 @@ pub fn format_number(value: impl Into<f64>) -> String {
         return format!("{sign}{}", format_count(value.abs().round() as usize));
     }
     format!("{value:.2e}").parse().map_or_else(|_| ABSENT.into(), |rounded: f64| (rounded + 0.0).to_string())
+}
+
+pub fn get_reward_unit(task: Option<&Task>) -> &str {
+    task.and_then(|task| task.reward_unit.as_deref()).unwrap_or("reward units")
 }
 
 pub fn format_count(count: usize) -> String {

@@ -68,7 +68,8 @@ pub async fn inspect_cluster(
             Ok((result.map_err(Into::into), reports))
         }
         reports = wait_for_outage(client, known_members) => {
-            Ok((Err(anyhow!("the cluster has no quorum, so no round can finish; the nodes' states name the cause")), reports?))
+            let error = anyhow!("the cluster has no quorum, so no round can finish; the nodes' states name the cause");
+            Ok((Err(error), reports?))
         }
     }
 }

@@ -71,7 +71,9 @@ pub fn render_page(title: &str, navigation: Markup, is_live: bool, content: Mark
 
 /// Returns one of the answers with which a page opens.
 pub fn render_answer(id: &str, question: &str, severity: Severity, answer: impl Render, details: Markup) -> Markup {
-    html! { section.answer #(id) data-severity=(severity) { h2 { (question) } b class=(severity) { (answer) } (details) } }
+    html! {
+        section.answer #(id) data-severity=(severity) { h2 { (question) } b class=(severity) { (answer) } (details) }
+    }
 }
 
 pub fn render_section(id: &str, heading: impl Render, content: Markup) -> Markup {
@@ -86,7 +88,9 @@ pub fn render_table<const N: usize>(headings: [&str; N], rows: impl IntoIterator
             .scroll { table {
                 thead { tr { @for heading in headings { th scope="col" { (heading) } } } }
                 tbody { @for row in rows {
-                    tr { @for (heading, cell) in headings.iter().zip(row) { td data-label=(heading) { div { (cell) } } } }
+                    tr {
+                        @for (heading, cell) in headings.iter().zip(row) { td data-label=(heading) { div { (cell) } } }
+                    }
                 } }
             } }
         }
@@ -107,7 +111,11 @@ pub fn render_list(items: impl IntoIterator<Item = impl Render>) -> Markup {
     const VISIBLE_COUNT: usize = 12;
     let items: Vec<_> = items.into_iter().collect();
     let (visible, collapsed) = items.split_at(items.len().min(VISIBLE_COUNT));
-    let join_items = |items: &[_]| html! { @for (index, item) in items.iter().enumerate() { @if index > 0 { ", " } (Render::render(item)) } };
+    let join_items = |items: &[_]| {
+        html! {
+            @for (index, item) in items.iter().enumerate() { @if index > 0 { ", " } (Render::render(item)) }
+        }
+    };
     html! {
         (join_items(visible))
         @if !collapsed.is_empty() { details { summary { "and " (collapsed.len()) " more" } (join_items(collapsed)) } }
@@ -118,5 +126,9 @@ pub fn render_list(items: impl IntoIterator<Item = impl Render>) -> Markup {
 pub fn render_sentence(message: &str) -> Markup {
     let mut characters = message.trim_end().trim_end_matches('.').chars();
     let text: String = characters.next().into_iter().flat_map(char::to_uppercase).chain(characters).collect();
-    html! { @for (index, part) in text.split('`').enumerate() { @if index % 2 == 1 { code { (part) } } @else { (part) } } "." }
+    html! {
+        @for (index, part) in text.split('`').enumerate() {
+            @if index % 2 == 1 { code { (part) } } @else { (part) }
+        } "."
+    }
 }

@@ -11,7 +11,9 @@ use super::night::Night;
 use super::runs::render_run_answer;
 use super::sites::{PolicyState, render_problems};
 use crate::chart::SECONDS_PER_DAY;
-use crate::format::{describe_gain, format_number, format_percent_interval, format_quantity, format_variant};
+use crate::format::{
+    describe_gain, format_number, format_percent_interval, format_quantity, format_variant, get_reward_unit,
+};
 use crate::nodes::NodeReport;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
 
@@ -56,8 +58,10 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
     let details = html! {
         @if let Some(release) = night.status.release {
             p {
-                "Since " (render_time(release.released_at_ms)) ", " (links.link_record("release", release.release)) " is "
-                @if release.restored_release.is_some() { "a rollback to " } (links.link_record("version", release.version)) "."
+                "Since " (render_time(release.released_at_ms)) ", " (links.link_record("release", release.release))
+                " is "
+                @if release.restored_release.is_some() { "a rollback to " }
+                (links.link_record("version", release.version)) "."
             }
         }
         @for (policy, sites) in groups.into_iter().filter(|_| state.last_release > 0) {
@@ -116,8 +120,10 @@ fn render_savings_answer(night: &Night) -> Markup {
     let render_sum = |amounts: &[f64], plant_count: usize, period: &str| {
         html! {
             @if !amounts.is_empty() {
-                " That is " (format_number(amounts.iter().sum::<f64>())) " " (period)
-                @if amounts.len() < plant_count { " at the " (format_quantity(amounts.len(), "plant")) " with shared costs" } "."
+                " That is " (format_number(amounts.iter().sum::<f64>())) " " (get_reward_unit(task)) " " (period)
+                @if amounts.len() < plant_count {
+                    " at the " (format_quantity(amounts.len(), "plant")) " with shared costs"
+                } "."
             }
         }
     };
@@ -125,23 +131,24 @@ fn render_savings_answer(night: &Night) -> Markup {
         p #measured {
             b { "Measured: " }
             @if let Some(percent) = measured {
-                (format_percent_interval(percent)) ", the mean of randomised trials at " (format_quantity(trials.len(), "plant")) "."
+                (format_percent_interval(percent)) ", the mean of randomised trials at "
+                (format_quantity(trials.len(), "plant")) "."
                 (render_sum(&totals, trials.len(), "so far"))
             } @else { "nothing yet. It needs a trial at a plant." }
         }
         p #estimated {
             b { "Estimated: " }
             @if let Some(percent) = estimated {
-                (format_percent_interval(percent)) ", the mean of the models of " (format_quantity(estimates.len(), "adopting plant")) "."
+                (format_percent_interval(percent)) ", the mean of the models of "
+                (format_quantity(estimates.len(), "adopting plant")) "."
                 (render_sum(&daily_gains, estimates.len(), "per day"))
             } @else { "nothing, since no plant has adopted the release." }
         }
         @if measured.or(estimated).is_some() {
             p.note {
                 "Percentages are of the task's cost under the plants' own controllers, with 90% intervals."
-                @if totals.len() + daily_gains.len() > 0 {
-                    " Amounts are in the reward's unit. "
-                    @if let Some(description) = task.and_then(|task| task.description.as_ref()) { "Task: " (description) }
+                @if totals.len() + daily_gains.len() == 0 {
+                    " No plant shares its costs, so the amounts are only on the plants' own pages."
                 }
             }
         }
@@ -165,10 +172,16 @@ fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -
         counts.iter().filter(|(count, _)| *count > 0).map(|(count, noun)| format_quantity(*count, noun)).collect();
     let details = html! {
         @if let Some(restore) = restore {
-            .line { "No run starts until the restore is finished. It waits for " (links.link_sites(&restore.awaited_sites)) }
+            .line {
+                "No run starts until the restore is finished. It waits for " (links.link_sites(&restore.awaited_sites))
+            }
         }
         @for node in failing_nodes {
-            p { a href="#nodes" { "Node " (node.get_name().unwrap_or(&node.address)) } ": " (render_sentence(&node.list_problems(nodes).join("; "))) }
+            p {
+                a href="#nodes" {
+                    "Node " (node.get_name().unwrap_or(&node.address))
+                } ": " (render_sentence(&node.list_problems(nodes).join("; ")))
+            }
         }
         @for (site, problems) in sites.iter().take(MAX_DESCRIBED_COUNT) {
             p { (links.link_site(site)) ": " (render_sentence(&problems[0].summary)) }

@@ -104,7 +104,9 @@ impl Dashboard {
         let (releases, older) = split_page(&releases);
         Ok(html! {
             (render_release_answer(&night, &self.links))
-            section #releases { (render_releases(releases, &self.links)) (link_older_page(older.map(|release| release.release))) }
+            section #releases {
+                (render_releases(releases, &self.links)) (link_older_page(older.map(|release| release.release)))
+            }
         })
     }
 
@@ -177,7 +179,10 @@ impl Dashboard {
             section #sites {
                 (render_sites(&night, [report], links))
                 @if let Some(release) = report.health.as_ref().and_then(|health| health.release) {
-                    p { "The plant has " (links.link_record("release", release)) ". Its own page says why it adopted or declined it." }
+                    p {
+                        "The plant has " (links.link_record("release", release))
+                        ". Its own page says why it adopted or declined it."
+                    }
                 }
             }
             (render_agent(report))
@@ -200,7 +205,8 @@ fn link_older_page(from: Option<u64>) -> Markup {
 fn render_outage(error: &anyhow::Error) -> Markup {
     html! {
         p.banner #outage {
-            b { "The cluster is unavailable. " } (render_sentence(&format!("{error:#}"))) " The plants keep their policies."
+            b { "The cluster is unavailable. " } (render_sentence(&format!("{error:#}")))
+            " The plants keep their policies."
         }
     }
 }

@@ -35,8 +35,8 @@ fn render_benchmarks(benchmarks: &Benchmarks) -> Markup {
     let content = html! {
         (render_table(["Controller", "Saving"], rows))
         p.note {
-            "These plants are simulated, so their true costs are known. They cover all plants, adopting or not, on "
-            "held-out weather and without a trial, so they differ from the figures above."
+            "These plants are simulated, so their true costs are known. These figures cover all plants, on "
+            "held-out weather and without a trial, so they differ from those above."
         }
     };
     render_section("benchmarks", "True savings on the simulator", content)

@@ -1,7 +1,9 @@
 //! A run: its outcome, its scores and its rounds.
 
 use maud::{Markup, html};
-use pessimist_ledger::{FLEET_BASELINE_SCORE, RefusalReason, Round, RoundStatus, Run, RunStatus, is_fleet_check};
+use pessimist_ledger::{
+    FLEET_BASELINE_SCORE, RefusalReason, ReleaseOutcome, Round, RoundStatus, Run, RunStatus, is_fleet_check,
+};
 
 use super::links::Links;
 use super::night::{Night, lacks_quorum};
@@ -44,6 +46,14 @@ pub fn describe_score(check_id: &str, score: f64) -> String {
     }
 }
 
+fn compare_scores(check_id: &str, scores: [f64; 2]) -> String {
+    let [new, earlier] = scores.map(|score| convert_score(check_id, score));
+    match is_fleet_check(check_id) {
+        true => format!("saves an estimated {new:.2}% on the fleet check, against {earlier:.2}%"),
+        false => format!("scores {} (higher is better), against {}", format_score(new), format_score(earlier)),
+    }
+}
+
 fn get_check_id(night: &Night) -> &str {
     night.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
 }
@@ -53,24 +63,41 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
     let Some(run) = &night.status.run else {
         return render_answer("night", question, Severity::Neutral, "No run has started", footer);
     };
-    let (mut severity, answer) = classify_run(run);
+    // After a change of the task's columns, the operator or `local` makes the run's release.
+    let manual_release = (night.released_version.as_ref().map(|version| &version.manifest))
+        .filter(|manifest| manifest.run == run.run && run.release_outcome == Some(ReleaseOutcome::NotCompared));
+    let run = &Run {
+        released_version: run.released_version.or(manual_release.map(|manifest| manifest.version)),
+        ..run.clone()
+    };
+    let (mut severity, mut answer) = classify_run(run);
+    let live_site_count = night.status.live_site_count;
+    if let Some(round) = night.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())
+        && live_site_count < round.quorum_size
+    {
+        severity = Severity::Warning;
+        answer = format!("Stalled: {live_site_count} of {} required plants are online", round.quorum_size);
+    }
     let quorum_failures: Vec<_> = night.rounds.iter().filter(|round| lacks_quorum(round)).collect();
     if !quorum_failures.is_empty() && severity != Severity::Error {
         severity = Severity::Warning;
     }
     let details = html! {
-        @if run.finished_at_ms.is_some() && run.released_version.is_none() { p { (render_sentence(&run.describe_outcome())) } }
+        @if run.finished_at_ms.is_some() && run.released_version.is_none() {
+            p { (render_sentence(&run.describe_outcome())) }
+        }
         p {
             "In " (links.link_record("run", run.run)) ", " (run.published_count) " of " (run.round_count)
-            " rounds were published and " (run.refused_count) " refused. It started on " (render_time(run.started_at_ms))
+            " rounds were published and " (run.refused_count) " refused. It started on "
+            (render_time(run.started_at_ms))
             @if let Some(end_ms) = run.finished_at_ms { " and took " (format_interval(run.started_at_ms, end_ms)) }
             @if run.status == RunStatus::DeadlineReached { ", until its deadline" } "."
         }
         @if let Some((best, earlier)) = run.best.zip(run.released_baseline) {
             p {
-                "Its best, " (links.link_record("version", best.version)) ", scores " (format_score(best.score))
-                " against " (format_score(earlier.score)) " for the earlier release, "
-                (links.link_record("version", earlier.version)) ". Higher is better."
+                "Its best policy, " (links.link_record("version", best.version)) ", "
+                (compare_scores(get_check_id(night), [best.score, earlier.score])) " for the earlier release, "
+                (links.link_record("version", earlier.version)) "."
             }
         }
         @if let Some(round) = quorum_failures.last() {
@@ -93,11 +120,17 @@ pub fn render_live_round(night: &Night, links: &Links) -> Markup {
     let content = html! {
         progress value=(round.reported_count) max=(round.roster_size) aria-label="Sites that have reported" {}
         p {
-            (round.reported_count) " of " (round.roster_size) " sites have reported. The quorum is " (round.quorum_size) ". "
+            (round.reported_count) " of " (round.roster_size) " plants have reported. The quorum is " (round.quorum_size)
+            ". "
             @match round.quorum_at_ms.filter(|_| round.has_quorum()) {
                 _ if !is_open => {}
-                Some(time_ms) => { "The round waits at most " (format_remainder(time_ms, run.timing.straggler_cap_ms)) " more." }
-                None => { "Without it, the round is refused in " (format_remainder(round.opened_at_ms, run.timing.quorum_timeout_ms)) "." }
+                Some(time_ms) => {
+                    "The round waits at most " (format_remainder(time_ms, run.timing.straggler_cap_ms)) " more."
+                }
+                None => {
+                    "Without it, the round is refused in "
+                    (format_remainder(round.opened_at_ms, run.timing.quorum_timeout_ms)) "."
+                }
             }
         }
         .line { @if !night.awaited_sites.is_empty() { "Waiting for " (links.link_sites(&night.awaited_sites)) } }
@@ -155,8 +188,8 @@ pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
         (render_chart(Chart { x_label: "Round", x_scale: Scale::Integer, y_label, layers }))
         p.note {
             @if is_fleet {
-                "The fleet check estimates each candidate from the plants' summaries, to choose the release. Each plant "
-                "then makes its own estimate from its whole log, so the two differ."
+                "The fleet check estimates each candidate from the plants' summaries, to choose the release. Each "
+                "plant then makes its own estimate from its whole log, so the two differ."
             } @else {
                 "Scores are from the task's reference check, and higher is better. A rise from the first rounds, in "
                 "which a new policy is untrained, is not a saving."
@@ -194,7 +227,9 @@ pub fn render_rounds(night: &Night, links: &Links, max_count: usize) -> Markup {
     });
     let content = html! {
         (render_table(["Round", "Outcome", "Version", "Score", "Sites", "Duration", "Reason"], rows))
-        @if night.rounds.len() > max_count { p { "All rounds are in " (links.link_record("run", night.rounds[0].run)) "." } }
+        @if night.rounds.len() > max_count {
+            p { "All rounds are in " (links.link_record("run", night.rounds[0].run)) "." }
+        }
     };
     render_section("rounds", "Rounds", content)
 }

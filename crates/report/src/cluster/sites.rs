@@ -49,7 +49,7 @@ impl PolicyState {
                     }
                     Self::SharedPolicy => "Shared policy, without safeguards",
                     Self::Adopted => "Adopted",
-                    Self::Declined => "Declined, for lack of evidence",
+                    Self::Declined => "Declined",
                     Self::NoPolicy => "Own controller",
                     Self::Unknown => "Not reported",
                 }
@@ -73,7 +73,11 @@ pub fn render_problems(night: &Night, reports: &[SiteReport], links: &Links) -> 
         ]
     });
     let rows: Vec<_> = rows.collect();
-    html! { @if !rows.is_empty() { (render_section("problems", "Problems", render_table(["Plant", "Problem", "What to do"], rows))) } }
+    html! {
+        @if !rows.is_empty() {
+            (render_section("problems", "Problems", render_table(["Plant", "Problem", "What to do"], rows)))
+        }
+    }
 }
 
 pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a SiteReport>, links: &Links) -> Markup {
@@ -83,7 +87,9 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
         let measured = health.and_then(|health| Some(health.measured_savings.as_ref()?.percent));
         render_cells![
             links.link_site(&report.site.id),
-            html! { @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) } },
+            html! {
+                @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) }
+            },
             PolicyState::from_report(report, night.status.state.last_release).render_label(links),
             render_optional(measured.map(format_percent_interval)),
             render_optional(health.and_then(|health| health.estimated_gain_percent).map(format_percent_interval)),
@@ -93,7 +99,9 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
         ]
     });
     html! {
-        (render_table(["Plant", "State", "Policy", "Measured saving", "Estimated saving", "Weight", "Merged", "Rejected"], rows))
+        (render_table(
+            ["Plant", "State", "Policy", "Measured saving", "Estimated saving", "Weight", "Merged", "Rejected"], rows
+        ))
         p.note {
             "Weight is the plant's share of its last merge. Upload counts cover all runs, and an upload to a refused "
             "round does not count as rejected."
@@ -112,7 +120,9 @@ pub fn render_agent(report: &SiteReport) -> Markup {
         render_optional(statistics.last_evidence.map(|evidence| format!("{:.0}%", 100.0 * evidence.disagreement))),
     ];
     let content = html! {
-        (render_table(["Last seen", "Software", "Certificate expires", "Transitions", "Finding", "Disagreement"], [row]))
+        (render_table(
+            ["Last seen", "Software", "Certificate expires", "Transitions", "Finding", "Disagreement"], [row]
+        ))
         p.note {
             "Disagreement is how often the plant would move a setpoint in the opposite direction to the fleet. An "
             "unusual plant can disagree and be right, so only a fault in its data flags it."
@@ -127,14 +137,22 @@ pub fn render_uploads(uploads: &[Upload], links: &Links) -> Markup {
         let outcome = html! {
             @match upload.status {
                 UploadStatus::Pending => "pending",
-                UploadStatus::Merged => { "merged into " (render_optional(upload.version.map(|version| links.link_record("version", version)))) }
+                UploadStatus::Merged => {
+                    "merged into "
+                    (render_optional(upload.version.map(|version| links.link_record("version", version))))
+                }
                 UploadStatus::Rejected if is_unused => { "unused: " (format_variant(upload.reason)) }
                 UploadStatus::Rejected => span.error { "rejected: " (format_variant(upload.reason)) }
             }
             @if let Some(detail) = &upload.detail { .note.message { (detail) } }
         };
         let receipt = &upload.receipt;
-        render_cells![receipt.round, render_time(receipt.received_at_ms), links.link_record("version", receipt.base_version), outcome]
+        render_cells![
+            receipt.round,
+            render_time(receipt.received_at_ms),
+            links.link_record("version", receipt.base_version),
+            outcome
+        ]
     });
     render_table(["Round", "Received", "Trained from", "Outcome"], rows)
 }

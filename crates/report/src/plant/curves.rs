@@ -92,7 +92,11 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
             @if lower == today && upper == today { ". No evidence supports a change yet." }
             @else { ", and " (proposed_mean) " under the policy." }
         }
-        (render_chart(Chart { x_label: &format_label(&task.observations[column]), x_scale: Scale::Real, y_label: "Setpoint", layers }))
+        (render_chart(
+            Chart {
+                x_label: &format_label(&task.observations[column]), x_scale: Scale::Real, y_label: "Setpoint", layers
+            }
+        ))
     }
 }
 

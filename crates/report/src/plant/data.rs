@@ -27,15 +27,19 @@ pub fn render_data_quality(report: &ImportReport) -> Markup {
     });
     html! {
         p {
-            "The log gives " b { (format_quantity(report.transition_count, "usable step")) } " from " (format_quantity(report.row_count, "row"))
+            "The log gives " b {
+                (format_quantity(report.transition_count, "usable step"))
+            } " from " (format_quantity(report.row_count, "row"))
             @if let Some((first, last)) = report.first_timestamp.zip(report.last_timestamp) {
-                @let [first, last] = [first, last].map(|time| render_optional(time.as_millisecond().try_into().ok().map(render_time)));
-                ", between " (first) " and " (last)
+                @let [first, last] = [first, last].map(|time| time.as_millisecond().try_into().ok().map(render_time));
+                ", between " (render_optional(first)) " and " (render_optional(last))
             } "."
         }
         (render_counts("Skipped rows", json!(report.skipped_rows)))
         (render_counts("Dropped steps", json!(report.dropped_transitions)))
-        @if !report.absent_columns.is_empty() { .line { "Optional and absent: " (render_list(&report.absent_columns)) } }
+        @if !report.absent_columns.is_empty() {
+            .line { "Optional and absent: " (render_list(&report.absent_columns)) }
+        }
         @for warning in &report.warnings { p.warning { "Warning: " (warning.message) } }
         details {
             summary { "All " (format_quantity(report.columns.len(), "column")) }

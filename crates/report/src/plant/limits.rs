@@ -74,7 +74,10 @@ pub fn render_limits(plant: &Plant) -> Markup {
     });
     html! {
         @if task.constraints.is_empty() { p.note { "The task declares no constraint." } } @else {
-            (render_table(["Constraint", "Allowed", &format!("Violated in the last {RECENT_DAY_COUNT} days"), "Violated before"], constraints))
+            (render_table(
+                ["Constraint", "Allowed", &format!("Violated in the last {RECENT_DAY_COUNT} days"), "Violated before"],
+                constraints
+            ))
         }
         h3 { "Setpoint limits" }
         (render_table(["Setpoint", "Allowed", "Largest change per hour", "Unit"], limits))

@@ -6,8 +6,6 @@ mod limits;
 mod savings;
 mod sharing;
 
-use std::path::Path;
-
 use anyhow::{Context, Result};
 use maud::{Markup, html};
 use pessimist_protocol::pki::Credentials;
@@ -16,7 +14,7 @@ use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
 use pessimist_task::{ImportReport, Log, Task, import_log};
 
 use crate::chart::SECONDS_PER_DAY;
-use crate::format::format_quantity;
+use crate::format::{format_quantity, get_reward_unit};
 use crate::page::{Severity, render_answer, render_page, render_section, render_sentence, render_time};
 
 /// The name of the page that `local` writes beside each site's policy.
@@ -55,7 +53,7 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
     let credentials = Credentials::load_directory(&config.credentials_directory).context("the site is not enrolled")?;
     let status = PolicyStore::new(config).read_status()?;
     let task_paths = [&config.get_released_directory(), &config.data_directory].map(|path| path.join("task.toml"));
-    let task = task_paths.iter().find(|path| Path::exists(path)).map(Task::load_file).transpose()?;
+    let task = task_paths.iter().find(|path| path.exists()).map(Task::load_file).transpose()?;
     let import = task.as_ref().map(|task| import_log(task, &config.list_log_paths(), &config.get_plant()));
     let (log, report, log_error) = match &import {
         Some(Ok((log, report))) => (Some(log), Some(report), None),
@@ -76,20 +74,21 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
     let sharing = record_failure(sharing::render_sharing(config, &credentials), &mut problems);
     problems.extend(plant.iter().flat_map(limits::list_violations).chain(savings::describe_loss(&history)));
 
+    let unit = get_reward_unit(task.as_ref());
     let content = html! {
         .columns {
             (render_policy_answer(&status, config))
             (render_attention_answer(&problems, report))
-            (savings::render_measured_answer(&history, config, plant.is_some()))
+            (savings::render_measured_answer(&history, config, plant.is_some(), unit))
             (savings::render_estimated_answer(&status, task.as_ref()))
         }
-        p.note {
-            "Percentages are of the task's cost under the plant's own controller, and amounts are in the reward's unit. "
-            @if let Some(description) = task.as_ref().and_then(|task| task.description.as_ref()) { "Task: " (description) }
+        @if !history.is_empty() {
+            (render_section("history", "Savings over time", savings::render_history(&history, unit)))
         }
-        @if !history.is_empty() { (render_section("history", "Savings over time", savings::render_history(&history))) }
         @if let Some(curves) = curves { (render_section("curves", "Setpoints today and under the policy", curves)) }
-        @if let Some(plant) = &plant { (render_section("limits", "Constraints and limits", limits::render_limits(plant))) }
+        @if let Some(plant) = &plant {
+            (render_section("limits", "Constraints and limits", limits::render_limits(plant)))
+        }
         @if let Some(report) = report { (render_section("data", "Data quality", data::render_data_quality(report))) }
         @if let Some(sharing) = sharing { (render_section("sharing", "What the plant sent to the alliance", sharing)) }
     };
@@ -116,13 +115,15 @@ fn render_policy_answer(status: &PolicyStatus, config: &SiteConfig) -> Markup {
             p { b { "Why: " } (render_sentence(&record.reason)) }
             p {
                 @match (config.trial.is_some(), record.adopted) {
-                    (true, true) => "In the trial, random blocks of hours go to the policy or to the plant's own controller.",
-                    (true, false) => "The plant's own controller acts, except in the trial's blocks, which gather evidence.",
-                    (false, true) => "The policy gives setpoints in familiar conditions, and the plant's own controller in others.",
+                    (true, true) => "A trial gives random blocks of hours to it or to the plant's own controller.",
+                    (true, false) => "The plant's own controller acts, except while the trial gathers evidence.",
+                    (false, true) => "In unfamiliar conditions, the plant's own controller still acts.",
                     (false, false) => "The plant's own controller acts. A trial can gather the missing evidence.",
                 }
             }
-            p.note { "Version " (record.release.version) ", released on " (render_time(record.release.released_at_ms)) "." }
+            p.note {
+                "Version " (record.release.version) ", released on " (render_time(record.release.released_at_ms)) "."
+            }
         }
         @if let Some(record) = latest {
             p { "Release " (record.release.release) " is not installed. " (render_sentence(&record.reason)) }
@@ -143,7 +144,9 @@ fn render_attention_answer(problems: &[String], report: Option<&ImportReport>) -
     };
     let details = html! {
         @for problem in problems { p { (render_sentence(problem)) } }
-        @if problems.is_empty() { p { "The log is usable, and no constraint is violated clearly more often than before." } }
+        @if problems.is_empty() {
+            p { "The log is usable, and no constraint is violated clearly more often than before." }
+        }
         @if warning_count > 0 { p { a href="#data" { "See the warnings about the data" } } }
     };
     render_answer("attention", "What needs attention?", severity, answer, details)

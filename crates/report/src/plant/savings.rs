@@ -9,7 +9,7 @@ use pessimist_task::{Segment, Task};
 
 use super::Plant;
 use crate::chart::{Chart, SECONDS_PER_DAY, Scale, Shape, render_chart};
-use crate::format::{describe_gain, format_number, format_quantity};
+use crate::format::{describe_gain, format_number, format_quantity, get_reward_unit};
 use crate::page::{Severity, render_answer};
 
 /// Each point repeats the estimator's fit.
@@ -55,7 +55,7 @@ pub fn describe_loss(history: &[Measurement]) -> Option<String> {
     (history.last()?.savings.percent.upper < 0.0).then(|| message.into())
 }
 
-pub fn render_measured_answer(history: &[Measurement], config: &SiteConfig, has_log: bool) -> Markup {
+pub fn render_measured_answer(history: &[Measurement], config: &SiteConfig, has_log: bool, unit: &str) -> Markup {
     let question = "What has it saved?";
     let Some(Measurement { savings, .. }) = history.last() else {
         let cause = match (&config.trial, has_log) {
@@ -69,11 +69,14 @@ pub fn render_measured_answer(history: &[Measurement], config: &SiteConfig, has_
     let percent = GainInterval { mean, lower, upper };
     let details = html! {
         p {
-            (describe_bounds(percent)) " In total, that is " (format_number(total.mean))
+            (describe_bounds(percent)) " In total, that is " (format_number(total.mean)) " " (unit)
             " (" (format_number(total.lower)) " to " (format_number(total.upper)) ")."
         }
         p {
-            (format!("The policy had {:.0}% of a randomised trial of {:.0} days", 100.0 * savings.policy_share, savings.trial_days))
+            (format!(
+                "The policy had {:.0}% of a randomised trial of {:.0} days", 100.0 * savings.policy_share,
+                savings.trial_days
+            ))
             ", and returned control early " (format_quantity(savings.fallback_count, "time")) "."
         }
     };
@@ -90,7 +93,9 @@ pub fn render_estimated_answer(status: &PolicyStatus, task: Option<&Task>) -> Ma
     let details = html! {
         p {
             (describe_bounds(percent))
-            @if let Some(task) = task { " On an average day, that is " (format_number(gain.mean * SECONDS_PER_DAY / task.step_seconds)) "." }
+            @if let Some(step_count) = task.map(|task| SECONDS_PER_DAY / task.step_seconds) {
+                " On an average day, that is " (format_number(gain.mean * step_count)) " " (get_reward_unit(task)) "."
+            }
         }
         p { "This comes from a model of the plant, not from a measurement." }
     };
@@ -98,10 +103,11 @@ pub fn render_estimated_answer(status: &PolicyStatus, task: Option<&Task>) -> Ma
 }
 
 fn describe_bounds(GainInterval { lower, upper, .. }: GainInterval) -> String {
-    format!("The saving is between {lower:.1}% and {upper:.1}%, with 90% confidence.")
+    format!("With 90% confidence, it is {lower:.1}% to {upper:.1}% of the task's cost under today's controller.")
 }
 
-pub fn render_history(history: &[Measurement]) -> Markup {
+pub fn render_history(history: &[Measurement], unit: &str) -> Markup {
+    let total_label = format!("Total saving ({unit})");
     let render_intervals = |y_label, get_interval: fn(&MeasuredSavings) -> Interval| {
         let intervals = history.iter().map(|point| (point.day, get_interval(&point.savings)));
         let means: Vec<_> = intervals.clone().map(|(day, interval)| [day, interval.mean]).collect();
@@ -118,7 +124,10 @@ pub fn render_history(history: &[Measurement]) -> Markup {
         render_chart(Chart { x_label: "Date", x_scale: Scale::Date, y_label, layers })
     };
     html! {
-        .columns { (render_intervals("Total saving", |savings| savings.total)) (render_intervals("Saving (%)", |savings| savings.percent)) }
+        .columns {
+            (render_intervals(&total_label, |savings| savings.total))
+            (render_intervals("Saving (%)", |savings| savings.percent))
+        }
         p.note { "Each point covers the trial from its start, and includes the cost of its deliberate variation." }
     }
 }

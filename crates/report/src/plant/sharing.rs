@@ -34,25 +34,40 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
     let total_bytes: u64 = uploads.values().map(|upload| upload.receipt.size_bytes).sum();
     Ok(html! {
         p {
-            b { (format_quantity(uploads.len(), "upload")) } " of " (format_number(total_bytes as f64 / 1e6)) " MB in all, with "
+            b {
+                (format_quantity(uploads.len(), "upload"))
+            } " of " (format_number(total_bytes as f64 / 1e6)) " MB in all, with "
             (format_count(merged_count)) " merged."
-            @if let Some(time_ms) = uploads.values().map(|upload| upload.receipt.received_at_ms).max() { " The last was on " (render_time(time_ms)) "." }
+            @if let Some(time_ms) = uploads.values().map(|upload| upload.receipt.received_at_ms).max() {
+                " The last was on " (render_time(time_ms)) "."
+            }
             " An upload holds network weights and summary statistics, and no row of the log."
         }
         p {
             "Heartbeats report the agent's state, the adoption and the savings "
-            @if config.share_costs { "in percent and as amounts, since " code { "share_costs" } " is set." } @else { "in percent only." }
+            @if config.share_costs {
+                "in percent and as amounts, since " code { "share_costs" } " is set."
+            } @else { "in percent only." }
         }
         @if let Some(columns) = columns {
-            details { summary { "The " (format_quantity(columns.len(), "column")) " that a task may read" } (columns.join(", ")) }
+            details {
+                summary {
+                    "The " (format_quantity(columns.len(), "column")) " that a task may read"
+                } (columns.join(", "))
+            }
         }
         @if let Some(layout) = layout {
             details {
                 summary { "The contents of the upload of round " (layout.round) }
-                (render_table(["Tensor", "Shape"], layout.tensor_shapes.iter().map(|(name, shape)| render_cells![name, format!("{shape:?}")])))
+                (render_table(
+                    ["Tensor", "Shape"],
+                    layout.tensor_shapes.iter().map(|(name, shape)| render_cells![name, format!("{shape:?}")])
+                ))
                 pre { (serde_json::to_string_pretty(&layout.metadata)?) }
             }
         }
-        @if let Some(health) = health { details { summary { "The last heartbeat" } pre { (serde_json::to_string_pretty(&health)?) } } }
+        @if let Some(health) = health {
+            details { summary { "The last heartbeat" } pre { (serde_json::to_string_pretty(&health)?) } }
+        }
     })
 }
