@@ -35,8 +35,8 @@ pub fn render_curves(plant: &Plant) -> Result<Markup> {
             }
         }
         p.note {
-            "The lines are means over the logged conditions. The trust region is the range that the evidence of this "
-            "and similar plants supports, and the policy stays inside it."
+            "The lines are means over the logged conditions, and today's is a fit of the plant's own controller. The "
+            "policy stays in the trust region: the range that the evidence of this and similar plants supports."
             @if plant.config.trial.is_some() { " The trial adds its own changes, which the logged points include." }
         }
     })
