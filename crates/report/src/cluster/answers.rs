@@ -153,9 +153,17 @@ fn render_savings_answer(night: &Night) -> Markup {
             }
         }
     };
+    let describe_scope = |count: usize| match night.iterate_plants().count() {
+        plant_count if count < plant_count => format!(", at {count} of {plant_count} plants"),
+        _ => String::new(),
+    };
     let (severity, answer) = match (measured, estimated) {
-        (Some(percent), _) => (Severity::from_gain(percent), describe_gain(percent, "measured")),
-        (None, Some(percent)) => (Severity::Neutral, describe_gain(percent, "estimated")),
+        (Some(percent), _) => {
+            (Severity::from_gain(percent), describe_gain(percent, "measured") + &describe_scope(trials.len()))
+        }
+        (None, Some(percent)) => {
+            (Severity::Neutral, describe_gain(percent, "estimated") + &describe_scope(estimates.len()))
+        }
         (None, None) => (Severity::Neutral, "No saving yet".into()),
     };
     render_answer("savings", "What does it save against today's operation?", severity, answer, details)
