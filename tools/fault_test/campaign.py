@@ -10,12 +10,12 @@ from pathlib import Path
 from .checker import Verdict, check_history
 from .clocks import CLOCK_SCENARIOS
 from .deployment import Deployment, enrol_sites
-from .disasters import DISASTER_SCENARIOS
+from .disasters import DISASTER_SCENARIOS, restore_after_withdrawal
 from .exclusion import EXCLUSION_SCENARIOS
 from .health import HEALTH_SCENARIOS
 from .history import Recorder, read_history
 from .injector import Injector, UnmetExpectation
-from .membership import MEMBERSHIP_SCENARIOS
+from .membership import MEMBERSHIP_SCENARIOS, revoke_operator_key
 from .operations import OPERATION_SCENARIOS, count_upload_copies
 from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
@@ -32,6 +32,7 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     OPERATION_SCENARIOS,
     MEMBERSHIP_SCENARIOS | DISASTER_SCENARIOS | {"count_upload_copies": count_upload_copies},
     HEALTH_SCENARIOS | CLOCK_SCENARIOS | EXCLUSION_SCENARIOS | PLANT_SCENARIOS,
+    {scenario.__name__: scenario for scenario in (restore_after_withdrawal, revoke_operator_key)},
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 COMMAND_FAULT_NAMES = {

@@ -170,9 +170,10 @@ class Checker:
         self._operator_checker.process_call(call)
         self._releases.process_call(call)
         path, status, body = call["path"], call["status"], call["body"]
+        refusal_code = "forbidden" if call["client"].startswith("operator") else "site_revoked"
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
-        elif status == 403 and call["client"] != "operator" and body["code"] == "site_revoked":
+        elif status == 403 and call["client"] != "operator" and body["code"] == refusal_code:
             self.verdict.counts["requests with a revoked key"] += 1
         elif self._restores.is_expected_error(call):
             self.verdict.counts["requests for what a restore lost"] += 1

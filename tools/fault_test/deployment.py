@@ -151,6 +151,11 @@ class Deployment:
         changes = {f"/v1/sites/{name}/key": self.key_indices[name], f"/v1/sites/{name}/status": "active"}
         await self._record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
 
+    async def revoke_operator(self, name: str) -> None:
+        command = self.run_operator_command("keys", "revoke", "operator", name)
+        # The checker treats the key of every client but the first operator like a site's.
+        await self._record_command(command, {f"/v1/sites/{name}/key": None})
+
     def _install_replica(self, name: str, host: str) -> Replica:
         self.cluster.copy_node_directory(name)
         directory = self.directory / name

@@ -5,6 +5,7 @@ import time
 
 from .history import Json
 from .injector import Injector
+from .plants import expect_release_installed, read_installed_policy, release_new_version
 from .processes import Replica
 from .scenarios import Scenario, disturb_replicas, kill_processes, list_names, start_processes
 from .task import set_score_override
@@ -141,6 +142,38 @@ async def restore_backup(injector: Injector) -> None:
 
 async def force_restore(injector: Injector) -> None:
     await restore_from_backup(injector, are_sites_silent=True)
+
+
+async def restore_after_withdrawal(injector: Injector) -> None:
+    """The backup lacks a withdrawal and a site's revocation. The restore must undo neither."""
+    workload, deployment = injector.workload, injector.deployment
+    await prepare_disaster(injector)
+    await release_new_version(injector)
+    saved_at = await create_backup(injector)
+    site, replica = workload.sites[-1], injector.random.choice(injector.replicas)
+    await site.abort_cycles()
+    async with injector.expect_completion("liveness", "a revocation and a withdrawal"):
+        path = f"/v1/sites/{site.client.name}/status"
+        await workload.operator.call_cluster("PUT", path, request={"status": "revoked"})
+        await workload.request_release("/v1/releases/withdrawal")
+        await workload.wait_for_publication()
+    await expect_release_installed(injector)
+    await injector.begin_fault(list_names(injector.replicas))
+    async with workload.run_lock:
+        kill_processes(injector.replicas)
+        await start_epoch(injector, replica, saved_at, "restore", str(deployment.directory / "backup"))
+        await complete_restore(injector)
+        injector.random.choice(list(deployment.agents.values())).start_process()
+        await injector.hold_fault(4, 5)
+        for agent in deployment.agents.values():
+            message = f"{agent.name} installed the withdrawn policy again"
+            injector.require_condition(not read_installed_policy(agent), "plant", message)
+        async with injector.expect_completion("liveness", f"a new enrolment of {site.client.name}", 60):
+            await workload.wait_until_ready()
+            await site.client.call_cluster("POST", "/v1/poll", request={})
+            await deployment.enrol_again(site.client.name)
+        workload.replace_last_site(deployment.key_indices[site.client.name])
+        await resume_operation(injector)
 
 
 async def override_from_survivor(injector: Injector, lacks_model: bool, is_model_unseen: bool = False) -> None:

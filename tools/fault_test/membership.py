@@ -2,6 +2,9 @@
 
 import asyncio
 
+from tools.harness.https import create_tls_context
+
+from .api import Client
 from .injector import Injector
 from .operations import expect_new_round_published
 from .processes import Replica
@@ -120,6 +123,32 @@ async def revoke_agent(injector: Injector) -> None:
     agent.start_process()
     agent.is_supervised = True
     await wait_for_merged_uploads(injector, [agent.name])
+
+
+async def revoke_operator_key(injector: Injector) -> None:
+    """A second operator has open connections, and is revoked during overlapping faults."""
+    deployment, operator = injector.deployment, injector.workload.operator
+    name = f"operator-{injector.random.getrandbits(32)}"
+    await deployment.run_operator_command("cluster", "issue", name, "--credentials", name)
+    client = Client(
+        name, create_tls_context(deployment.directory / name), operator.addresses, injector.workload.recorder
+    )
+
+    async def call_each_node() -> None:
+        await asyncio.gather(*(client.call_node(node, "GET", "/v1/versions/0") for node in client.addresses))
+
+    async def revoke_and_call() -> None:
+        await deployment.revoke_operator(name)
+        await call_each_node()
+
+    await call_each_node()
+    await injector.begin_fault([name])
+    async with injector.expect_completion("liveness", f"the revocation of {name}", REFUSAL_TIMEOUT_SECONDS):
+        await injector.repeat_command(revoke_and_call, asyncio.create_task(disturb_replicas(injector, 10)))
+        await call_each_node()
+        await injector.workload.wait_until_ready()
+        await call_each_node()
+    await client.close_session()
 
 
 MEMBERSHIP_SCENARIOS: dict[str, Scenario] = {

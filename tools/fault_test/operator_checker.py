@@ -72,7 +72,7 @@ class OperatorChecker:
     def process_call(self, call: Json) -> None:
         method, path, status, request, body = (call[key] for key in ("method", "path", "status", "request", "body"))
         if call["client"] != "operator" and 0 < status < 500:
-            is_refused = (body or {}).get("code") == "site_revoked" if status == 403 else False
+            is_refused = status == 403
             self._key_uses[call["client"]].append(
                 Access(call["started"], call["time"], call["key_index"], not is_refused)
             )

@@ -36,6 +36,7 @@ class ReleaseChecker:
         saved_count = bisect.bisect(self._release_times, saved_at)
         # An agent can have seen one release more than the recording clients.
         self._lost_releases |= set(range(saved_count + 1, len(self._release_times) + 2))
+        self._empty_views = {view for view in self._empty_views if view[0] <= saved_count}
         del self._release_times[saved_count:]
         self._forget_releases(max(saved_count, self._highest_site_release))
 
