@@ -85,6 +85,7 @@ CAMPAIGNS = {
     ),
     "disks_and_clocks": (3, 1, ["fill_disks", "skew_clocks", "start_scheduled_run"], {}),
     "valid": (3, 1, ["kill_leader", "cross_quorum_boundary", "hang_reference_command", "release_versions"], {}),
+    "revocation": (3, 1, ["restore_after_withdrawal", "revoke_operator_key"], {}),
     "large_upload": (3, 1, ["count_upload_copies"], {"critic_width": 760}),
 }
 # Faults beyond the fault model, and the promises and messages that the campaign must report.
@@ -145,6 +146,7 @@ def create_history_fixture(name):
 valid_history = create_history_fixture("valid")
 operator_history = create_history_fixture("operator")
 fleet_history = create_history_fixture("fleet")
+revocation_history = create_history_fixture("revocation")
 health_history = create_history_fixture("health")
 large_upload_history = create_history_fixture("large_upload")
 
@@ -524,6 +526,15 @@ def test_checker_reports_planted_violation_after_operator_changes(
     operator_history, plant_violation, promise, expected_message
 ):
     assert_reported(operator_history, plant_violation, promise, expected_message)
+
+
+@pytest.mark.parametrize("client", ["site-017", "operator-"])
+def test_checker_reports_an_undone_revocation(revocation_history, client):
+    def accept_key(events):
+        calls = [call for call in find_events(events, "call") if call["client"].startswith(client)]
+        next(call for call in calls if call["status"] == 403).update(path="/v1/ping", status=204)
+
+    assert_reported(revocation_history, accept_key, "access", f"key 0 of {client}")
 
 
 def find_advice(events):
