@@ -10,7 +10,9 @@ use super::barrier::DELAY_BLOCK_FRACTIONS;
 use super::monitor::Monitor;
 use super::{Design, Sample, partition_observations};
 use crate::covariates::Covariates;
-use crate::regression::{Estimate, Jackknife, Regression, RegressionRow, add_scaled, compute_mean, compute_quantile};
+use crate::regression::{
+    Estimate, Jackknife, Regression, RegressionRow, add_scaled, compute_dot, compute_mean, compute_quantile,
+};
 
 const PERIODS_PER_BLOCK: i64 = 5;
 const LAG_BLOCK_FRACTIONS: [f64; 2] = [0.05, 0.2];
@@ -19,7 +21,9 @@ const DIFFERENCING: f64 = 0.5;
 const MIN_BLOCK_COUNT: usize = 4;
 /// A sensitivity counts if it is this many standard errors from 0.
 const MIN_SENSITIVITY_SCORE: f64 = 3.0;
-const MIN_STORE_CORRELATION: f64 = 0.65;
+/// An action explains this fraction of the variance of a store's changes, and the store decays over this much of a block.
+const MIN_STORE_EXPLAINED_FRACTION: f64 = 0.4;
+const MIN_STORE_BLOCK_FRACTION: f64 = 0.4;
 const MIN_EFFECT_FRACTION: f64 = 0.3;
 
 type Transition<'a> = [&'a Sample; 2];
@@ -221,28 +225,24 @@ impl MarginResponse {
     }
 }
 
-/// Returns whether an observation changes at a rate that follows `action`, both early and late in a hold.
+/// Returns whether an observation changes at a rate that follows `action`, and does not settle as a lagging sensor does.
 pub(super) fn is_integrated(design: &Design, samples: &[Sample], action: usize) -> bool {
-    let mean_action = compute_mean(samples.iter().map(|sample| sample.action[action].into())) as f32;
-    let compute_correlation = |index: usize, half: i64| {
-        let is_in_half = |pair: &&[Sample]| {
-            pair[0].is_controlled
-                && 2 * pair[0].microseconds.rem_euclid(design.hold_microseconds) / design.hold_microseconds == half
+    let pairs = samples.windows(2).filter(|pair| design.is_next_step(pair[0].microseconds, pair[1].microseconds));
+    let is_store = |index: usize| {
+        let values = pairs.clone().map(|pair| [pair[0].action[action], pair[0].observation[index]].map(f64::from));
+        let means = [0, 1].map(|column| compute_mean(values.clone().map(|values| values[column])));
+        let create_row = |[value, level]: [f64; 2]| RegressionRow {
+            features: vec![value - means[0], level - means[1]],
+            weight: 1.0,
+            cluster: 0,
         };
-        let mut sums = [0.0; 3];
-        let pairs = samples.windows(2).filter(is_in_half);
-        for pair in pairs.clone() {
-            let (value, change) = (
-                f64::from(pair[0].action[action] - mean_action),
-                f64::from(pair[1].observation[index] - pair[0].observation[index]),
-            );
-            add_scaled(&mut sums, &[value * change, value * value, change * change], 1.0);
-        }
-        // Two blocks have enough holds to tell the actions' dithers apart.
-        if pairs.count() < design.count_block_steps() { 0.0 } else { sums[0].abs() / (sums[1] * sums[2]).sqrt() }
+        let changes: Vec<f64> =
+            pairs.clone().map(|pair| (pair[1].observation[index] - pair[0].observation[index]).into()).collect();
+        let fit = Regression::new(values.map(create_row).collect()).fit_targets(&changes);
+        let explained_fraction = 1.0 - compute_dot(&fit.residuals, &fit.residuals) / compute_dot(&changes, &changes);
+        explained_fraction > MIN_STORE_EXPLAINED_FRACTION
+            && -fit.coefficients[1] < design.compute_lag_gain(MIN_STORE_BLOCK_FRACTION)
     };
-    partition_observations(&design.observations)
-        .1
-        .into_iter()
-        .any(|index| (0..2).all(|half| compute_correlation(index, half) > MIN_STORE_CORRELATION))
+    samples.iter().filter(|sample| sample.is_controlled).count() >= 3 * design.count_block_steps() / 2
+        && partition_observations(&design.observations).1.into_iter().any(is_store)
 }
