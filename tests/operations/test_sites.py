@@ -58,7 +58,7 @@ def test_stalled_tunnels_are_replaced_during_a_run(cluster):
 
 
 def test_upload_over_a_1_mbit_link_is_sent_once(cluster):
-    cluster.settings["critic_widths"] = [360, 360]
+    cluster.settings["critic_widths"] = [760, 760]
     proxy, config = create_proxy_config(cluster, "plant:correct", bytes_per_second=125_000)
     with proxy:
         cluster.add_site("north", config)
@@ -70,7 +70,7 @@ def test_upload_over_a_1_mbit_link_is_sent_once(cluster):
 
 def test_slow_upload_is_abandoned_when_it_cannot_be_merged(cluster):
     # The upload must exceed the socket buffers.
-    cluster.settings |= {"critic_widths": [1500, 1500, 1500], "critic_step_count": 1}
+    cluster.settings |= {"critic_widths": [2048, 2048, 2048, 2048], "critic_step_count": 1}
     proxy, config = create_proxy_config(cluster, "plant:correct", bytes_per_second=125_000)
     with proxy:
         cluster.add_site("north", config)
