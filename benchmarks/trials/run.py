@@ -98,7 +98,7 @@ def main() -> None:
     parser.add_argument("--output", type=Path, default=Path("target/trials"))
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seeds", nargs="+", type=int, default=range(300, 305))
-    for name, default in {"sites": 12, "rounds": 20, "night-interval": 20, "jobs": 2}.items():
+    for name, default in {"sites": 12, "rounds": 12, "night-interval": 20, "jobs": 2}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--shard", nargs=2, type=int, default=[0, 1], metavar=("INDEX", "COUNT"))
     arguments = parser.parse_args()

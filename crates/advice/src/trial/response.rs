@@ -225,24 +225,44 @@ impl MarginResponse {
     }
 }
 
-/// Returns whether an observation changes at a rate that follows `action`, and does not settle as a lagging sensor does.
-pub(super) fn is_integrated(design: &Design, samples: &[Sample], action: usize) -> bool {
+/// Returns the actions whose value sets the rate of change of an observation that, unlike a lagging sensor, does not settle.
+pub(super) fn list_store_actions(design: &Design, samples: &[Sample]) -> Vec<usize> {
+    if 2 * samples.iter().filter(|sample| sample.is_controlled).count() < 3 * design.count_block_steps() {
+        return Vec::new();
+    }
     let pairs = samples.windows(2).filter(|pair| design.is_next_step(pair[0].microseconds, pair[1].microseconds));
-    let is_store = |index: usize| {
-        let values = pairs.clone().map(|pair| [pair[0].action[action], pair[0].observation[index]].map(f64::from));
-        let means = [0, 1].map(|column| compute_mean(values.clone().map(|values| values[column])));
-        let create_row = |[value, level]: [f64; 2]| RegressionRow {
-            features: vec![value - means[0], level - means[1]],
+    let action_count = design.amplitudes.len();
+    let find_action = |index: usize| {
+        let get_value = |sample: &Sample, column: usize| {
+            f64::from(*sample.action.get(column).unwrap_or(&sample.observation[index]))
+        };
+        let means: Vec<_> = (0..=action_count)
+            .map(|column| compute_mean(samples.iter().map(|sample| get_value(sample, column))))
+            .collect();
+        let center_value = |pair: &[Sample], column: usize| get_value(&pair[0], column) - means[column];
+        let create_row = |pair| RegressionRow {
+            features: (0..=action_count).map(|column| center_value(pair, column)).collect(),
             weight: 1.0,
             cluster: 0,
         };
         let changes: Vec<f64> =
             pairs.clone().map(|pair| (pair[1].observation[index] - pair[0].observation[index]).into()).collect();
-        let fit = Regression::new(values.map(create_row).collect()).fit_targets(&changes);
-        let explained_fraction = 1.0 - compute_dot(&fit.residuals, &fit.residuals) / compute_dot(&changes, &changes);
-        explained_fraction > MIN_STORE_EXPLAINED_FRACTION
-            && -fit.coefficients[1] < design.compute_lag_gain(MIN_STORE_BLOCK_FRACTION)
+        let total = Some(compute_dot(&changes, &changes)).filter(|&total| total > 0.0)?;
+        let coefficients = Regression::new(pairs.clone().map(create_row).collect()).fit_targets(&changes).coefficients;
+        // Without the observation's own term, a lagging sensor's changes are predicted badly.
+        let explains_alone = |&action: &usize| {
+            let errors = pairs
+                .clone()
+                .zip(&changes)
+                .map(|(pair, change)| (change - coefficients[action] * center_value(pair, action)).powi(2));
+            let dither_effects =
+                pairs.clone().map(|pair| (coefficients[action] * f64::from(pair[0].dither[action])).powi(2));
+            errors.sum::<f64>() < (1.0 - MIN_STORE_EXPLAINED_FRACTION) * total
+                && dither_effects.sum::<f64>() > 0.03 * total
+        };
+        (0..action_count)
+            .find(explains_alone)
+            .filter(|_| coefficients[action_count].abs() < design.compute_lag_gain(MIN_STORE_BLOCK_FRACTION))
     };
-    samples.iter().filter(|sample| sample.is_controlled).count() >= 3 * design.count_block_steps() / 2
-        && partition_observations(&design.observations).1.into_iter().any(is_store)
+    partition_observations(&design.observations).1.into_iter().filter_map(find_action).collect()
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::barrier::Barriers;
 use super::cliffs::Cliffs;
-use super::response::{Response, is_integrated};
+use super::response::{Response, list_store_actions};
 use super::search::Search;
 use super::{Design, Sample};
 use crate::HOLD_OFF_STEP_COUNT;
@@ -106,9 +106,7 @@ impl SeriesTrial {
             }
         }
         self.search.detect_manual_operation(design, &self.samples);
-        for (action, is_store) in self.search.is_store.iter_mut().enumerate() {
-            *is_store |= is_integrated(design, &self.samples, action);
-        }
+        list_store_actions(design, &self.samples).into_iter().for_each(|action| self.search.is_store[action] = true);
     }
 
     /// Records a row whose observations are usable, and returns its action. `limit_action` applies the plant's limits.
