@@ -27,6 +27,8 @@ const SIZE_RATIO: f32 = 1.8;
 const MAX_DEVIATIONS: f32 = 3.0;
 /// A constant must explain this multiple of the variance that a random one would.
 const MIN_CONSTANT_EVIDENCE: f64 = 5.0;
+/// Truncates a peer's constant to 6 mantissa bits, about 1%, since other sites receive it.
+const CONSTANT_MASK: u32 = u32::MAX << 17;
 
 /// Evidence from other plants. The default has none.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -203,7 +205,11 @@ impl FleetPrior {
     fn fit_peer(&self, site: &SiteSummary) -> Peer {
         let convert_moments = |(index, sensor): (usize, &super::SensorSummary)| {
             let factor = invert_scale(self.get_unit(site, index)) * f32::from(sensor.is_context);
-            if sensor.scale == 0.0 { (sensor.mean, 0.0) } else { (sensor.mean * factor, sensor.scale * factor) }
+            if sensor.scale == 0.0 {
+                (f32::from_bits(sensor.mean.to_bits() & CONSTANT_MASK), 0.0)
+            } else {
+                (sensor.mean * factor, sensor.scale * factor)
+            }
         };
         let (means, scales) = site.sensors.iter().enumerate().map(convert_moments).unzip();
         let mut peer = Peer { means, scales, actions: Vec::new() };

@@ -14,7 +14,8 @@ pub fn find_action_space(sample: &Sample) -> ActionSpace {
     let ranges = limits.iter().enumerate().map(|(action, limits)| {
         // Unless the plant states its maximum, its equipment may allow no more than was logged.
         let logged_max = f64::from(sample.copy_action(action).into_iter().fold(f32::MIN, f32::max));
-        let is_stated = limits.range.max < f64::from(sample.task.actions[action].max);
+        let is_stated = limits.range.max < f64::from(sample.task.actions[action].max)
+            || limits.absolute.is_some_and(|bounds| bounds.max.is_finite());
         let max = if is_stated {
             limits.range.max
         } else {

@@ -21,6 +21,7 @@ const MAX_ROW_COUNT: usize = 60_000;
 /// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;
 const MIN_RESPONSE_STATISTIC: f32 = 2.0;
+const LIMIT_LEVEL_COUNT: f32 = 128.0;
 const RANGE_TAIL: f32 = 0.005;
 const CLUSTER_TAIL: f32 = 0.01;
 
@@ -39,8 +40,10 @@ pub fn summarize_site(
     let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
     let space = find_action_space(sample);
     for (index, (summary, variable)) in site.actions.iter_mut().zip(&task.actions).enumerate() {
+        // The upper limit may be a logged value, which must not be uploaded.
+        let unit = (variable.max - variable.min) / LIMIT_LEVEL_COUNT;
         *summary = ActionSummary {
-            limits: [space.min[index], space.max[index]],
+            limits: [space.min[index], space.min[index] + unit * ((space.max[index] - space.min[index]) / unit).ceil()],
             task_range: variable.max - variable.min,
             curvature: effects.estimate_curvature(index) * inverse_reward_scale,
             is_dithered: effects.filters[index].is_dithered(),
@@ -128,6 +131,9 @@ fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorS
 fn find_range(values: &[f32], tail: f32) -> [f32; 2] {
     let mut values = values.to_vec();
     values.sort_unstable_by(f32::total_cmp);
+    if values.len() < MIN_CLUSTER_ROW_COUNT {
+        return [0.0; 2];
+    }
     let count = ((2.0 * tail * values.len() as f32) as usize).max(MIN_CLUSTER_ROW_COUNT).min(values.len());
     [&values[..count], &values[values.len() - count..]].map(|part| compute_mean(part.iter().copied()))
 }
