@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import signal
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -130,7 +131,9 @@ async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[
 async def audit_cluster(injector: Injector) -> None:
     deployment, workload = injector.deployment, injector.workload
     injector.fault_name = "audit"
-    # A scenario that ended with an unmet expectation may have left its partition in force.
+    # A scenario that ended with an unmet expectation may have left its partition or pause in force.
+    for replica in injector.replicas:
+        replica.send_signal(signal.SIGCONT)
     deployment.network.heal_partition(drops_held_bytes=True)
     deployment.network.set_delay(0)
     for name in list(deployment.excluded_nodes):

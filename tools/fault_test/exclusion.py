@@ -22,6 +22,8 @@ async def silence_minority(injector: Injector, state: str) -> tuple[list[Replica
     elif state == "paused":
         for replica in silent:
             replica.send_signal(signal.SIGSTOP)
+            # The recording clients never fail over, so their timeouts would outlast the quorum's.
+            del injector.deployment.addresses[replica.name]
     else:
         kill_processes(silent)
     await asyncio.sleep(SILENCE_SECONDS)
@@ -40,6 +42,7 @@ async def restart_beside_silent_replica(injector: Injector) -> None:
     injector.deployment.network.heal_partition(drops_held_bytes=injector.random.random() < 0.5)
     start_processes(silent if state == "dead" else [])
     for replica in silent:
+        injector.deployment.announce_node(replica.name)
         replica.send_signal(signal.SIGCONT)
 
 
