@@ -8,8 +8,7 @@ use super::{OwnRows, TrialConfig, TrialState};
 use crate::MeasuredSavings;
 
 const MAX_ROW_COUNT: usize = 20_000;
-/// The measured saving must be this many standard errors.
-const MIN_SAVING_SCORE: f64 = 1.65;
+
 /// The fraction of a logged margin that the offsets may use.
 const MARGIN_FRACTION: f64 = 0.85;
 
@@ -30,7 +29,7 @@ pub fn fit_trial_model(
     let mut model = SiteModel::from_trial_log(task, log, &is_own_row)?;
     let has_saving = |state: &&TrialState| {
         let savings = MeasuredSavings::from_log(log, state);
-        savings.is_some_and(|savings| savings.percent.mean > MIN_SAVING_SCORE * savings.standard_error_percent)
+        savings.is_some_and(|savings| savings.percent.lower > 0.0)
     };
     if let Some(state) = state.filter(|state| state.task_hash == task.compute_hash()).filter(has_saving) {
         let [observations, offsets] = list_offsets(state, task, log, is_own_row);
