@@ -24,6 +24,8 @@ const BASELINE_ERROR: f32 = 0.1;
 const HELD_BASELINE_ERROR: f32 = 0.12;
 /// The policy follows the gradient's estimation errors, which adds about this fraction of them to its estimated gain.
 const SELECTION_BIAS: f32 = 0.2;
+/// The worth of manual changes, as a fraction of the effect of one standard deviation of them.
+const MANUAL_VALUE: f32 = 0.7;
 /// Offsets above this fraction of the action's range probably have a purpose that the baseline misses.
 const LARGE_OFFSET_FRACTION: f32 = 0.06;
 /// Standard deviations that are subtracted from an action's gain when its width is chosen.
@@ -70,6 +72,20 @@ impl Gain {
 }
 
 impl SiteModel {
+    /// Returns the gain that justifies giving up the operators' manual changes. Where no constraint is measured, those
+    /// may be all that protects the customers, and a policy that barely exceeds them is near some limit.
+    pub(super) fn estimate_manual_value(&self, region: &TrustRegion) -> f32 {
+        let has_constraint = self.summary.sensors[self.is_disturbance.len()..].iter().any(|sensor| sensor.is_guarded);
+        let estimate_value = |action: usize| {
+            self.summary.average_clusters(|cluster| {
+                let local = &self.summary.clusters[cluster].actions[action];
+                local.offset_scale * region.gradients[(cluster, action)].hypot(local.gradient_error)
+            })
+        };
+        let is_manual = |&action: &usize| !has_constraint && !self.effects.filters[action].is_dithered();
+        MANUAL_VALUE * (0..self.baselines.len()).filter(is_manual).map(estimate_value).sum::<f32>()
+    }
+
     /// Returns the standard deviation of the gain from replacing the plant's controller by the baseline.
     pub(super) fn estimate_baseline_error(&self, region: &TrustRegion) -> f32 {
         let estimate_error = |action: usize| {

@@ -199,10 +199,11 @@ impl SiteModel {
         let gain = Gain::sum_actions(&gains, self.estimate_baseline_error(&region));
         site_policy.parameters.realized_fraction = gain.compute_realized_fraction();
         let estimate = gain.to_estimate(self.reward_scale);
-        let is_adopted = estimate.lower > f64::from(MIN_GAIN * self.reward_scale);
+        let is_adopted =
+            estimate.lower > f64::from(MIN_GAIN.max(self.estimate_manual_value(&region)) * self.reward_scale);
         let reason = match (is_adopted, region.has_evidence) {
             (true, _) => "the lower bound of the estimated gain is positive",
-            (false, true) => "the estimated gain is not significantly above 0",
+            (false, true) => "the estimated gain is too small or too uncertain",
             (false, false) => "neither this log nor similar plants' have usable variation in the setpoints",
         };
         let estimated_gain = (region.has_evidence && estimate.lower.is_finite()).then_some(estimate);

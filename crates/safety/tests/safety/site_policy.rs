@@ -98,7 +98,8 @@ fn limits_steps_and_constraints_bind() {
     (log.action_limits[0].range.min, log.action_limits[0].step) = (75.0, Some(2.0));
     let values = (0..ROW_COUNT).map(|row| 2.0 * log.get_observation(row)[2]).collect();
     log.constraints.push(LoggedConstraint { name: "flow".into(), min: f32::NEG_INFINITY, max: 50.0, values });
-    let policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.4);
+    let mut policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.4);
+    policy.verdict.is_adopted = true;
     let actions = [10.0, 4.0, 0.0, -9.9, -10.1].map(|outdoor| compute_action(&policy, create_state(outdoor, 0.0)));
     // At 10 C, the plant's own 70 is far below the limit.
     assert_eq!(actions, [None, Some(76.0), Some(78.0), Some(88.0), None]);
@@ -109,7 +110,8 @@ fn absolute_limit_of_an_offset_action_binds() {
     let mut log = Plant::default().simulate_log();
     log.action_bases[0] = (0..ROW_COUNT).map(|row| 2.0 * log.get_observation(row)[0]).collect();
     log.action_limits[0].absolute = Some(Bounds { min: 75.0, max: f64::INFINITY, max_change_per_step: None });
-    let policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.0);
+    let mut policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.0);
+    policy.verdict.is_adopted = true;
     // The absolute setpoint is 78 plus the outdoor temperature.
     assert_eq!(
         [-2.0, -4.0].map(|outdoor| compute_action(&policy, create_state(outdoor, 0.0)).is_some()),
