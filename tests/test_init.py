@@ -184,3 +184,32 @@ def test_an_unused_tag_that_could_be_an_optional_sensor_is_a_question(run_comman
     rows = (f"2024-01-01T00:{minute:02}:00Z,{minute},1,5,80,45,120,81,90\n" for minute in range(0, 60, 5))
     (tmp_path / "log.csv").write_text(f"{header},supply_setpoint,X901 [kPa]\n" + "".join(rows))
     assert "remote_pressure: Which tag is it?" in run_command("init", "log.csv", "--template", "district-heating")
+
+
+@pytest.mark.parametrize(
+    ("number_format", "unit", "expected"),
+    [
+        ('0.00 "MW"', "kW", 400),
+        ("[Blue]#,##0.0\\ \\M\\W_);-0", "kW", 400),
+        ('0.0,"MW"', "kW", 0.4),
+        ('0.00 "€"', "kW", 0.4),
+        ("0%", "%", 40),
+        ("0%", "fraction", 0.4),
+        ('0.0"%"', "%", 0.4),
+    ],
+)
+def test_a_unit_in_a_cells_number_format_is_converted(binary, tmp_path, number_format, unit, expected):
+    (tmp_path / "task.toml").write_text(
+        'name = "test"\nstep_seconds = 300\ndiscount = 0.9\nactions = [{ name = "supply", min = 0, max = 99 }]\n'
+        f'observations = [{{ name = "load", min = 0, max = 999, unit = "{unit}" }}]'
+    )
+    (tmp_path / "site.toml").write_text(f'logs = ["log.xlsx"]\nformat.columns.load.unit = "{unit}"')
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["timestamp", "load", "supply", "reward"])
+    for row, time in enumerate(TIMES[:9], start=2):
+        workbook.active.append([time.isoformat(), 0.4, 80, -1])
+        workbook.active.cell(row, 2).number_format = number_format
+    workbook.save(tmp_path / "log.xlsx")
+    command = [binary, "check-log", "task.toml", "--config", "site.toml", "--json"]
+    report = json.loads(subprocess.check_output(command, cwd=tmp_path))
+    assert report["columns"][0]["mean"] == pytest.approx(expected)

@@ -31,6 +31,10 @@ pub struct LogFormat {
 }
 
 impl LogFormat {
+    pub fn is_reward_summed(&self) -> bool {
+        matches!(self.reward_aggregation, Some(RewardAggregation::Sum))
+    }
+
     /// Returns each tag that the column has had, oldest first, with its format. There is at least one.
     pub(crate) fn list_column_tags(&self, task_column: &str) -> Vec<(String, ColumnFormat)> {
         let tags = self.columns.get(task_column).map(|entry| entry.list_tags(task_column));

@@ -105,6 +105,17 @@ impl Limits {
                 }
                 limits.absolute = Some(convert_bounds(name)?);
             }
+            let ramps = limits.absolute.iter().chain([&limits.range]).filter_map(|bounds| bounds.max_change_per_step);
+            // The policy would take control and then hold the action at its current value.
+            if let Some((step, ramp)) = action.step.zip(ramps.reduce(f64::min))
+                && (ramp as f32) < step
+            {
+                return Err(format!(
+                    "ramp_per_hour in limits lets {} change by {} per step in the task's unit, which is less than its \
+                     step of {step}",
+                    action.name, ramp as f32
+                ));
+            }
             actions.push(PlantAction {
                 name: field.name.clone(),
                 tag: field.expression.is_none().then(|| fields[field_index].tag.clone()),

@@ -7,7 +7,7 @@ use crate::format::{ColumnFormat, DecimalMark, Marker};
 use crate::read::layout::{ColumnName, normalize_name};
 use crate::read::text::TextEncoding;
 use crate::schema::{Field, INVALID, MISSING, Schema, Slot};
-use crate::units::{Conversion, find_conversion};
+use crate::units::{Conversion, find_conversion, find_difference_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, PlantAction, PlantConfig, Task};
 
 /// Absorbs a historian's clock jitter and a spreadsheet's rounding: 3 s at five-minute steps.
@@ -106,6 +106,9 @@ impl Settings {
         }
         let (mut fields, mut tags) = (Vec::new(), Vec::new());
         for (index, field) in schema.fields.iter_mut().enumerate() {
+            if matches!(field.slot, Slot::Action(action) if task.actions[action].offset_from.is_some()) {
+                field.unit = field.unit.as_deref().map(|symbol| find_difference_unit(symbol).into());
+            }
             // A constraint may have the name of a column, but has no format of its own.
             let column_name = if field.expression.is_none() { field.name.as_str() } else { "" };
             for (tag, column) in format.list_column_tags(column_name) {

@@ -118,6 +118,11 @@ pub(crate) fn find_quantity(symbol: &str) -> Option<&'static str> {
     find_unit(symbol).map(|unit| unit.1)
 }
 
+/// Returns the unit of the difference between two values in `symbol`, whose conversion has no offset.
+pub(crate) fn find_difference_unit(symbol: &str) -> &str {
+    ["delta_K", "delta_degF"].into_iter().find(|difference| is_same_unit(symbol, difference)).unwrap_or(symbol)
+}
+
 pub(crate) fn is_same_unit(first: &str, second: &str) -> bool {
     find_conversion(first, second) == Ok(Conversion::IDENTITY)
 }

@@ -5,6 +5,7 @@ mod assembler;
 mod frozen;
 mod history;
 
+use std::collections::BTreeMap;
 use std::io::BufRead;
 use std::path::Path;
 
@@ -18,7 +19,7 @@ use crate::derive::derive_rows;
 use crate::files::LogFiles;
 use crate::read::{LiveReader, LiveRow, read_files};
 use crate::report::convert_timestamp;
-use crate::schema::{INVALID, Slot};
+use crate::schema::{Field, INVALID, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
 use crate::{ImportError, ImportReport, PlantAction, PlantConfig, Task};
@@ -137,13 +138,19 @@ impl RowReader {
 
     /// Returns the value columns that the task reads, in task order.
     pub fn list_tags(&self) -> Vec<Tag> {
+        self.list_tags_and_constants(&BTreeMap::new())
+    }
+
+    /// Like [`Self::list_tags`], with an entry for each of the plant's `constants` too.
+    pub fn list_tags_and_constants(&self, constants: &BTreeMap<String, f64>) -> Vec<Tag> {
         let Settings { schema, fields, actions, .. } = &self.settings;
         let is_in_reward = schema.mark_dependencies(|slot| slot == Slot::Reward);
         let is_in_others = schema.mark_dependencies(|slot| match slot {
             Slot::Input(index) => index >= self.settings.task.inputs.len(),
             _ => slot != Slot::Reward,
         });
-        let tags = schema.get_logged_fields().map(|(index, field)| Tag {
+        let is_supplied = |field: &Field| field.expression.is_none() || constants.contains_key(&field.name);
+        let tags = schema.fields.iter().enumerate().filter(|(_, field)| is_supplied(field)).map(|(index, field)| Tag {
             column: field.name.clone(),
             tag: fields[index].tag.clone(),
             is_optional: field.is_optional || field.slot == Slot::Terminal,
@@ -153,6 +160,14 @@ impl RowReader {
             is_reward_only: is_in_reward[index] && !is_in_others[index],
         });
         tags.collect()
+    }
+
+    /// Returns the tags that the task's constraint with `constraint_index` reads.
+    pub fn list_constraint_tags(&self, constraint_index: usize) -> Vec<&str> {
+        let Settings { schema, fields, .. } = &self.settings;
+        let is_needed = schema.mark_dependencies(|slot| slot == schema.constraint_slots[constraint_index]);
+        let indexes = schema.get_logged_fields().map(|(index, _)| index);
+        indexes.filter(|&index| is_needed[index]).map(|index| fields[index].tag.as_str()).collect()
     }
 
     /// Reads log files or directories. They may lack the columns that only training needs, but must have a row.

@@ -120,6 +120,27 @@ fn setpoints_respect_limits_ramps_and_steps_in_the_plants_units() {
 }
 
 #[test]
+fn a_ramp_that_would_freeze_a_stepped_action_is_refused() {
+    let plant = crate::plants::parse_plant("limits.pump.ramp_per_hour = 6");
+    let error = RowReader::new(&Task::parse_toml(PLANT_TASK).unwrap(), &plant).err().unwrap();
+    assert!(error.to_string().contains("lets pump change by 0.5 per step"), "{error}");
+    let reader = create_reader(PLANT_TASK, &format!("{CONSTANTS}limits.pump.ramp_per_hour = 12"));
+    assert_eq!(list_setpoints(&reader, LARGE_PLANT, 1, 0.0), ["0.0"; 3]);
+}
+
+#[test]
+fn an_offset_is_converted_as_a_difference() {
+    let task = TASK.replace(
+        r#"min = 50, max = 120, unit = "degC""#,
+        "min = -30, max = 30, unit = 'degC', offset_from = '80', setpoint = 'supply'",
+    );
+    let reader = create_reader(&task, "format.columns.setpoint.unit = 'degF'");
+    let text = "timestamp,outdoor_temperature,load,setpoint\n0,1,1000,9\n";
+    assert_eq!(read_rows(&reader, text)[0].action, [5.0]);
+    assert_eq!(list_setpoints(&reader, text, 0, -5.0), ["-9.0"]);
+}
+
+#[test]
 fn constraints_are_checked_where_the_plant_has_their_sensors() {
     let reader = create_reader(PLANT_TASK, CONSTANTS);
     let list_violations =
