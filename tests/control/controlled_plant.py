@@ -19,7 +19,7 @@ class ControlledPlant:
         self.outputs, self.write_counts = {}, collections.Counter()
         # (clock, the setpoint in force, the written setpoint)
         self.setpoint_writes = []
-        self.is_enabled, self.process = True, None
+        self.is_enabled, self.is_accelerated, self.process = True, True, None
 
     async def __aenter__(self):
         await self.server.start_server()
@@ -42,7 +42,7 @@ class ControlledPlant:
         point = self.server.format_point
         lines = ["[control]", "poll_seconds = 0.002", f"timeout_seconds = {timeout_seconds}"]
         lines += [f'mode = "{mode}"'] * bool(mode) + [f"{name} = {point(name)}" for name in ("enable", "clock")]
-        lines += [self.server.format_settings(), "[control.read]"]
+        lines += ["accelerated = true"] * self.is_accelerated + [self.server.format_settings(), "[control.read]"]
         lines += [f"{name} = {point(name)}" for name in self.plant.values]
         for table in ("write", "advice"):
             lines += [f"[control.{table}]", f"setpoints.setpoint = {point(f'{table}_setpoint')}"]

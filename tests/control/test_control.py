@@ -4,6 +4,8 @@ import asyncio
 import copy
 import json
 import shutil
+import signal
+import time
 
 import pytest
 from asyncua import ua
@@ -200,6 +202,89 @@ async def test_a_stopped_plant_clock_returns_control(site):
     await site.wait_for_output("all values are stale")
     assert not site.outputs["write_active"]
     await site.advance_until_active()
+
+
+async def test_a_violation_between_steps_starts_the_hold_off(site):
+    site.start_control()
+    await site.advance_until_active()
+    await site.server.set_value("flow", 1.3)
+    await site.wait_for_poll()
+    await site.publish_values()
+    for _ in range(12):
+        await site.advance_step()
+        await site.wait_for_poll()
+        assert not site.outputs["write_active"]
+    assert "pump_capacity is 1.3" in site.read_recorded_rows()[-1]["pessimist_reason"]
+
+
+async def test_a_paused_process_does_not_confirm_its_old_setpoint(opc_ua_site):
+    site = opc_ua_site
+    site.start_control(timeout_seconds=3)
+    await site.advance_until_active()
+    site.process.send_signal(signal.SIGSTOP)
+    await asyncio.sleep(4)
+    await site.server.set_value("clock", site.plant.clock + 4)
+    site.process.send_signal(signal.SIGCONT)
+    await site.wait_for_poll()
+    assert not site.outputs["write_active"]
+
+
+async def test_a_ramp_below_the_tags_resolution_does_not_freeze_the_setpoint(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        (tmp_path / "site.toml").write_text(SITE_CONFIG + "limits.setpoint.ramp_per_hour = 0.16\n")
+        site.start_control()
+        for _ in range(STEPS_PER_DAY):
+            await site.advance_step()
+            assert not site.outputs["write_active"]
+        assert "resolution of 0.1" in site.read_output()
+
+
+async def test_a_plant_clock_in_local_time_is_refused(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        site.is_accelerated = False
+        await site.server.set_value("clock", int(time.time()) + 3600)
+        site.start_control()
+        await site.wait_for_poll()
+        assert "s from this machine's" in site.read_output()
+        assert not (tmp_path / "data/control/pending-row.json").exists()
+        await site.server.set_value("clock", int(time.time()))
+        await site.wait_for_poll()
+        assert "control.clock" not in site.read_output().splitlines()[-1]
+
+
+async def test_import_does_not_hold_a_value_through_recorded_bad_readings(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        (tmp_path / "site.toml").write_text('data_directory = "data"\nformat.hold_seconds = 86400\n')
+        site.start_control()
+        for step in range(6):
+            await site.wait_for_poll()
+            site.plant.advance_step(None)
+            if step == 1:
+                site.plant.values["outdoor"] = None
+            await site.publish_values()
+        await site.wait_for_poll()
+    task_path = tmp_path / "data/released/task.toml"
+    result = alliance.run_process("check-log", task_path, "--config", tmp_path / "site.toml", "--json")
+    assert json.loads(result.stdout)["transition_count"] == 3
+
+
+async def test_the_shared_policy_never_controls_a_plant(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        version = json.loads((tmp_path / "data/released/release.json").read_text())["version"]
+        alliance.run_command("versions", "export", str(version), tmp_path / "data/released/policy.onnx")
+        site.start_control()
+        for _ in range(STEPS_PER_DAY):
+            await site.advance_step()
+        assert not site.setpoint_writes and "not the shared policy" in site.read_output()
+
+
+async def test_a_certificate_chain_is_named_as_the_cause(opc_ua_site):
+    site = opc_ua_site
+    for endpoint in site.server.server.iserver.endpoints:
+        endpoint.ServerCertificate *= 2
+    site.start_control()
+    await site.wait_for_output("own controller acts")
+    assert "certificate chain" in site.read_output()
 
 
 async def test_an_old_timestamp_returns_control(opc_ua_site):

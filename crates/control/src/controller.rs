@@ -6,11 +6,14 @@ use std::path::{Path, PathBuf};
 use jiff::{SignedDuration, Timestamp};
 use pessimist_advice::{Decision, LiveAdvisor, TrialConfig};
 use pessimist_site::SiteConfig;
-use pessimist_task::{RowReader, Task};
+use pessimist_task::{Row, RowReader, Task};
 
 use crate::connection::Reading;
 use crate::number::BoundedValue;
 use crate::recorder::{Cells, Recorder};
+
+/// The recorded cell of an unknown value. With `hold_seconds`, import would fill an empty cell with an earlier value.
+const UNAVAILABLE: &str = "unavailable";
 
 /// Setpoints by name, or why the plant's own controller must act.
 pub type Setpoints = Result<BTreeMap<String, BoundedValue>, String>;
@@ -46,6 +49,8 @@ pub struct Controller {
     step: SignedDuration,
     /// What the current step's decision depended on.
     available_tags: Vec<String>,
+    /// The current step's first poll that violated a constraint.
+    violating_row: Option<Row>,
 }
 
 impl Controller {
@@ -64,6 +69,7 @@ impl Controller {
             series: reader.get_series_tag().map_or("", |_| series.unwrap_or("control")).into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             available_tags: Vec::new(),
+            violating_row: None,
             reader,
         })
     }
@@ -79,9 +85,11 @@ impl Controller {
         let elapsed = SignedDuration::from_nanos(now.as_nanosecond().rem_euclid(self.step.as_nanos()) as i64);
         let step_start = now - elapsed;
         let values: Vec<_> = readings.iter().map(|(tag, value)| (*tag, value.clone().unwrap_or(f64::NAN))).collect();
-        let violation = self.poll_reader.push_values(now, &self.series, &values).violation;
+        // With the poll's own time, a lag would find no row that is one step earlier.
+        let poll_row = self.poll_reader.push_values(step_start, &self.series, &values);
         if self.recorder.get_pending_timestamp() == Some(step_start) {
-            let cause = check_enable_tag(is_enabled).err().or(violation).or_else(|| self.find_changed_input(readings));
+            let cause = check_enable_tag(is_enabled).and(self.check_poll_row(poll_row)).err();
+            let cause = cause.or_else(|| self.find_changed_input(readings));
             return Ok(cause.map_or(Update::Keep, |cause| Update::Replace(Err(cause))));
         }
         // Later readings do not describe the start of the step.
@@ -91,7 +99,11 @@ impl Controller {
 
         self.available_tags =
             readings.iter().filter(|(_, value)| value.is_ok()).map(|(tag, _)| (*tag).into()).collect();
-        let row = self.reader.push_values(step_start, &self.series, &values);
+        let mut row = self.reader.push_values(step_start, &self.series, &values);
+        // The plant's own controller may have ended the violation already, and the policy would then repeat it.
+        if let Some(earlier) = self.violating_row.take().filter(|_| row.violation.is_none()) {
+            (row.violation, row.constraints) = (earlier.violation, earlier.constraints);
+        }
         let decision = if is_enabled { self.advisor.decide_row(&row) } else { self.advisor.preview_row(&row) };
         let setpoints = check_enable_tag(is_enabled).and_then(|()| self.bound_setpoints(&decision)).map_err(|cause| {
             let failures =
@@ -100,6 +112,19 @@ impl Controller {
         });
         self.record_step(step_start, readings, &decision, &setpoints)?;
         Ok(Update::Replace(setpoints))
+    }
+
+    fn check_poll_row(&mut self, row: Row) -> Result<(), String> {
+        if !row.is_running {
+            return Err(row.problem.unwrap_or("the plant is not running".into()));
+        }
+        let Some(violation) = row.violation.clone() else { return Ok(()) };
+        let mut constraints = row.constraints.iter().zip(self.reader.get_constraint_bounds());
+        // A bad reading is no evidence against the policy.
+        if constraints.any(|(value, (min, max))| value < min || value > max) {
+            self.violating_row.get_or_insert(row);
+        }
+        Err(violation)
     }
 
     fn find_changed_input(&mut self, readings: &[(&str, Reading)]) -> Option<String> {
@@ -120,6 +145,8 @@ impl Controller {
         if setpoints.is_empty() {
             return Err(decision.reason.clone().unwrap_or_else(|| decision.status.as_str().into()));
         }
+        // Only a site policy estimates its gain. The shared one has neither a veto nor a trust region.
+        decision.expected_gain.ok_or("control needs the plant's site policy, not the shared policy")?;
         Ok(setpoints)
     }
 
@@ -130,20 +157,21 @@ impl Controller {
         decision: &Decision,
         setpoints: &Setpoints,
     ) -> anyhow::Result<()> {
-        let format_value = |value: Option<&f64>| value.map(f64::to_string).unwrap_or_default();
-        let mut cells: Cells =
-            readings.iter().map(|(tag, value)| ((*tag).into(), format_value(value.as_ref().ok()))).collect();
+        let format_reading = |reading: &Reading| reading.as_ref().map_or(UNAVAILABLE.into(), f64::to_string);
+        let mut cells: Cells = readings.iter().map(|(tag, reading)| ((*tag).into(), format_reading(reading))).collect();
         // The setpoints and the reward that were just read belong to the previous step.
         let is_consecutive = self.recorder.get_pending_timestamp() == Some(step_start - self.step);
         let mut outcome = Cells::new();
         for tag in self.reader.list_tags().into_iter().filter(|tag| tag.is_setpoint || tag.is_reward) {
-            if let Some(cell) = cells.get_mut(&tag.tag).map(std::mem::take) {
-                outcome.insert(tag.tag, if is_consecutive { cell } else { String::new() });
-            }
+            let cell = cells.get_mut(&tag.tag).map(|cell| std::mem::replace(cell, UNAVAILABLE.into()));
+            outcome.extend(cell.filter(|_| is_consecutive).map(|cell| (tag.tag, cell)));
         }
         cells.extend(self.reader.get_series_tag().map(|tag| (tag.into(), self.series.clone())));
         for (action, value) in self.reader.get_actions().iter().zip(&decision.setpoints) {
-            cells.insert(format!("pessimist_advice_{}", action.name), format_value(value.as_ref()));
+            cells.insert(
+                format!("pessimist_advice_{}", action.name),
+                value.as_ref().map(f64::to_string).unwrap_or_default(),
+            );
         }
         cells.insert("pessimist_status".into(), decision.status.as_str().into());
         // The prefix keeps a spreadsheet from reading a tag name as a formula.

@@ -8,8 +8,10 @@ pub struct BoundedValue {
     pub max: f64,
 }
 
-/// In units of one count. It absorbs the error of a division such as 0.3 / 0.1.
-const COUNT_TOLERANCE: f64 = 1e-9;
+/// Returns the error, in counts, of a bound that was computed in single precision, such as 0.69999999 for 0.7.
+fn compute_tolerance(count: f64) -> f64 {
+    (2.0 * f64::from(f32::EPSILON) * count.abs()).clamp(1e-4, 1e-2)
+}
 
 impl BoundedValue {
     pub fn from_exact(value: f64) -> Self {
@@ -18,10 +20,17 @@ impl BoundedValue {
 
     /// Returns the integer whose product with `scale` is nearest to the value within the bounds.
     pub fn round_to_count(self, scale: f64) -> Result<i64, String> {
-        let min_count = (self.min / scale - COUNT_TOLERANCE).ceil();
-        let max_count = (self.max / scale + COUNT_TOLERANCE).floor();
+        let (min, max) = (self.min / scale, self.max / scale);
+        let (min_count, max_count) = ((min - compute_tolerance(min)).ceil(), (max + compute_tolerance(max)).floor());
         if !(self.value.is_finite() && min_count <= max_count) {
             return Err(format!("no multiple of {scale} near {} is in [{}, {}]", self.value, self.min, self.max));
+        }
+        // A ramp of less than one count per step would hold the setpoint at its current value, whatever the weather.
+        if min_count == max_count && min < max {
+            return Err(format!(
+                "the limits and ramp_per_hour allow only {} to {}, so a tag with a resolution of {scale} cannot change",
+                self.min as f32, self.max as f32
+            ));
         }
         Ok((self.value / scale).round().clamp(min_count, max_count) as i64)
     }
@@ -45,6 +54,9 @@ mod tests {
         assert_eq!(round_value(-0.26, -0.26, 5.0), Ok(-2));
         assert_eq!(round_value(0.3, 0.3, 0.3), Ok(3));
         assert_eq!(round_value(80.06, f64::NEG_INFINITY, f64::INFINITY), Ok(801));
+        assert_eq!(round_value(0.7_f32.into(), 0.5, 0.7_f32.into()), Ok(7));
+        assert_eq!(round_value(80.1_f32.into(), 79.9_f32.into(), 80.1_f32.into()), Ok(801));
+        assert!(round_value(80.08, 79.92, 80.08).unwrap_err().contains("cannot change"));
         assert!(round_value(0.35, 0.34, 0.36).is_err());
         assert!(round_value(f64::NAN, 0.0, 1.0).is_err());
         assert_eq!(BoundedValue { value: 0.1, min: 0.0, max: 0.1 }.round_to_f32(), 0.1_f32.next_down());

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use jiff::{SignedDuration, Timestamp};
-use pessimist_task::RowReader;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -16,6 +15,8 @@ use crate::number::BoundedValue;
 /// Includes the generation of a key and a controller's slow asymmetric cryptography.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_LOGIN_RETRY_DELAY: Duration = Duration::from_secs(900);
+/// Below the smallest offset of a time zone from UTC, and above a controller's usual drift.
+const MAX_CLOCK_DIFFERENCE_SECONDS: f64 = 600.0;
 /// The heartbeat fits a signed 16-bit register.
 const HEARTBEAT_MODULUS: u16 = 1 << 15;
 
@@ -39,8 +40,7 @@ pub async fn run_service<C: Connection>(
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
     let step_seconds = inputs.task.step_seconds;
-    let reader = RowReader::new(inputs.task, &inputs.site.get_plant())?;
-    let config = ControlConfig::<C>::parse_table(&inputs.site.control, &reader, step_seconds)?;
+    let config = ControlConfig::<C>::from_inputs(inputs)?;
     let trial = inputs.site.trial.as_ref().filter(|_| config.mode != Mode::Shadow);
     let controller = Controller::new(inputs, trial, config.series.as_deref())?;
     let mut service =
@@ -81,14 +81,19 @@ impl<'a, C: Connection> Service<'a, C> {
         shutdown: &CancellationToken,
     ) -> anyhow::Result<anyhow::Result<()>> {
         let request_timeout = Duration::from_secs_f64(self.config.timeout_seconds);
+        let poll_interval = Duration::from_secs_f64(self.config.poll_seconds);
+        let mut write_start = Instant::now();
         // `active` may still be set by a process that was killed, so it is cleared before the first heartbeat.
         let mut update = Update::Replace(Err("connected; waiting for the next step".into()));
         let result = loop {
+            // During a pause of this process, the plant's watchdog may have switched to its own setpoints.
+            if std::mem::replace(&mut write_start, Instant::now()).elapsed() > poll_interval + request_timeout {
+                update = Update::Replace(Err("the heartbeat was delayed by over control.timeout_seconds".into()));
+            }
             if let Err(error) = apply_timeout(request_timeout, self.write_outputs(&mut connection, update)).await {
                 break Ok(Err(error));
             }
-            let delay = sleep(Duration::from_secs_f64(self.config.poll_seconds));
-            if shutdown.run_until_cancelled(delay).await.is_none() {
+            if shutdown.run_until_cancelled(sleep(poll_interval)).await.is_none() {
                 break Ok(Ok(()));
             }
             update = match apply_timeout(request_timeout, self.read_inputs(&mut connection)).await {
@@ -136,6 +141,12 @@ impl<'a, C: Connection> Service<'a, C> {
         if change_time.elapsed().as_secs_f64() > self.config.timeout_seconds {
             return Err(format!("the value has stopped at {seconds}, so all values are stale"));
         }
+        let difference = seconds - Timestamp::now().as_second() as f64;
+        if difference.abs() > MAX_CLOCK_DIFFERENCE_SECONDS && !self.config.accelerated {
+            return Err(format!(
+                "it differs by over {MAX_CLOCK_DIFFERENCE_SECONDS} s from this machine's clock; both must give UTC"
+            ));
+        }
         (SignedDuration::try_from_secs_f64(seconds).and_then(Timestamp::from_duration).ok())
             .filter(|_| seconds > 0.0)
             .ok_or_else(|| format!("{seconds} is not a Unix time in seconds"))
@@ -174,8 +185,12 @@ async fn write_setpoints<C: Connection>(
     outputs: &Outputs<C::Point>,
     setpoints: Setpoints,
 ) -> anyhow::Result<Setpoints> {
+    let Ok(values) = &setpoints else { return Ok(setpoints) };
+    // The policy's gain and safety hold only for all of its setpoints together.
+    if let Some(name) = values.keys().find(|name| !outputs.setpoints.contains_key(*name)) {
+        return Ok(Err(format!("the policy also sets {name}, which control.read and the mode's setpoints lack")));
+    }
     for (name, point) in &outputs.setpoints {
-        let Ok(values) = &setpoints else { break };
         let Some(value) = values.get(name) else { return Ok(Err(format!("the policy has no value for {name}"))) };
         if let Err(cause) = connection.write_point(point, *value).await? {
             return Ok(Err(format!("cannot write {name}: {cause}")));

@@ -68,7 +68,9 @@ fn select_endpoint(
     };
     let endpoint = (SECURITY_POLICIES.iter().find_map(find_endpoint))
         .with_context(|| format!("the server has no SignAndEncrypt endpoint with one of {SECURITY_POLICIES:?}"))?;
-    let certificate = X509::from_byte_string(&endpoint.server_certificate)?;
+    let certificate = X509::from_byte_string(&endpoint.server_certificate).context(
+        "the server must send one certificate and no certificate chain; disable the chain or use a self-signed one",
+    )?;
     ensure!(
         certificate.to_der()? == pinned_certificate.to_der()?,
         "the server's certificate, with thumbprint {}, is not the one in control.opc_ua.server_certificate",
@@ -187,7 +189,7 @@ impl Connection for OpcUaConnection {
     }
 
     fn are_overlapping(first: &Node, second: &Node) -> bool {
-        first == second
+        first.may_equal(second)
     }
 
     async fn close_connection(self) {

@@ -28,6 +28,12 @@ impl TryFrom<String> for Node {
 }
 
 impl Node {
+    /// Only the server knows which index a namespace URI has, so a URI may equal any index.
+    pub fn may_equal(&self, other: &Self) -> bool {
+        let is_mixed = self.namespace_uri.is_some() != other.namespace_uri.is_some();
+        self == other || is_mixed && self.id.identifier == other.id.identifier
+    }
+
     pub fn resolve_id(&self, namespaces: &NamespaceMap) -> anyhow::Result<NodeId> {
         let Some(uri) = &self.namespace_uri else { return Ok(self.id.clone()) };
         let namespace =
