@@ -129,6 +129,25 @@ def test_later_task_reads_only_shared_columns_and_no_cost_as_an_observation(clus
     run_task(TASK.replace('reward = "reward"', 'reward = "outflow"') + cost_sensor, "share_costs")
 
 
+def test_later_task_cannot_observe_a_price_from_the_sites_constants(cluster):
+    def install_task(table):
+        text = TASK + f'[[{table}]]\nname = "price"\nmin = 0\nmax = 99\nexpression = "40"\n'
+        for name in "abc":
+            (cluster.root / name / "task/task.toml").write_text(text + '[reward]\nexpression = "-price * inflow"\n')
+
+    install_task("inputs")
+    cluster.add_site("north", "constants.price = 37.5\n")
+    cluster.complete_run()
+    install_task("observations")
+    cluster.start_run(1)
+
+    def is_refused():
+        assert len(cluster.run_command("uploads", "--site", "north")) == 3
+        return "cost column (price)" in (cluster.get_site("north")["health"]["problem"] or "")
+
+    wait_until(is_refused, "the site's refusal")
+
+
 def test_log_too_small_to_hide_its_rows_is_not_uploaded_from(cluster):
     cluster.add_site("north")
     write_log(cluster.root / "north/logs/log.csv", create_rows("north", row_count=200))

@@ -1,6 +1,7 @@
 """The policy file at a plant: its derivation, and the engineer's control over it."""
 
 import json
+import os
 
 import onnxruntime
 from deployment import create_rows, write_log
@@ -63,6 +64,21 @@ def test_alliance_withdrawal_overrides_a_hold_and_survives_a_restart(cluster):
     cluster.start_agent("north")
     cluster.wait_for_health("north", "release", lambda release: release == 2)
     assert cluster.get_site("north")["health"]["adoption"] == "no_policy"
+    assert read_installed_version(cluster) is None
+
+
+def test_withdrawal_does_not_wait_for_the_sites_round(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    # The import blocks on a named pipe, as on a network share that does not respond.
+    directory = cluster.root / "north"
+    (directory / "logs").rename(directory / "earlier-logs")
+    os.mkfifo(directory / "logs")
+    (directory / "data/task.toml").unlink()
+    cluster.start_run(3)
+    wait_until((directory / "data/task.toml").exists, "the start of the round")
+    cluster.run_command("releases", "withdraw")
+    wait_for_latest_release(cluster, 2)
     assert read_installed_version(cluster) is None
 
 

@@ -14,7 +14,7 @@ pub(crate) fn record_first_columns(config: &SiteConfig, task: &Task) -> anyhow::
     if path.try_exists()? {
         return Ok(());
     }
-    let tags = RowReader::new(task, &config.get_plant())?.list_tags();
+    let tags = RowReader::new(task, &config.get_plant())?.list_tags_and_constants(&config.constants);
     let columns = tags.iter().map(|tag| &tag.column).chain([&task.columns.timestamp]).chain(&task.columns.series);
     let cost_columns = tags.iter().filter(|tag| tag.is_reward_only).flat_map(|tag| [&tag.column, &tag.tag]);
     let mut record =
@@ -35,7 +35,8 @@ pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<
     // An upload holds the mean and range of each observation and action.
     let cost_names: Vec<_> = cost_columns.iter().map(|name| normalize_column_name(name)).collect();
     let reader = RowReader::new(task, &plant).map_err(|error| Problem::new(error.get_safe_summary(), error))?;
-    let mut exposed_tags = reader.list_tags().into_iter().filter(|tag| !tag.is_reward_only);
+    let mut exposed_tags =
+        reader.list_tags_and_constants(&config.constants).into_iter().filter(|tag| !tag.is_reward_only);
     match exposed_tags.find(|tag| cost_names.contains(&normalize_column_name(&tag.tag))) {
         Some(tag) => Err(Problem::new(
             format!(

@@ -74,7 +74,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         client: &client,
         report: &report,
         views: views.clone(),
-        releases: release_sender,
+        releases: release_sender.clone(),
         storage: storage.clone(),
         history,
         state,
@@ -87,6 +87,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         result = run_heartbeat(&client, &report, &storage, view_sender, follows_addresses) => result,
+        result = release::forward_withdrawals(views.clone(), release_sender) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,

@@ -3,11 +3,27 @@
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_ledger::{Release, Version};
-use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription};
+use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteView};
+use tokio::sync::watch;
 
 use super::Agent;
 use crate::site_policy::ReleaseContents;
-use crate::state::Record;
+use crate::state::{Record, get_current_release};
+
+/// Passes on a withdrawal at once. The main loop records it only after its current step, which can take minutes.
+pub(super) async fn forward_withdrawals(
+    mut views: watch::Receiver<Option<SiteView>>,
+    releases: watch::Sender<Option<ReleaseContents>>,
+) -> anyhow::Result<()> {
+    loop {
+        views.changed().await?;
+        let current = views.borrow_and_update().as_ref().and_then(get_current_release);
+        let known_number = releases.borrow().as_ref().map(|known| known.release.release);
+        if let Some(release) = current.filter(|release| release.is_withdrawal && Some(release.release) > known_number) {
+            releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
+        }
+    }
+}
 
 impl Agent<'_> {
     pub(super) async fn install_release(&mut self, release: Release, epoch: u64) -> anyhow::Result<()> {
