@@ -9,6 +9,10 @@ in `Cargo.lock`. Paths are inside the library's `src/`. Repeat the reading when 
 The first reading found six wrong assumptions. A second one, marked (2), covered the code that was added since, up to
 `8ba2ba1`, and found four more. It also imported 20 Parquet encodings of one log and compared their times and rewards.
 
+A third one covered the plant connection, the archive formats and the change to ring. Its sections are marked (3). The
+OPC UA and Modbus specifications were not at hand, so those rows rest on the libraries' source and on experiments against
+asyncua and pymodbus. No vendor's controller was tried.
+
 ## openraft 0.10.2
 
 | Our code assumes | Source | Verdict |
@@ -81,6 +85,54 @@ The first reading found six wrong assumptions. A second one, marked (2), covered
 | The final `Max` and `Min` keep every action within its limits (2) | ONNX Runtime 1.32, by experiment | **Wrong for a NaN or infinite observation**, which gives NaN. That is better than a plausible setpoint, so only the documentation changed. An input of 1e30 stays within the limits |
 | A policy of a new task passes `onnx.checker` with `full_check`, and takes an empty batch (2) | by experiment | Holds |
 | Deserializing a safetensors header checks its offsets without overflow | `tensor.rs`, `validate` | Holds |
+
+## async-opcua 0.19.0 and tokio-modbus 0.17.0 (3)
+
+[plant-connection.md](plant-connection.md) has the author's own reading.
+
+| Our code assumes | Source | Verdict |
+|---|---|---|
+| A server's certificate field holds one certificate | crypto `x509.rs`, `from_byte_string` | **Wrong.** A server may append its issuers, and the parser refuses trailing bytes. The secure channel and CreateSession use the same parser, so only a change to the library can accept a chain. The error now names the cause and the remedy |
+| With `verify_server_certs(false)` the pinned key is still proved | client `session/services/session.rs`, crypto `certificate_store.rs` | Holds. The signature and the key length are checked regardless. Expiry is not, which suits a pinned certificate |
+| Two node IDs name one node only if they are equal | types `node_id` | **Wrong.** `ns=2;s=X` and `nsu=URI;s=X` passed the overlap check, so an output could be the plant's own setpoint. Mixed forms with one identifier are now refused |
+| The client's certificate has the key usages and identifiers that servers check | crypto `x509.rs`, `create_from_pkey` | Holds. It is valid only from its creation, so a server whose clock is behind may refuse it until then |
+| `is_good` excludes uncertain values | types `status_code.rs` | Holds. It includes `GoodLocalOverride`, so only the frozen-sensor rule detects a forced value |
+| `call` matches a response to its request | `service/tcp.rs` | Holds for the header and the function code. A write's echoed address and value are not compared |
+| An integer tag can follow any ramp | by experiment | **Wrong.** With a ramp below one count per step, such as 10 K/h at five minutes in whole degrees, only the current value is allowed. The setpoint froze with `active` at 1. Control now returns to the plant |
+| A bound divided by a tag's scale is within 1e-9 of its count | by calculation | **Wrong.** Bounds pass through `f32`, so a bound of 80.1 allowed only 80.0. The tolerance now follows `f32` |
+| A controller's Unix time is UTC | by experiment | **Wrong** for one that keeps local time. It was accepted, and shifted `hour_of_day` and the recorded rows. The two clocks must now agree within 10 minutes |
+
+## calamine 0.41.0, zip 9.10.1, flate2 1.2.0, csv-core 0.1.13 and oem_cp 2.1.2 (3)
+
+| Our code assumes | Source | Verdict |
+|---|---|---|
+| A cell's stored number is the one that it displays | calamine `xlsx/cells_reader.rs` | **Wrong.** With the format `0.000 "MW"`, 1 MW was imported as 1 kW, and with `0%`, 42% as 0.42%. The format's unit now counts like a unit in a text cell |
+| Dates follow the workbook's epoch, and rounding carries over midnight | calamine `datatype.rs`, by experiment | Holds for 1904 workbooks, and for times 0.2 ms before a step |
+| A time cell is a date or a time of day | by experiment | Wrong for elapsed times (`[h]:mm`). Such a log has no dates, and its first day is reported as damaged rows |
+| A zip member's checksum is verified | zip `crc32.rs`, by experiment | Holds at the member's end. Import then discards its rows |
+| Only a workbook has `[Content_Types].xml` | by experiment | Wrong for other Open Packaging archives. They are skipped and named |
+| gzip members may be concatenated, and truncation or a wrong checksum is an error | by experiment | Holds. Zero padding after the last member is an error too, so that file is skipped and named |
+| The CSV parser reports no errors, so our own rules must find damage | csv-core `reader.rs` | Holds |
+| An undefined byte of a DOS code page becomes U+FFFD | oem_cp `string.rs` | Holds. Most code pages define every byte, so a wrong `encoding` cannot be detected there |
+
+## ring 0.17.14 and x509-parser 0.18.1 (3)
+
+| Our code assumes | Source | Verdict |
+|---|---|---|
+| Keys that aws-lc wrote load under ring | rcgen `key_pair.rs` | Holds for PKCS #8, the only form that rcgen accepts with ring. The upgrade test loads such keys |
+| Old and new builds share a key exchange | rustls `crypto/ring/mod.rs` | Holds: P-384, X25519 and P-256. rustls has deprecated this provider, since it has no post-quantum group |
+| `verify_signature` checks a successor authority with the given key | x509-parser `certificate.rs` | Holds. It checks neither validity nor the CA flag, and `descends_from` checks the flag itself |
+
+## Found on the way (3)
+
+- A constraint that was violated between two steps returned control, but started no fallback period, and the trial never
+  saw it. If the plant's controller ended it within the step, the policy could repeat it on every step.
+- After a pause of the process, the heartbeat resumed with `active` still at 1.
+- `control` wrote the shared policy's setpoints, which have no veto or trust region.
+- A bad reading was recorded as an empty cell, which `hold_seconds` filled: 5 transitions instead of 3.
+- An offset of 9 degF for a task in `degC` was imported as -12.8 instead of 5.
+- A withdrawal waited for the agent's import and training.
+- A later task could make a price in `[constants]` an observation, whose mean is uploaded.
 
 ## Found on the way
 
