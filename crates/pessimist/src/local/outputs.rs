@@ -9,7 +9,9 @@ use futures::future::try_join_all;
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
-use pessimist_report::{Night, PLANT_PAGE_FILE, format_score, format_variant, render_plant_page, render_report};
+use pessimist_report::{
+    Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
+};
 use pessimist_site::{POLICY_FILE, SiteConfig};
 use rayon::prelude::*;
 
@@ -119,8 +121,11 @@ impl Outputs {
                 "warning: site {site} had {count} uploads rejected as {reason}; run `pessimist check-log` on its log"
             );
         }
-        for site in self.sites.iter().filter(|site| site.flagged) {
-            eprintln!("warning: site {} was flagged for disagreeing with the fleet", site.id);
+        for report in &self.night.sites {
+            let is_flagged = report.site.statistics.last_evidence.is_some_and(|evidence| evidence.flagged);
+            if let Some(problem) = find_site_problem(report, &self.night.status).filter(|_| is_flagged) {
+                eprintln!("warning: site {} {problem}", report.site.id);
+            }
         }
     }
 
