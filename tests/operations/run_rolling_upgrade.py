@@ -1,4 +1,7 @@
-"""Upgrades a running cluster from a released binary: python run_rolling_upgrade.py OLD_BINARY NEW_BINARY"""
+"""Upgrades a running cluster from a released binary.
+
+PYTHONPATH=. python tests/operations/run_rolling_upgrade.py OLD_BINARY NEW_BINARY
+"""
 
 import json
 import sys

@@ -146,9 +146,8 @@ impl<C: Connection> ControlConfig<C> {
         let missing: Vec<_> = missing.map(|tag| &tag.tag).collect();
         ensure!(missing.is_empty(), "control.read lacks {missing:?}");
         if let Some(outputs) = self.get_outputs() {
-            let is_read = |tag: &String| self.read.contains_key(tag);
-            let actions = reader.get_actions().iter().filter(|action| action.tag.as_ref().is_some_and(is_read));
-            let mut expected: Vec<_> = actions.map(|action| &action.name).collect();
+            let actions = reader.list_present_actions(|tag| self.read.contains_key(tag));
+            let mut expected: Vec<_> = actions.iter().map(|action| &action.name).collect();
             expected.sort();
             let actual: Vec<_> = outputs.setpoints.keys().collect();
             ensure!(actual == expected, "the mode's setpoints are {actual:?}, but the plant's are {expected:?}");
@@ -189,12 +188,17 @@ mod tests {
         discount = 0.9
         inputs = [{ name = 'pressure', min = 0, max = 9, optional = true }]
         observations = [{ name = 'outdoor', min = -40, max = 40 }]
-        actions = [{ name = 'supply', min = 50, max = 120 }]
+        actions = [
+            { name = 'supply', min = 50, max = 120 },
+            { name = 'pump', min = 0, max = 9, optional = true, requires = ['pressure'] },
+        ]
         constraints = [{ name = 'customer', expression = 'pressure', min = 0.5 }]";
     const SITE: &str = "logs = ['logs']
         [control]
+        mode = 'control'
+        enable = 'i=6'
         opc_ua = { url = '', server_certificate = '' }
-        read = { outdoor = 'i=1', supply = 'nsu=urn:plant;s=Supply', reward = 'i=3' }
+        read = { outdoor = 'i=1', supply = 'nsu=urn:plant;s=Supply', pump = 'i=2', reward = 'i=3' }
         write = { heartbeat = 'i=4', active = 'i=5', setpoints.supply = 'ns=2;s=Remote' }";
 
     #[test]
@@ -205,6 +209,7 @@ mod tests {
             let inputs = ControlInputs { task, site, config_directory: Path::new(""), policy_path: Path::new("") };
             ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(drop)
         };
+        // The pump is read, but is no output, since the plant lacks the sensor that it requires.
         parse_config("", "").unwrap();
         for (old, new, expected) in [
             ("s=Remote", "s=Supply", "overlaps control.read.supply"),

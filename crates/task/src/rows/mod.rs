@@ -162,6 +162,14 @@ impl RowReader {
         tags.collect()
     }
 
+    /// Returns the actions that are not absent at a plant with the tags that `has_tag` accepts.
+    pub fn list_present_actions(&self, has_tag: impl Fn(&str) -> bool) -> Vec<&PlantAction> {
+        let Settings { schema, fields, actions, .. } = &self.settings;
+        let is_absent = schema.mark_absent_fields(|index| !has_tag(&fields[index].tag));
+        let indexes = (0..actions.len()).filter(|&index| !is_absent[schema.find_field_index(Slot::Action(index))]);
+        indexes.map(|index| &actions[index]).collect()
+    }
+
     /// Returns the tags that the task's constraint with `constraint_index` reads.
     pub fn list_constraint_tags(&self, constraint_index: usize) -> Vec<&str> {
         let Settings { schema, fields, .. } = &self.settings;
