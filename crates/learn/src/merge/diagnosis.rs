@@ -151,10 +151,11 @@ fn diagnose_effects(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
     let rates: Vec<Option<f32>> = (0..sites.len()).into_par_iter().map(measure_max_rate).collect();
     // Where models are inaccurate or operators differ widely, honest sites contradict each other too.
     let typical_rate = compute_median(rates.iter().flatten().copied());
-    let thresholds =
-        [(REVERSED_EFFECT_FRACTION, Diagnosis::ReversedEffect), (UNUSUAL_PLANT_FRACTION, Diagnosis::UnusualPlant)];
-    let diagnose_rate = |rate: f32| {
-        thresholds.iter().find(|(threshold, _)| rate - typical_rate > *threshold).map(|&(_, diagnosis)| diagnosis)
+    let threshold = (MIN_CONTRADICTION_RATE + 2.0 * typical_rate).min(MAX_CONTRADICTION_RATE);
+    let diagnose_rate = |rate: f32| match (rate - typical_rate) / (threshold - typical_rate).max(f32::EPSILON) {
+        1.0.. => Some(Diagnosis::ReversedEffect),
+        0.5.. => Some(Diagnosis::UnusualPlant),
+        _ => None,
     };
     rates.iter().map(|rate| rate.and_then(diagnose_rate)).collect()
 }

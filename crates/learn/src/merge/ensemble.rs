@@ -138,11 +138,10 @@ impl<'a> Ensemble<'a> {
             sites.iter().map(|(_, (site, _))| &site.scores.summary.statistics).collect(),
             &input.states.parent,
         );
-        let exponent = if has_unlike_plants { UNLIKE_STATE_WEIGHT_EXPONENT } else { STATE_WEIGHT_EXPONENT };
         let members = sites.into_par_iter().map(|(contribution_index, (contribution, identifiabilities))| {
             let distances = contribution.scores.state_distances.iter().zip(&state_distances);
             let state_weights: Vec<f32> =
-                distances.map(|(&own, &nearest)| compute_state_weight(own, nearest, exponent)).collect();
+                distances.map(|(&own, &nearest)| compute_state_weight(own, nearest, STATE_WEIGHT_EXPONENT)).collect();
             let estimates: Vec<Estimate> = contribution.scores.estimates.iterate_estimates().collect();
             let mut weights = Vec::with_capacity(estimates.len());
             for (row, state_weight) in estimates.chunks_exact(action_count).zip(&state_weights) {

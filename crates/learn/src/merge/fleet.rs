@@ -135,7 +135,10 @@ fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Cover
             bounds.filter(|bound| bound.is_finite()).collect::<Vec<f32>>()
         });
         // A site's constant describes its plant, so every value counts.
-        let is_constant = sites.iter().all(|site| site.moments.observation.scale[column] == 0.0);
+        let is_constant = sites.iter().all(|site| {
+            site.moments.observation.scale[column]
+                <= MAX_CONSTANT_VARIATION * site.moments.observation.mean[column].abs()
+        });
         let outlier_count = if lows.len() < MIN_VOTER_COUNT || is_constant {
             0.0
         } else {

@@ -40,25 +40,27 @@ fn compute_action_change(estimate: &AggregateEstimate, scales: ActionScales, ste
         + scales.action * estimate.negated_hessian;
     let ascent = step_size * scales.action * compute_lower_bound_gradient(estimate, pessimism)
         / (damping + pessimism * estimate.standard_error + 1e-20);
-    // At an action's limit the logged standard deviation is near 0, so the typical one widens the range.
-    let tolerance = SUPPORT_TOLERANCE * scales.action;
+    // A policy that is supported at most states may generalize to the others. One that is not must return.
+    let tolerance = SUPPORT_TOLERANCE * scales.support.powi(2) * scales.action;
     let regularization =
         step_size.min(1.0) * (estimate.support_offset - estimate.support_offset.clamp(-tolerance, tolerance));
     let min_weight = if ascent * estimate.behavior_offset > 0.0 { MIN_RETURN_WEIGHT } else { 0.0 };
     estimate.support.max(min_weight) * ascent + (1.0 - estimate.support) * regularization
 }
 
-/// The typical standard deviation of one logged action, and the typical magnitude of its gradient.
+/// The typical standard deviation of one logged action, the typical magnitude of its gradient, and its mean support.
 #[derive(Clone, Copy)]
 struct ActionScales {
     action: f32,
     gradient: f32,
+    support: f32,
 }
 
 impl ActionScales {
     fn from_estimates<'a>(estimates: impl Iterator<Item = &'a AggregateEstimate> + Clone) -> Self {
         Self {
             action: compute_median(estimates.clone().map(|estimate| estimate.standard_deviation)).max(MIN_ACTION_SCALE),
+            support: compute_mean(estimates.clone().map(|estimate| estimate.support)),
             gradient: compute_weighted_mean(estimates.map(|estimate| (estimate.gradient.abs(), estimate.support))),
         }
     }
@@ -152,10 +154,15 @@ mod tests {
     #[test]
     fn a_supported_action_takes_a_bounded_step_and_an_unsupported_one_returns() {
         let compute_change = |support| {
-            let estimate = AggregateEstimate { gradient: 1e9, support, support_offset: -2.0, ..Default::default() };
-            compute_action_change(&estimate, ActionScales { action: 1.0, gradient: 1.0 }, 0.5, 1.0)
+            let estimate = AggregateEstimate {
+                gradient: 1e9,
+                support,
+                support_offset: -SUPPORT_TOLERANCE - 2.0,
+                ..Default::default()
+            };
+            compute_action_change(&estimate, ActionScales { action: 1.0, gradient: 1.0, support: 1.0 }, 0.5, 1.0)
         };
         assert!((compute_change(1.0) - 0.5 / GRADIENT_DAMPING).abs() < 1e-5);
-        assert_eq!(compute_change(0.0), 0.5 * (SUPPORT_TOLERANCE - 2.0));
+        assert_eq!(compute_change(0.0), -1.0);
     }
 }
