@@ -49,8 +49,7 @@ def configure_site(binary: Path, task_directory: Path, plant: Plant) -> Counter[
     channels = list_channels(plant)
     columns = config["format"]["columns"]
     for column in columns.keys() - channels.keys() - {"timestamp"}:
-        del columns[column]
-        corrections["wrong"] += 1
+        corrections["prompted" if "?" in columns.pop(column).values() else "wrong"] += 1
     for column, channel in channels.items():
         expected = {"tag": channel.tag, "unit": normalize_unit(channel.unit)}
         if (drafted := columns.get(column)) is None:
