@@ -105,7 +105,10 @@ fn is_outlier((mean, scale): (f32, f32), (fleet_mean, fleet_scale): (f32, f32), 
         && mean.abs() > scale
         && MIN_UNIT_FACTOR * mean.abs() < fleet_mean.abs()
         && MIN_UNIT_FACTOR * scale < fleet_scale;
-    is_far && is_larger || is_smaller
+    // A site that alone varies its actions, as in a trial, widens a column around the same mean.
+    let is_shifted =
+        is_disturbance || (mean - fleet_mean).abs() > scale.max((MIN_UNIT_SCALE_RATIO - 1.0) * fleet_mean.abs());
+    is_far && is_larger && is_shifted || is_smaller
 }
 
 /// Finds uploads whose state distribution contradicts their own moments, or whose gradients dwarf the other sites'.
@@ -185,4 +188,24 @@ fn diagnose_reward_changes(sites: &[&LogStatistics]) -> Vec<Option<Diagnosis>> {
     let get_kind =
         |site: &LogStatistics| if site.reward_change.step == 0.0 { Diagnosis::Drift } else { Diagnosis::StepChange };
     sites.iter().map(|site| (get_size(site) > threshold).then(|| get_kind(site))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_unit_is_an_outlier_and_a_trial_is_not() {
+        let sites = [(113.0, 0.18), (318.0, 0.1), (4.5, 0.01), (44.0, 2.0)];
+        assert_eq!(sites.map(|site| is_outlier(site, (45.0, 0.1), false)), [true, true, true, false]);
+    }
+
+    #[test]
+    fn only_a_peer_with_shared_actions_can_contradict_a_site() {
+        let create_estimate =
+            |gradient, offset| Estimate { gradient, offset, standard_deviation: 1.0, ..Estimate::default() };
+        let results =
+            [1.0, 5.0].map(|offset| is_contradicted(&create_estimate(1.0, 0.0), &[create_estimate(-1.0, offset); 3]));
+        assert_eq!(results, [true, false]);
+    }
 }
