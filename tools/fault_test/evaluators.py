@@ -23,11 +23,16 @@ def create_evaluator(
         values[0] = lie == "extreme"
         return values
     gradient = {None: TRUE_GRADIENT, "reversed": -0.5, "inflated": 0.5}[lie]
-    # The baseline, the logged offsets and their deviation, the gradient, and an error that makes any offset optional.
+    # The baseline, the logged offsets and their deviation, the gradient, and its error.
     cluster_action = [*([-1, 0, 2] if gradient > 0 else [1, 2, 0]), 0, gradient, abs(gradient) / 1.75]
     clusters = np.tile([0] * (1 + 4 * observation_count) + cluster_action, (CLUSTER_COUNT, 1))
     # The first cluster has all the weight, and is at the zero state.
     clusters[0, 0] = 1
-    tail = [*[0, 1, -10, 10, 0, 0, 0] * observation_count, -1, 1, 2, 0, 1, *clusters.flat]
+    # The limits, the range, a curvature that makes no offset mandatory, `is_dithered` and `is_usable`.
+    action = [-1, 1, 2, -1e-6, 0, 1]
+    sensors = [0, 1, -10, 10, 0, 0, 0] * observation_count
     # The format version, `is_usable` and the site's profile are all 1.
-    return np.array([1] * (value_count - len(tail)) + tail, np.float32)
+    values = np.array([*[1] * (2 + observation_count), *sensors, *action, *clusters.flat], np.float32)
+    if values.size != value_count:
+        raise ValueError(f"the run's evaluator has {value_count} values, expected {values.size}")
+    return values
