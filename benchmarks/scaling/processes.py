@@ -4,9 +4,12 @@ import resource
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from subprocess import DEVNULL
+
+Timings = Iterator[tuple[str, float]]
 
 
 @dataclass
@@ -45,3 +48,9 @@ class Runner:
         if measurement.exit_code != 0:
             raise RuntimeError(f"`pessimist {command}` failed: {measurement.stderr}")
         return measurement
+
+
+def time_commands(runner: Runner, *commands: str) -> Timings:
+    """A command's label is its text before `|`, if it has one."""
+    for command in commands:
+        yield command.split("|")[0].strip(), runner.run_command(command.replace("|", " ")).seconds

@@ -3,7 +3,7 @@
     cargo build --release --bin pessimist --example load
     python3 -m benchmarks.scaling.run
 
-Each figure is one run. `site` is timed within `local`, and `demo` is `generate` and `local` at a fixed size.
+Each figure is one run. `site` is timed within `local`, and `demo` has a fixed size.
 """
 
 import argparse
@@ -13,7 +13,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,7 +23,8 @@ import pyarrow.parquet
 from blake3 import blake3
 
 from benchmarks.scaling.cluster import SETTINGS, SITE, TimedCluster
-from benchmarks.scaling.processes import Runner
+from benchmarks.scaling.plant import time_plant_commands
+from benchmarks.scaling.processes import Runner, Timings, time_commands
 from tools.fault_test.uploads import create_upload
 from tools.harness.cluster import find_free_address
 
@@ -31,27 +32,21 @@ OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
 # `enrol`, `nodes add`, `nodes remove` and `finish-restore` are timed instead.
 OPERATIONS_OF_COMMANDS = {"enrol_site", "add_node", "remove_node", "finish_restore"}
 
-Timings = Iterator[tuple[str, float]]
-
 
 class Size(NamedTuple):
     site_count: int
     round_count: int
     row_count: int
+    # The length of one plant's log and trial, relative to the usual one.
+    plant_scale: float
 
 
 SIZES = {
-    "small": Size(3, 4, 30_000),
-    "usual": Size(120, 40, 3_000_000),
-    "10x-sites-and-rows": Size(1200, 40, 30_000_000),
-    "10x-rounds": Size(120, 400, 30_000),
+    "small": Size(3, 4, 30_000, 0.1),
+    "usual": Size(120, 40, 3_000_000, 1),
+    "10x-sites-and-rows": Size(1200, 40, 30_000_000, 10),
+    "10x-rounds": Size(120, 400, 30_000, 0.1),
 }
-
-
-def time_commands(runner: Runner, *commands: str) -> Timings:
-    """A command's label is its text before `|`, if it has one."""
-    for command in commands:
-        yield command.split("|")[0].strip(), runner.run_command(command.replace("|", " ")).seconds
 
 
 def write_logs(directory: Path, row_count: int) -> None:
@@ -110,7 +105,11 @@ class EndpointTimer:
         self.call_operation("clear_schedule")
         self.call_operation("set_release_hold", {"held": False})
         last_release = json.loads(self.call_operation("get_status"))["state"]["last_release"]
-        self.call_operation("release_version", {"release": last_release + 1, "version": 1})
+        self.call_operation("release_version", {"release": last_release + 1, "version": 2})
+        self.call_operation("withdraw_release", {"release": last_release + 2})
+        self.call_operation("roll_back_release", {"release": last_release + 3})
+        self.call_operation("revoke_identity", {"role": "monitor", "name": "stolen"})
+        self.call_operation("waive_replica", "b")
         run = json.loads(self.call_operation("start_run", {"request_id": "scaling", "parameters": parameters}))
         self.parameters["run"] = run["run"]
 
@@ -135,6 +134,8 @@ class EndpointTimer:
     def call_hand_back(self) -> None:
         self.call_operation("restore_manifests", self.call_operation("list_manifests"))
         self.call_operation("restore_model", self.call_operation("download_model"))
+        view = self.cluster.send_request("site", "POST", "/v1/poll", {}).parse_json()
+        self.call_operation("restore_revocations", {"revocations": view["revocations"]})
         self.call_operation("report_history", {"round": 1, "release": 0})
 
     def list_timings(self) -> Timings:
@@ -147,7 +148,7 @@ def time_dashboard(runner: Runner) -> Timings:
         try:
             assert process.stdout is not None
             url = process.stdout.readline().decode().strip()
-            for path in ("", "versions/1"):
+            for path in ("", "runs", "runs/1", "releases", "releases/1", "versions", "versions/1", "sites/site-0001"):
                 started_at = time.monotonic()
                 urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url + path).read()
                 yield f"dashboard /{path}", time.monotonic() - started_at
@@ -164,8 +165,9 @@ def time_operator_commands(cluster: TimedCluster) -> Timings:
         *("sites revoke | site-0002", "runs list", "runs show | 1", "runs wait | 1", "runs start", "runs cancel"),
         *("schedule set | 00:00 --time-zone UTC", "schedule show", "schedule clear"),
         *("versions list", "versions show | 1", "versions export | 1 exported.onnx", "releases list"),
-        *("releases create | 2", "releases rollback", "releases hold", "releases resume"),
-        "cluster issue | second --credentials second",
+        *("releases create | 2", "releases rollback", "releases withdraw", "releases hold", "releases resume"),
+        *("cluster issue | second --credentials second", "keys revoke | operator second", "keys list", "savings"),
+        "cluster create | --task task --directory unused x=localhost:7400 y=localhost:7402 z=localhost:7404",
         f"cluster create-node | {node} --task task",
     )
     yield from time_dashboard(runner)
@@ -209,20 +211,30 @@ def time_cluster(runner: Runner, size: Size) -> Timings:
     with cluster.run_replicas():
         endpoints.call_hand_back()
         yield from time_commands(runner, "finish-restore | --force")
+        yield "nodes resume-without", cluster.time_resumption()
+    yield from time_commands(runner, "cluster rotate-authority")
     yield from endpoints.list_timings()
+
+
+GROUPS: dict[str, Callable[[Runner, Size], Timings]] = {
+    "fleet": time_offline_commands,
+    "plant": lambda runner, size: time_plant_commands(runner, size.plant_scale),
+    "cluster": time_cluster,
+}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
+    parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
     arguments = parser.parse_args()
     rows: dict[str, list[str]] = {}
     for name in arguments.sizes:
         with tempfile.TemporaryDirectory() as directory:
             runner = Runner(arguments.binary.resolve(), Path(directory))
-            for time_group in (time_offline_commands, time_cluster):
-                for label, seconds in time_group(runner, SIZES[name]):
+            for group in arguments.groups:
+                for label, seconds in GROUPS[group](runner, SIZES[name]):
                     print(f"{name}: {label}: {seconds:.3f} s", file=sys.stderr)
                     rows.setdefault(label, []).append(f"{1000 * seconds:,.0f}")
     print(f"| Milliseconds | {' | '.join(arguments.sizes)} |\n|---|{'---:|' * len(arguments.sizes)}")
