@@ -5,9 +5,11 @@ import math
 import struct
 import sys
 import time
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
+import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 from pymodbus.server import ModbusTcpServer
@@ -40,6 +42,17 @@ def format_control_table(address: str, columns: list[str]) -> str:
 
 def append_text(path: Path, text: str) -> None:
     path.write_text(path.read_text() + text)
+
+
+def repeat_log(path: Path, copy_count: int) -> pyarrow.Table:
+    """Extends the log in `path` into the past, since `generate` writes at most two years."""
+    log = pyarrow.parquet.read_table(path)
+    timestamps = log["timestamp"]
+    period = timestamps[-1].as_py() - timestamps[0].as_py() + timedelta(days=1) / STEPS_PER_DAY
+    shifted = (pyarrow.compute.subtract(timestamps, index * period) for index in reversed(range(copy_count)))
+    log = pyarrow.concat_tables([log.set_column(0, "timestamp", column) for column in shifted])
+    pyarrow.parquet.write_table(log, path)
+    return log
 
 
 async def time_control_step(runner: Runner, rows: list[dict[str, Any]]) -> float:
@@ -76,15 +89,15 @@ async def time_control_step(runner: Runner, rows: list[dict[str, Any]]) -> float
 def time_plant_commands(runner: Runner, scale: float) -> Timings:
     """At a `scale` of 1, the log has one to two years and the trial 60 days. `compare` simulates 6 days."""
     trial_day_count = round(scale * TRIAL_DAY_COUNT)
-    fleet = f"--form field --sites 3 --scale {scale}"
+    fleet = f"--form field --sites 3 --scale {min(scale, 1)}"
+    runner.run_command(f"generate field {fleet}")
+    log = repeat_log(runner.directory / "field/sites/site-000.parquet", math.ceil(scale))
     yield from time_commands(
         runner,
-        f"generate field | {fleet}",
         "local field | --rounds 6 --output field-out",
         "evaluate field | field-out",
         f"compare --trial-days | {math.ceil(trial_day_count / 10)} {fleet} --rounds 6",
     )
-    log = pyarrow.parquet.read_table(runner.directory / "field/sites/site-000.parquet")
     pyarrow.csv.write_csv(log, runner.directory / "export.csv")
     trial_rows = log[-trial_day_count * STEPS_PER_DAY : -CONTROL_STEP_COUNT]
     pyarrow.csv.write_csv(trial_rows, runner.directory / "trial.csv")
