@@ -18,14 +18,9 @@ from pathlib import Path
 from tools.harness.cluster import Cluster
 
 DISTINCT_UPLOAD_COUNT = 4
-# Both wide cases make 20 MB, and reduce only the sites' own arithmetic. A run this short multiplies `step_size` by 5,
-# and the gate refuses such a step along barely trained critics, so it is set to a fifth of its default.
-SHORT_TRAINING = {"critic_step_count": 20, "rollout_count": 16, "rollout_length": 64, "step_size": 0.04}
-LEARNER_SETTINGS = {
-    "default": {},
-    "wide": {"critic_widths": [900] * 3, "policy_widths": [900] * 3, **SHORT_TRAINING},
-    "wide-critics": {"critic_widths": [1110] * 3, **SHORT_TRAINING},
-}
+# Uploads of 20 MB. The other settings reduce only the arithmetic, so that the run is short.
+WIDE_SETTINGS = {"critic_widths": [1820] * 4, "critic_step_count": 20, "rollout_count": 16, "rollout_length": 64}
+LEARNER_SETTINGS = {"default": {}, "wide": WIDE_SETTINGS}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -34,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--site-count", type=int, default=120)
     parser.add_argument("--round-count", type=int, default=4)
     parser.add_argument("--networks", choices=LEARNER_SETTINGS, default="wide")
+    parser.add_argument("--form", default="standard", help="as for `pessimist generate`")
     parser.add_argument("--spread-seconds", type=float, default=0, help="uploads start evenly over this time")
     parser.add_argument("--kill-after-seconds", type=float, help="SIGKILL the leader this far into each odd round")
     return parser.parse_args()
@@ -46,7 +42,7 @@ def read_peak_memory_mb(process: subprocess.Popen[bytes]) -> int:
 
 
 def run_benchmark(arguments: argparse.Namespace, cluster: Cluster) -> None:
-    cluster.run_process("generate", "task", "--sites", DISTINCT_UPLOAD_COUNT, "--poor", 1, "--scale", 0.2)
+    cluster.run_process("generate", "task", "--sites", DISTINCT_UPLOAD_COUNT, "--scale", 0.2, "--form", arguments.form)
     cluster.create_cluster()
     for name in cluster.addresses:
         cluster.start_node(name, "--bootstrap")

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
-use pessimist_nn::TensorMap;
 use pessimist_protocol::wire::encode_upload_header;
 use pessimist_safety::SiteModel;
-use pessimist_task::{PlantConfig, Task, import_log};
+use pessimist_site::list_site_logs;
+use pessimist_task::{Task, import_log};
 use rayon::prelude::*;
 
 use crate::Site;
@@ -24,13 +24,11 @@ impl UploadTrainer {
         let task = Task::parse_toml(&spec.task_text)?;
         let settings = Settings::from_json(&spec.learner_settings)?;
         let mut learners = Vec::new();
-        for entry in std::fs::read_dir(task_directory.join("sites"))? {
-            let entry = entry?;
-            let (log, _) = import_log(&task, &[entry.path()], &PlantConfig::default())?;
-            let learner = SiteLearner::new(&task, &log, &settings, &entry.file_name().to_string_lossy())?;
+        for (site, site_log) in list_site_logs(task_directory)? {
+            let (log, _) = import_log(&task, &[site_log.path], &site_log.config.get_plant())?;
+            let learner = SiteLearner::new(&task, &log, &settings, site.as_str())?;
             learners.push((learner, SiteModel::from_log(&task, &log)?));
         }
-        ensure!(!learners.is_empty(), "{}/sites holds no log", task_directory.display());
         Ok(Self { spec, learners })
     }
 
@@ -46,10 +44,7 @@ impl UploadTrainer {
         };
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
         let encode_upload = |(index, site): (usize, &Site)| {
-            let mut tensors = TensorMap::default();
-            for (name, tensor) in templates[index % templates.len()].get_tensors() {
-                tensors.insert_tensor(name, tensor.get_shape(), tensor.get_values());
-            }
+            let mut tensors = templates[index % templates.len()].clone();
             tensors.metadata = encode_upload_header(&UploadHeader {
                 site: site.id.clone(),
                 round: round.round,
