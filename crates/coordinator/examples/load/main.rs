@@ -63,7 +63,12 @@ fn format_site_id(index: usize) -> SiteId {
 async fn start_run(arguments: &Arguments, operator: &Client) -> Result<()> {
     operator.register_sites((0..arguments.site_count).map(format_site_id).collect()).await?;
     // Each round waits for every site, so that all rounds do the same work.
-    let timing = RoundTiming { min_grace_ms: 600_000, straggler_cap_ms: 600_000, ..RoundTiming::default() };
+    let timing = RoundTiming {
+        min_grace_ms: 600_000,
+        straggler_cap_ms: 600_000,
+        liveness_timeout_ms: 600_000,
+        ..RoundTiming::default()
+    };
     let learner_settings = Some(arguments.settings.clone());
     let parameters = RunParameters { task_text: None, learner_settings, round_count: arguments.round_count, timing };
     operator.start_run(parameters, None).await?;
