@@ -61,12 +61,25 @@ pub fn measure_savings(log: &Log, policy_path: &Path) -> anyhow::Result<Option<M
 
 impl MeasuredSavings {
     pub fn from_log(log: &Log, state: &TrialState) -> Option<Self> {
-        let periods = list_periods(log, state)?;
-        let fits = fit_baseline(&periods)?;
+        Self::from_periods(list_periods(log, state)?.iter(), state)
+    }
+
+    /// Measures the blocks that begin before each of `end_times`, in Unix microseconds, with one pass over `log`.
+    pub fn measure_until(log: &Log, state: &TrialState, end_times: &[i64]) -> Vec<Option<Self>> {
+        let periods = list_periods(log, state).unwrap_or_default();
+        let measure_blocks = |end_time: &i64| {
+            let last_block_index = state.schedule.find_block_index(end_time - 1);
+            Self::from_periods(periods.iter().filter(|period| period.block_index <= last_block_index), state)
+        };
+        end_times.iter().map(measure_blocks).collect()
+    }
+
+    fn from_periods<'a>(periods: impl Iterator<Item = &'a Period> + Clone, state: &TrialState) -> Option<Self> {
+        let fits = fit_baseline(periods.clone())?;
         let (mut step_count, mut policy_step_count, mut residual_sum, mut policy_cost) = (0.0, 0.0, 0.0, 0.0);
         // For each block, the inverse-probability weighted residual and step count of its settled periods.
         let mut blocks: BTreeMap<i64, [f64; 2]> = BTreeMap::new();
-        for period in &periods {
+        for period in periods {
             let Some((is_policy, baseline_probability)) = period.assignment else { continue };
             let prediction = compute_dot(&period.features, &fits[period.block_index.rem_euclid(FOLD_COUNT) as usize]);
             step_count += period.step_count;
@@ -144,8 +157,8 @@ fn list_periods(log: &Log, state: &TrialState) -> Option<Vec<Period>> {
 }
 
 /// Returns the coefficients for each fold of blocks, fitted on the other folds' settled periods.
-fn fit_baseline(periods: &[Period]) -> Option<Vec<Vec<f64>>> {
-    let settled = periods.iter().filter(|period| period.is_settled);
+fn fit_baseline<'a>(periods: impl Iterator<Item = &'a Period> + Clone) -> Option<Vec<Vec<f64>>> {
+    let settled = periods.filter(|period| period.is_settled);
     // A meter glitch in the history would spoil every prediction.
     let max_reward = 3.0 * compute_quantile(settled.clone().map(|period| period.reward.abs()), 0.99);
     let convert_period = |period: &Period| {

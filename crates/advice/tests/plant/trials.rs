@@ -91,3 +91,16 @@ fn the_log_alone_shows_where_the_trial_began() {
         assert_eq!(steps.filter(|(_, deviation)| **deviation != 0.0).count(), 0);
     }
 }
+
+#[test]
+fn the_saving_until_an_end_time_counts_only_the_earlier_blocks() {
+    let mut plant = Plant::new("");
+    let (advisor, _) = run_trial(&mut plant, 20);
+    let (log, state) = (plant.import_log(), advisor.get_trial_state().unwrap());
+    let end_times = state.list_block_end_times();
+    let results = MeasuredSavings::measure_until(&log, state, &[end_times[3], end_times[29], i64::MAX]);
+    assert_eq!(results[0], None);
+    assert_eq!(results[1].as_ref().unwrap().block_count, 30);
+    assert_eq!(results[2], Some(measure_trial(&plant, &advisor)));
+    assert!(end_times.len() > 30);
+}

@@ -21,31 +21,26 @@ pub struct Measurement {
     savings: MeasuredSavings,
 }
 
-/// Returns what `pessimist savings` gives for the log up to each of a few times. The last is for the whole log.
+/// Returns the saving up to each of a few times. The last is what `pessimist savings` gives.
 pub fn measure_history(Plant { config, task, log, .. }: &Plant) -> Result<Vec<Measurement>> {
     let Some(state) = TrialState::load_file(&config.get_released_directory().join(POLICY_FILE))? else {
         return Ok(Vec::new());
     };
     let step_microseconds = (1e6 * task.step_seconds) as i64;
-    let truncate_segments = |end_time: i64| -> Vec<Segment> {
-        let truncate_segment = |segment: &Segment| {
-            let row_count = usize::try_from((end_time - segment.start_microseconds) / step_microseconds).ok()?;
-            (row_count > 1).then(|| Segment { end_row: segment.end_row.min(segment.start_row + row_count), ..*segment })
-        };
-        log.segments.iter().filter_map(truncate_segment).collect()
-    };
     let get_end_time =
         |segment: &Segment| segment.start_microseconds + segment.get_rows().len() as i64 * step_microseconds;
     let log_end_time = log.segments.iter().map(get_end_time).max().unwrap_or(0);
     let mut times: Vec<i64> = state.list_block_end_times().into_iter().map(|time| time.min(log_end_time)).collect();
     times.dedup();
-    let measure_until = |(index, &time): (usize, &i64)| {
-        let earlier_log = (index > 0).then(|| log.copy_segments(&truncate_segments(time)));
-        let savings = MeasuredSavings::from_log(earlier_log.as_ref().unwrap_or(log), &state)?;
-        Some(Measurement { day: time as f64 / 1e6 / SECONDS_PER_DAY, savings })
-    };
     let stride = times.len().div_ceil(MAX_POINT_COUNT).max(1);
-    let mut history: Vec<_> = times.iter().rev().step_by(stride).enumerate().map_while(measure_until).collect();
+    let times: Vec<i64> = times.into_iter().rev().step_by(stride).collect();
+    let create_measurement = |(&time, savings): (&i64, Option<_>)| {
+        Some(Measurement { day: time as f64 / 1e6 / SECONDS_PER_DAY, savings: savings? })
+    };
+    // The latest point also uses the rows after the trial's last block.
+    let end_times: Vec<i64> = std::iter::once(i64::MAX).chain(times.iter().copied().skip(1)).collect();
+    let results = MeasuredSavings::measure_until(log, &state, &end_times);
+    let mut history: Vec<_> = times.iter().zip(results).map_while(create_measurement).collect();
     history.reverse();
     Ok(history)
 }
