@@ -511,7 +511,7 @@ def reuse_round_number(events):
         (lose_upload_copy, "P3", "has 1 intact copies"),
         (omit_restore, "restore", "began without a restore"),
         (omit_force, "restore", "no forced restore skipped"),
-        (lose_saved_history, "P4", "after version"),
+        (lose_saved_history, "restore", "no forced restore skipped"),
         (omit_hold_after_restore, "operator", "/v1/release-hold reads False"),
         (serve_earlier_epoch, "restore", "got the earlier epoch 0"),
         (end_restore_without_held_version, "restore", "but a site holds version"),
@@ -542,11 +542,11 @@ def find_advice(events):
 
 
 def exceed_limit(events):
-    find_advice(events).update(previous_force=0.7, answer={"status": "ok", "setpoints": {"force": 0.81}})
+    find_advice(events).update(row={"force": 0.7}, answer={"status": "ok", "setpoints": {"force": 0.81}})
 
 
 def exceed_ramp(events):
-    find_advice(events).update(previous_force=-0.2, answer={"status": "ok", "setpoints": {"force": 0.31}})
+    find_advice(events).update(row={"force": -0.2}, answer={"status": "ok", "setpoints": {"force": 0.31}})
 
 
 def ignore_veto(events):
@@ -559,7 +559,7 @@ def advise_after_withdrawal(events):
 
 
 def advise_from_other_policy(events):
-    find_advice(events).update(previous_force=0, answer={"status": "ok", "setpoints": {"force": -0.4}})
+    find_advice(events).update(row={"force": 0}, answer={"status": "ok", "setpoints": {"force": -0.4}})
 
 
 def decline_valid_row(events):

@@ -18,8 +18,9 @@ def find_advice_errors(event: Json) -> Iterator[str]:
             yield f"a valid policy gave no advice: {answer}"
         return
     force = answer["setpoints"]["force"]
-    lower = max(FORCE_LIMITS[0], event["previous_force"] - FORCE_RAMP_PER_STEP)
-    upper = min(FORCE_LIMITS[1], event["previous_force"] + FORCE_RAMP_PER_STEP)
+    # A live row holds the setpoint that is in force.
+    lower = max(FORCE_LIMITS[0], row["force"] - FORCE_RAMP_PER_STEP)
+    upper = min(FORCE_LIMITS[1], row["force"] + FORCE_RAMP_PER_STEP)
     if not lower - SETPOINT_TOLERANCE <= force <= upper + SETPOINT_TOLERANCE:
         yield f"the setpoint {force} exceeds the limits and ramp, {lower} to {upper}"
     if not policy:

@@ -50,10 +50,10 @@ async def record_advice(injector: Injector, agent: Process, generator: random.Ra
         stderr=subprocess.DEVNULL,
     )
     assert process.stdin and process.stdout
-    start, force = datetime.datetime(2026, 2, 1, tzinfo=datetime.UTC), 0.0
+    start = datetime.datetime(2026, 2, 1, tzinfo=datetime.UTC)
     try:
         for step in itertools.count():
-            previous_force, force = force, generator.uniform(*FORCE_LIMITS) if step else force
+            force = generator.uniform(*FORCE_LIMITS)
             position = generator.choice([None, 9.0, *[generator.uniform(-0.5, 0.5)] * 8])
             row = {"timestamp": str(start + datetime.timedelta(seconds=step)), "position": position, "force": force}
             policy = read_installed_policy(agent)
@@ -66,7 +66,6 @@ async def record_advice(injector: Injector, agent: Process, generator: random.Ra
                     "advice",
                     site=agent.name,
                     row=row,
-                    previous_force=previous_force,
                     answer=answer,
                     installed_hash=output and output["version_hash"],
                     policy=None if position is None else output,
