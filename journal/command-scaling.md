@@ -34,3 +34,29 @@ are affected only by the second. The busy disk had another process that wrote an
   the remaining candidate, and was not confirmed. `run.py` now also sends a removal to the removed node.
 - At `ac5d08b`, a run that shared its 4 cores with a second one showed `local`, `compare`, `check-log` and `advise` growing
   12 to 16 times. Alone on 8 cores, they grew 8.6 to 9.8 times. One run on busy cores cannot tell these apart.
+
+## The plant's page
+
+`run.py` now also times a plant's commands, on up to two years of log with 60 days of trial, and on ten times both. The
+trial replays logged rows, so its advice is not followed. One run each at `9707ccc`, on three cores of a busy machine:
+
+| Seconds | Usual | Ten times |
+|---|---|---|
+| `init` | 0.71 | 4.5 |
+| `check-log` | 1.3 | 3.0 |
+| `advise` | 0.50 | 3.5 |
+| `advise --live` with a trial | 5.2 | 40 |
+| `savings` | 0.33 | 2.8 |
+| The plant's page | 0.71 | 6.4 |
+| `control`, one step, with the Python Modbus server | 0.019 | 0.011 |
+| `policy`, each subcommand | under 0.07 | under 0.05 |
+
+Nothing grew more than tenfold. With 1,200 sites, every operator's command, page and endpoint took under 0.3 s, except
+`nodes resume-without`, which takes 3.4 s at either size. The group `fleet` and the size `10x-rounds` were not measured again.
+
+The page had the worst gap: it copied the log and computed its features again for each of the eight points of the savings
+chart. `5bf181e` computes them once: 4.9 s (release build) became 2.9 s (dev build), one run each. Earlier points now take
+their spline knots from the whole log. The last point is still exactly what `savings` prints.
+
+`advise --live` looked worst, but it is 0.23 ms for a row that arrives every five minutes. Its profile is the refit and
+the saved state after each block, so it is unchanged.
