@@ -43,11 +43,11 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 12 | 70ade73 | seeds 611 to 615, likewise, with 5 to 7 campaigns on 6 cores | 12 | 0 of 3 | |
 | 13 | 70ade73 | 601 to 609 as in run 11, with the relays in their own process | 40 | 0 of 5 | |
 | 14 | 70ade73 | seeds 700 to 705 with the first six new scenarios; 810 and 811 with 35 faults | 142 | 8 of 8 | **System bug 2**. In 811 a paused replica also got SIGHUP when the shell that had started the test exited |
-| 15 | 70ade73 | seeds 800 and 801, 20 sites with 20 MB uploads | 47 | 1 of 2 | Open 1 |
+| 15 | 70ade73 | seeds 800 and 801, 20 sites with 20 MB uploads | 47 | 1 of 2 | Seed 801, below |
 | 16 | b5d5649 | seeds 700 to 705, the nine new scenarios | 54 | 0 of 6 | |
-| 17 | b5d5649 | seeds 820 to 824, all 38 faults, on 4 cores | 178 | 1 of 5 | Open 2 |
-| 18 | b5d5649, then 66122e2 | seed 801 with 20 MB uploads on 2 cores, then on 6 | 5, 29 | 1 of 2 | Open 1 |
-| 19 | ae95084 | run 10's seeds, 12 campaigns on 14 cores, of which other programs left about 6 | 227 | 29 of 36 | Open 2. Only liveness limits, mostly before the first fault. Every failed history records stalls of the sites |
+| 17 | b5d5649 | seeds 820 to 824, all 38 faults, on 4 cores | 178 | 1 of 5 | Seed 824, below |
+| 18 | b5d5649, then 66122e2 | seed 801 with 20 MB uploads on 2 cores, then on 6 | 5, 29 | 1 of 2 | Seed 801, below |
+| 19 | ae95084 | run 10's seeds, 12 campaigns on 14 cores, of which other programs left about 6 | 227 | 29 of 36 | As seed 824. Only liveness limits, mostly before the first fault. Every failed history records stalls of the sites |
 | 20 | ae95084 | the same, with a scheduling priority that secured about 13 cores. Run 10 had less CPU for each campaign | 1,044 | 0 of 36 | |
 | 21 | ae95084 | seeds 700 and 701, the nine new scenarios | 18 | 0 of 2 | |
 | 22 | 9e4af86 | 36 x 120, seeds 900 to 935, release build, 12 campaigns that used 15 of 18 shared cores | 1,032 | 2 of 36 | **System bug 5**. Their logs also showed **system bug 6** |
@@ -55,7 +55,7 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | 24 | 6cf6f6e | seeds 1002 to 1007, the seven that passed, certificates of 120 s; 1010 and 1011 with `wipe_worker` | 79 | 1 of 8 | **System bug 8**. `wipe_worker` kills the worker too soon to show bug 6 |
 | 25 | 10ffc7e | seeds 1000 to 1003, `restart_removed_worker` | 8 | 4 of 4 | Test error 8 |
 | 26 | 9bdab90 | seeds 1000 to 1003, then 1000 and 1001, the two overrides without a model | 36 | 0 of 12 | Test error 9 in the first eight |
-| 27 | 9bdab90 | seed 1001, 20 MB uploads, on 8 cores beside eight campaigns of run 26 | 0 | 1 of 1 | Open 1: no publication within 30 s, before the first fault |
+| 27 | 9bdab90 | seed 1001, 20 MB uploads, on 8 cores beside eight campaigns of run 26 | 0 | 1 of 1 | As seed 801: no publication within 30 s, before the first fault |
 | 28 | f045959 | seeds 1002 to 1007, the ten new faults, certificates of 120 s | 60 | 0 of 6 | |
 | 29 | f045959 | seeds 1020 to 1023, two passes of all 48 faults; 1030 and 1031, one pass with 4 MB uploads | 480 | 3 of 6 | **System bug 9** in 1020. In 1022 and 1031 a replica got SIGHUP in the second in which the shell that had started the test exited, as in run 14. Later runs use `setsid` |
 | 30 | ac5d08b | run 22 again, on 16 cores | 1,044 | 0 of 36 | |
@@ -67,7 +67,7 @@ All runs are listed. The machines were virtual, with 8 cores each, except for ru
 | Machines 2 | 58ded23 | the same plan, by mistake with the old files | 34 | 2 | Test error 3 |
 | Machines 3 | 57951d3 | the first 23 faults of that plan, for lack of machine time | 23 | 0 | |
 
-No run found a violation of P1 to P5 in an answer, or lost data within the fault model. System bugs 2, 5, 6 and 9 were wrong answers
+None of these runs found a violation of P1 to P5 in an answer, or lost data within the fault model. System bugs 2, 5, 6 and 9 were wrong answers
 to the operator or to a plant's engineer. [membership.md](membership.md) has the fixes of bugs 5 to 8.
 
 ## Bugs in the system
@@ -188,21 +188,89 @@ Corrections 1 to 8 were checked by a model that had not written them. None of th
 The test also left two files of libfaketime in `/dev/shm` for each process that it killed. It now removes them. Those of two processes were left after run 30,
 probably from a reference command that started as its replica was killed.
 
-## Open
+## Seeds 801 and 824
 
-1. **Uploads of 20 MB need spare cores.** Seed 801, with 5 replicas, missed a 60 s limit for a replacement while a compiler shared its
-   cores, and a 30 s limit for the agents' uploads on 2 cores. Alone on 6 cores it passed all 29 faults. All copies pass through one Python
-   process, and the sites send a whole file again after 5 s. Lack of CPU is the likely cause, but was not isolated.
-2. **The recording sites can stall themselves.** In seed 824, all replicas were ready 2.5 s after `kill_all`, answered each other's pings, and
-   published 15 s later. The sites completed only about 25 requests a second, and the scenario's own reads missed that publication.
-   A handshake costs Python about 9 ms, and a timeout closes the connection. With 5 campaigns on 3 cores, the loop was over 1 s late 105 times.
-   Limiting the handshakes to 4 for each node cut that to 1, but requests then timed out in the queue, and 2 of 5 campaigns failed against 0 of 5, so
-   that was dropped. The history now records the lag. Several processes for the sites would not help on a machine that has no idle core.
+Seed 801, with 5 replicas and 20 MB uploads, missed liveness limits while a compiler shared its cores, and passed alone on 6. In seed 824 all
+replicas were ready 2.5 s after `kill_all`, but the sites completed only 25 requests a second. Limiting the handshakes to 4 for each node made it worse
+(2 of 5 failed against 0 of 5), because requests then timed out in the queue.
+
+Both are a congestion collapse of the test's own clients. They give a whole request 5 s, and then close the connection and start again from the handshake
+and byte 0. Once the concurrent transfers or handshakes need more than 5 s of CPU together, all time out together, and none of that work counts. The
+experiment used the binary and test of 8f6ed58 on idle virtual machines, and changed only that timeout. Each cell is one run.
+
+| Seed and CPU | 5 s | 60 s |
+|---|---|---|
+| 801 on 2 cores | passes; 65 of 472 uploads time out | passes; 11 of 394, the injected ones included |
+| 801 on 1 core | **fails** before any fault; 41 of 56 time out, 6 acknowledged | passes; 147 acknowledged |
+| 824 on 1 core with 1 busy process | passes | passes |
+| 824 on 1 core with 5 busy processes | **fails** before any fault; 468 of 648 requests time out, no upload is sent | 520 acknowledged; misses the 30 s limit after its second `kill_all` |
+
+So the timeout turns a shortage of CPU into a standstill, and with too little CPU the 30 s limit fails anyway. This reproduces the mechanism,
+not the original timing. The real agent has no limit on a whole transfer, and resumes it. The timeout stays, since it is what makes the clients retry during faults.
+
+## The second pass: plants, health, clocks and the fleet check
+
+It was again written by a model that had not written the system. It read the evaluator's format and the learner's tensors from the source.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is a version's true fleet score? | Repeating the trust region's arithmetic would share its errors | Honest evaluators whose gain is linear in the action at one state. The checker gets that action from the ONNX file, and allows the documented 1% |
+| What do the sites' critics say? | Random ones walk the policy to the gate's limit, where most rounds are rightly refused | Under the fleet check they push the action up, and down while the liars report losses as gains |
+| How to fail `fsync`? | A device mapper or FUSE needs privileges | A preloaded library. Rolling all disks back to the start of the failure then gives a power loss on loopback |
+| When to read the health? | The first correct report would hide a later wrong one | Once, 15 s after the fault |
+| How to plant a violation of a scenario's own check? | Editing its event proves nothing | Faults beyond the model: all clocks wrong, disks that ignore `fsync`, dead agents |
+| What identifies a plant's policy? | Its bytes no longer equal the version's | The manifest hash in its metadata. Each row of advice is compared with that file's output |
+
+| Run | Commit | Campaigns and sites | Failed | Cause |
+|---|---|---|---|---|
+| 35 | 47eafb6 to 9707ccc | about 25 x 20, seeds 0 and 1, while the faults were written | about half | **System bugs 10 to 13**, test errors 10 to 12, and slips in the new code |
+| 36 | 9707ccc with the fixes of 11 to 13 | 4 x 120, seeds 900 to 903, the first 29 faults | 0 | |
+| 37 | the same | 8 x 20, seeds 320 to 327, operations and restores, half with the fleet check | 0 | |
+| 38 | the same | 16 x 20, seeds 300 to 307 and 310 to 317, the new faults, half with the fleet check | 4 | **System bug 14** in all four; test error 14 in 315 |
+| 39 | the same, from 8f6ed58 | 8 x 20, seeds 330 to 337, 24 faults during an upgrade | 4 | Test error 13. The corrected checker passes the same eight histories |
+| Machines 4 | the same | 3 and 5 replicas on five 1-core machines, 120 sites each; 15 power losses, 8 of all machines | 0 | 18,713 acknowledged uploads; at most 24.2 s between publications |
+| 40 | 01f7567 | 10 x 20 with 5 replicas, odd seeds 301 to 319, the faults that failed in run 38 | 0 | |
+| 41 | 694069f | 2 x 120, seeds 900 and 901, as in run 36; 4 x 20, seeds 320, 321, 324 and 325, as in run 37; seeds 330 to 333 as in run 39 | 0 | |
+| 42 | 694069f | 8 x 20, seeds 300 to 303 and 312 to 315, all new faults | 8 | Test error 15. The corrected checker passes the same eight histories |
+| Machines 5 | 694069f | as Machines 4; 6 power losses, 4 of all machines | 0 | 17,778 acknowledged uploads; at most 18.0 s between publications |
+
+These used development builds, whose service crates are not optimized.
+
+### Bugs in the system
+
+10. **A plain file in `cluster/nodes` broke `create-node`.** The test had put its logs there. Fixed in 27fb52f.
+11. **A new replica described an old run with the new upload layout**, so a client of the API had every upload rejected until the upgrade ended. Fixed in c06dda1.
+12. **False evaluators lowered the best version.** With 5 of 12 evaluators not honest, a policy 3.3% below the true best was published. They shift each
+    comparison by 0.8%, which can also make a worse version the best, so the losses can add up. Since 93427ac the median difference is a lower limit on a loss, and
+    new scores replace the best version only on a lead above 1%. A limit relative to the sites' spread was rejected on paper, because it is zero where most sites veto.
+    Random critics showed this once. The steered campaign did not, in four faults without the fix, so two unit tests guard it.
+13. **A version just outside the gate stopped the run.** New scores put the latest version 2.4% below the best. Each refusal halved the step, although the
+    candidates beat their parent, and 14 rounds in a row were refused. Since 4261b9e such a candidate lengthens the step.
+14. **A follower said `ready` without a quorum.** It needs five replicas: with three lost, the leader still sends heartbeats to the last follower. `/v1/ready`
+    hung meanwhile. Since a4f9114 the leader's report says that it has no majority.
+
+### Errors in the test
+
+10. With `fsync` failing on a majority, the test expected `no_quorum`, and got `too_few_disks`. That was true, since Raft had nothing to write. The fault now makes it write.
+11. The first steered critics had a behavior model far from the policy, so the merge gave them weights of 0.00003, and the two agents decided.
+12. The builds export different ONNX bytes for one version, which changed its hashed score. The test now compares their actions, and carries the score over.
+13. During an upgrade, the old build may release an untrained version, and a finished run may be described with either layout.
+14. With two of five replicas paused, 40% of the clients' calls took 5 s, so they missed three publications. They now skip those replicas in that fault.
+15. Two interfaces changed during the work. The evaluator gained a value, which made the honest ones unusable, so its size is now checked. And since 1e08d12 a live ramp
+    starts from the row's own setpoint.
+16. The planted loss of a backup expected a P4 violation, which needs a read before the restore ends. It now expects the skipped numbers.
+
+Only correction 14 was checked by a second reader.
+
+### Review of the other fault tests since 8f6ed58
+
+- The consensus tests and the fault simulation lost no check. Two sleeps became counts of requests. The simulation no longer sends `Publish`, which only a
+  cluster with an old leader uses; the upgrade campaigns cover that.
+- The straggler test's least-merged share fell from a third to a quarter for every scenario, although they reach 30%. It is now 30%, still below the old limit.
+- The [silent-replica rule](silent-replica.md) holds on paper. The code also refuses a reply that was in progress when the blocking began, and ignores a stored exclusion
+  after a change of voters. The model omits such changes and snapshots, and five replicas with three recoveries did not finish.
 
 ## What is not covered
 
-[docs/fault-testing.md](../docs/fault-testing.md#promises-and-their-checks) lists the gaps. On loopback a kill keeps the page cache, so only the run on
-separate machines tests that acknowledged writes are synced.
-
-That run predates the early writeback of uploads. The campaigns with large uploads exercise it, but its durability was only read. `install_file` still syncs the
-file before its rename and the directory after it, and `sync_file_range` without a wait flag does not consume a write error.
+[docs/fault-testing.md](../docs/fault-testing.md#promises-and-their-checks) lists the gaps. The runs on separate machines have no real agents, so no site lost power.
+A rollback shows in the advice only if the two site policies differ in the row; a withdrawal and its rollback always do.
