@@ -48,7 +48,7 @@ trial replays logged rows, so its advice is not followed. One run each at `9707c
 | `advise --live` with a trial | 5.2 | 40 |
 | `savings` | 0.33 | 2.8 |
 | The plant's page | 0.71 | 6.4 |
-| `control`, one step, with the Python Modbus server | 0.019 | 0.011 |
+| `control`, one step, with the Python Modbus server | 0.018 | 0.011 |
 | `policy`, each subcommand | under 0.07 | under 0.05 |
 
 Nothing grew more than tenfold. With 1,200 sites, every operator's command, page and endpoint took under 0.3 s, except

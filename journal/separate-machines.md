@@ -44,7 +44,7 @@ The leader lost power in round 12 and stayed down. Its successor was elected wit
 the run released version 16 with no round refused. These times are from the replicas' logs; this ledger was not audited.
 `audit` found no violation in the other nights.
 
-The merge and the check on the leader are the whole difference in time. The margin in memory is 7%, and the leader
+The merge and the check on the leader are most of the difference in time. The margin in memory is 7%, and the leader
 stores an estimate for each site, state and action, so a task with more than three actions would probably exceed 500 MB.
 `burst.py --networks default --form field --site-count 1000` at `9707ccc` gave 456 MB, so it is a fair local substitute.
 

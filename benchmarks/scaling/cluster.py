@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from benchmarks.scaling.processes import Runner
 from tools.harness.cluster import Cluster, wait_until
 from tools.harness.https import Reply, send_request
+
+from .processes import Runner
 
 REPLICA_NAMES = ["a", "b", "c"]
 SITE = "probe"

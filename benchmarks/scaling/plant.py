@@ -15,9 +15,10 @@ import pyarrow.parquet
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
-from benchmarks.scaling.processes import Runner, Timings, time_commands
 from tools.harness.cluster import find_free_address
 from tools.harness.https import TIMEOUT_SECONDS
+
+from .processes import Runner, Timings, time_commands
 
 CONFIG_PATH = "field-out/state/sites/site-000/site.toml"
 TRIAL = "\n[trial]\namplitude = { supply_setpoint = 1.5 }\n"

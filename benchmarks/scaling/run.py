@@ -22,11 +22,12 @@ import pyarrow.csv
 import pyarrow.parquet
 from blake3 import blake3
 
-from benchmarks.scaling.cluster import SETTINGS, SITE, TimedCluster
-from benchmarks.scaling.plant import time_plant_commands
-from benchmarks.scaling.processes import Runner, Timings, time_commands
 from tools.fault_test.uploads import create_upload
 from tools.harness.cluster import find_free_address
+
+from .cluster import SETTINGS, SITE, TimedCluster
+from .plant import time_plant_commands
+from .processes import Runner, Timings, time_commands
 
 OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
 # `enrol`, `nodes add`, `nodes remove` and `finish-restore` are timed instead.

@@ -19,9 +19,10 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-from benchmarks.scaling.cluster import TimedCluster
-from benchmarks.scaling.processes import Runner
 from tools.harness.proxy import SiteProxy
+
+from .cluster import TimedCluster
+from .processes import Runner
 
 SPEED_SPREAD = 20
 FASTEST_CPU_SHARE = 0.4

@@ -9,8 +9,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.scaling.cluster import REPLICA_NAMES, TimedCluster
-from benchmarks.scaling.processes import Runner
+from .cluster import REPLICA_NAMES, TimedCluster
+from .processes import Runner
 
 
 def count_voters(cluster: TimedCluster) -> int:
