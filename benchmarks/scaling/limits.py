@@ -17,8 +17,8 @@ import pyarrow
 import pyarrow.parquet
 from blake3 import blake3
 
-from benchmarks.scaling.cluster import SETTINGS, SITE, TimedCluster
-from benchmarks.scaling.processes import Runner
+from .cluster import SETTINGS, SITE, TimedCluster
+from .processes import Runner
 
 MEMORY_CAP_BYTES = 512 << 20
 MEBIBYTE = 1 << 20

@@ -1,1 +1,0 @@
-"""Benchmarks that run as modules from the repository root."""
