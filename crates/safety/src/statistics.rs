@@ -1,13 +1,8 @@
 //! Moments, quantiles and least squares.
 
 use nalgebra::DMatrix;
+pub use pessimist_learn::statistics::{compute_mean, compute_quantile};
 use pessimist_nn::Matrix;
-
-/// Returns 0 for no values.
-pub fn compute_mean(values: impl IntoIterator<Item = f32>) -> f32 {
-    let (sum, count) = values.into_iter().fold((0.0, 0_u32), |(sum, count), value| (sum + f64::from(value), count + 1));
-    (sum / f64::from(count.max(1))) as f32
-}
 
 pub fn compute_standard_deviation(values: &[f32]) -> f32 {
     compute_covariance(values, values).sqrt() as f32
@@ -32,13 +27,6 @@ pub fn compute_robust_correlation(left: &[f32], right: &[f32]) -> f32 {
         values.iter().map(|value| value.max(-limit).min(limit)).collect::<Vec<_>>()
     });
     compute_correlation(&left, &right)
-}
-
-/// Returns the value whose rank is nearest to `level`, or 0 for no values.
-pub fn compute_quantile(values: impl IntoIterator<Item = f32>, level: f32) -> f32 {
-    let mut values: Vec<f32> = values.into_iter().collect();
-    let Some(last_index) = values.len().checked_sub(1) else { return 0.0 };
-    *values.select_nth_unstable_by((level * last_index as f32).round() as usize, f32::total_cmp).1
 }
 
 /// Returns the median, and for each side the standard deviation of a normal distribution with the same 10% tail.
