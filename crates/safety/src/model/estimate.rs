@@ -73,7 +73,8 @@ impl Gain {
 
 impl SiteModel {
     /// Returns the gain that justifies giving up the operators' manual changes. Where no constraint is measured, those
-    /// may be all that protects the customers, and a policy that barely exceeds them is near some limit.
+    /// may be all that protects the customers, and a policy that barely exceeds them is near some limit. The
+    /// latter also holds for dither at a site that leads the fleet.
     pub(super) fn estimate_manual_value(&self, region: &TrustRegion) -> f32 {
         let has_constraint = self.summary.sensors[self.is_disturbance.len()..].iter().any(|sensor| sensor.is_guarded);
         let estimate_value = |action: usize| {
@@ -82,7 +83,8 @@ impl SiteModel {
                 local.offset_scale * region.gradients[(cluster, action)].hypot(local.gradient_error)
             })
         };
-        let is_manual = |&action: &usize| !has_constraint && !self.effects.filters[action].is_dithered();
+        let is_manual =
+            |&action: &usize| !has_constraint && (region.is_at_frontier || !self.effects.filters[action].is_dithered());
         MANUAL_VALUE * (0..self.baselines.len()).filter(is_manual).map(estimate_value).sum::<f32>()
     }
 

@@ -7,8 +7,8 @@ mod peers;
 use pessimist_nn::Matrix;
 
 use self::peers::{
-    compute_own_weight, contradicts_peers, find_fleet_direction, has_common_optimum, lacks_sensor, measure_opposition,
-    pool_gradients,
+    compute_own_weight, contradicts_peers, find_fleet_direction, has_common_optimum, lacks_sensor, leads_peers,
+    measure_opposition, pool_gradients,
 };
 use crate::fleet::{FleetPrior, PeerPrediction, SiteSummary};
 use crate::statistics::{compute_quantile, compute_ramp};
@@ -82,6 +82,8 @@ pub struct TrustRegion {
     pub has_evidence: bool,
     /// Whether the reward's response to an action is the reverse of the peers', as with a wrong meter.
     pub contradicts_fleet: bool,
+    /// Whether the site is ahead of most peers in some action, and no common optimum shows where the limit is.
+    pub is_at_frontier: bool,
     reach: Reach,
 }
 
@@ -104,6 +106,7 @@ impl TrustRegion {
                 false => fleet_responses[(action, sensor)],
             })
         });
+        let is_optimum_known = prior.is_dithered && has_common_optimum(site, &peers);
         let zeros = Matrix::create_zeros(site.clusters.len(), action_count);
         let mut region = Self {
             bounds: [zeros.clone(), zeros.clone()],
@@ -113,11 +116,9 @@ impl TrustRegion {
             own_weights: (0..action_count).map(|action| compute_own_weight(site, action, &peers[action])).collect(),
             has_evidence: (0..action_count).any(|action| site.actions[action].is_usable || !peers[action].is_empty()),
             contradicts_fleet: (0..action_count).any(|action| contradicts_peers(site, action, &peers[action])),
-            reach: if prior.is_dithered && has_common_optimum(site, &peers) {
-                COMMON_OPTIMUM_REACH
-            } else {
-                DEFAULT_REACH
-            },
+            is_at_frontier: !is_optimum_known
+                && (0..action_count).any(|action| leads_peers(site, action, &peers[action], 0.35)),
+            reach: if is_optimum_known { COMMON_OPTIMUM_REACH } else { DEFAULT_REACH },
             peers,
             responses: responses.collect(),
             fleet_responses,

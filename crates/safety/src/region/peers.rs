@@ -54,14 +54,19 @@ pub fn measure_opposition(site: &SiteSummary, action: usize, fleet_direction: f3
     -fleet_direction * site.average_clusters(|cluster| get_local(cluster).gradient) / error.max(f32::MIN_POSITIVE)
 }
 
-pub fn contradicts_peers(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> bool {
+/// Returns whether the site's baseline is further in the fleet's direction than all but `fraction` of the peers'.
+pub fn leads_peers(site: &SiteSummary, action: usize, peers: &[PeerPrediction], fraction: f32) -> bool {
     let direction = find_fleet_direction(site, peers);
     let measure_lead = |peer: &PeerPrediction| {
         direction
             * site.average_clusters(|cluster| site.clusters[cluster].actions[action].baseline - peer.baselines[cluster])
     };
+    compute_quantile(peers.iter().map(measure_lead), fraction) > 0.0
+}
+
+pub fn contradicts_peers(site: &SiteSummary, action: usize, peers: &[PeerPrediction]) -> bool {
     // A site that has gone further than most peers may be beyond its optimum.
-    measure_opposition(site, action, direction) > 2.0 && compute_quantile(peers.iter().map(measure_lead), 0.25) < 0.0
+    measure_opposition(site, action, find_fleet_direction(site, peers)) > 2.0 && !leads_peers(site, action, peers, 0.25)
 }
 
 /// Returns whether peers with a higher setpoint have a lower gradient, as on one concave curve. That does not hold if
