@@ -1,10 +1,13 @@
 # A reference check from a log alone
 
+Commit 9751a60 removed this check. It ended below the best operator in 3 of 10 nights and needed a public log, which the
+[fleet check](site-policies.md) does not. The two were not compared on the same candidates.
+
 ## Problem
 
 The gate needs a score, and most alliances have no simulator. The target was to refuse every planted policy that the
-simulator rates 20% worse. **It is not met**: [the manual](../docs/reference-check.md#agreement-with-a-simulator) has the
-current counts. The base policies used for tuning came from earlier learners.
+simulator rates 20% worse. **It is not met**: `docs/reference-check.md` of 8f6ed58 has the
+last counts. The base policies used for tuning came from earlier learners.
 
 Fitted Q evaluation was not built. It needs a training run for each candidate, and one with a 200-step horizon would not
 fit in a round. A learned model is trained once.
