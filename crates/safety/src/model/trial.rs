@@ -38,7 +38,8 @@ impl SiteModel {
             let values = members[cluster].iter().map(|&row| offsets[(row, action)]).filter(|offset| offset.is_finite());
             let [low, high] =
                 [EXCESS_FRACTION, 1.0 - EXCESS_FRACTION].map(|level| compute_quantile(values.clone(), level));
-            if values.count() > 0 { low.max(0.0) + high.min(0.0) } else { f32::NAN }
+            // The offset acts in all of the cluster's states, so the trial must have covered most of them.
+            if 5 * values.count() > 4 * members[cluster].len() { low.max(0.0) + high.min(0.0) } else { f32::NAN }
         }))
     }
 
