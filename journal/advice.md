@@ -12,12 +12,15 @@ small and contain no logged value.
 | Trim the widest sites | Rejected unmeasured: a plant with the fleet's extreme constant parameter would never get advice |
 | Union of the sites' 0.1% and 99.9% quantiles, rounded outwards, plus 5% | Chosen. 99.5% of 132,878 states from 12 other plants are answered, and 95.8% at the worst plant |
 
-A density model would also catch new combinations of familiar values. It was not built, and the docs say so.
+This remains for the shared policy. A site policy tests states against its own plant's log, and also catches new
+combinations of familiar values.
 
 ## Ramps
 
 A ramp that starts from the previous advice drifts away from the plant whenever the operator does not follow it, and then
-recommends a jump. It starts from the logged setpoint instead, and without one the row is declined.
+recommends a jump. It starts from the logged setpoint instead, and without one the row is declined. A live row
+shows the setpoint in force, so the ramp starts from that row. Starting from the row before made odd and even steps two
+chains, which exceeded the limit by up to 3.5 K.
 
 ## One implementation
 

@@ -1,7 +1,7 @@
 //! The trial of one control loop, step by step.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::search::Search;
 use super::{Design, Sample};
 use crate::HOLD_OFF_STEP_COUNT;
 use crate::policy::Proposal;
-use crate::regression::compute_mean;
+use crate::regression::{compute_mean, compute_quantile};
 
 const WINDOW_BLOCK_COUNT: usize = 36;
 const FALLBACKS_PER_BLOCK: i64 = 5;
@@ -77,6 +77,21 @@ impl SeriesTrial {
         if self.samples.last().is_some_and(is_old) {
             (self.samples, self.response) = (Vec::new(), None);
         }
+    }
+
+    /// Returns the central range of each disturbance in the recent controlled steps, unless those cover most of its range.
+    pub fn list_visited_ranges(&self, scales: &[super::ObservationScale]) -> Vec<(usize, RangeInclusive<f32>)> {
+        let find_range = |index: usize| {
+            let values = self
+                .samples
+                .iter()
+                .filter(|sample| sample.is_controlled)
+                .map(|sample| sample.observation[index].into());
+            let [low, high] = [0.02, 0.98].map(|level| compute_quantile(values.clone(), level) as f32);
+            let is_covered = high - low > 0.8 * (scales[index].max - scales[index].min);
+            (!is_covered).then_some((index, low..=high))
+        };
+        super::partition_observations(scales).0.into_iter().filter_map(find_range).collect()
     }
 
     /// Continues under another site policy, or after the state was loaded.

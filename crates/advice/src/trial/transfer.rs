@@ -1,5 +1,7 @@
 //! Carries what a trial has measured into the next site policy, which has no barrier and must hold in every season.
 
+use std::collections::BTreeMap;
+
 use pessimist_nn::Matrix;
 use pessimist_safety::SiteModel;
 use pessimist_task::{Log, Task};
@@ -49,6 +51,8 @@ fn list_offsets(state: &TrialState, task: &Task, log: &Log, is_own_row: impl Fn(
         pairs.flatten().collect()
     };
     let block_step_count = (state.schedule.block_microseconds / state.step_microseconds) as usize;
+    let visited_ranges: BTreeMap<_, _> =
+        state.series.iter().map(|(name, series)| (name, series.list_visited_ranges(&state.observations))).collect();
     let (mut observations, mut offsets) = (Vec::new(), Vec::new());
     for row in (0..log.count_rows()).step_by(log.count_rows().div_ceil(MAX_ROW_COUNT) | 1) {
         let segment = log.find_segment(row);
@@ -62,7 +66,9 @@ fn list_offsets(state: &TrialState, task: &Task, log: &Log, is_own_row: impl Fn(
         if !is_own {
             continue;
         }
-        let mut deviations = series.search.extrapolate_deviations(&state.observations, log.get_observation(row));
+        let observation = log.get_observation(row);
+        let is_visited = visited_ranges[name].iter().all(|(index, range)| range.contains(&observation[*index]));
+        let mut deviations = series.search.extrapolate_deviations(&state.observations, observation, is_visited);
         let append_cliffs =
             |row| list_margins(row).into_iter().chain(series.cliffs.list_margins(log.get_observation(row))).collect();
         let margins: Vec<Vec<f32>> = later_rows.step_by(3).map(append_cliffs).collect();

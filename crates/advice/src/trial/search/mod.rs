@@ -110,9 +110,13 @@ impl Search {
 
     /// Approximates [`Self::plan_deviations`] without the site policy. An action that the search does not
     /// move gets NaN, and so does a delayed one in a state that the trial has not visited.
-    pub fn extrapolate_deviations(&self, scales: &[ObservationScale], observation: &[f32]) -> Vec<f64> {
+    pub fn extrapolate_deviations(
+        &self,
+        scales: &[ObservationScale],
+        observation: &[f32],
+        is_visited: bool,
+    ) -> Vec<f64> {
         let weights = compute_knot_weights(scales, observation);
-        let is_visited = self.compute_support(&weights) > 0.8;
         let add_offset = |(action, mean): (usize, &Option<f64>)| {
             let mean = mean.filter(|_| is_visited || self.is_immediate(action));
             mean.map_or(f64::NAN, |mean| {
