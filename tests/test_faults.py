@@ -465,6 +465,13 @@ def omit_hold_after_restore(events):
     next(state for state in states if not state["restore"])["release_held"] = False
 
 
+def serve_stale_view_after_restore(events):
+    poll = find_calls(events, "/v1/poll")[-1]
+    epoch = poll["body"]["epoch"]
+    serve_stale_view(events)
+    poll["body"] = poll["body"] | {"epoch": epoch}
+
+
 def serve_earlier_epoch(events):
     find_calls(events, "/v1/poll")[-1]["body"]["epoch"] = 0
 
@@ -513,6 +520,7 @@ def reuse_round_number(events):
         (omit_force, "restore", "no forced restore skipped"),
         (lose_saved_history, "restore", "no forced restore skipped"),
         (omit_hold_after_restore, "operator", "/v1/release-hold reads False"),
+        (serve_stale_view_after_restore, "P4", "got version 0 after"),
         (serve_earlier_epoch, "restore", "got the earlier epoch 0"),
         (end_restore_without_held_version, "restore", "but a site holds version"),
         (run_during_restore, "restore", "a run is active during a restore"),

@@ -74,6 +74,8 @@ class Checker:
         self._last_old_agent_round = 0
         # Another build describes a finished run with its own layout.
         self._layout_change_times: dict[int, float] = {}
+        self._last_active_times: dict[int, float] = {}
+        self._runs_before_upgrade: set[object] = set()
         self._ledgers: dict[str, Json] = {}
         self._audited_paths: set[tuple[str, str]] = set()
         # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
@@ -140,6 +142,7 @@ class Checker:
             case "upgrade":
                 self._operator_checker.upgrade_count += 1
                 self._releases.process_upgrade()
+                self._runs_before_upgrade = set(self._facts["upload layout"])
             case "agents_upgraded":
                 self._last_old_agent_round = event["round"]
 
@@ -190,6 +193,7 @@ class Checker:
             self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
             if record := body.get("round"):
                 self._require_constant("restore", "opening time of round", record["round"], record["opened_at_ms"])
+            self._last_active_times[body["active_run"]] = call["started"]
             is_changed = self._layout_change_times.get(body["active_run"], math.inf) < call["started"]
             self._require(not is_changed, "api", f"the upload layout of active run {body['active_run']} changed")
             if body.get("last_upload"):
@@ -344,7 +348,7 @@ class Checker:
     def check_final_state(self) -> None:
         self._event = {}
         self._operator_checker.check_reads()
-        is_expected = self._operator_checker.upgrade_count or not self._layout_change_times
+        is_expected = self._layout_change_times.keys() <= self._runs_before_upgrade
         self._require(is_expected, "api", f"the upload layout of runs {list(self._layout_change_times)} changed")
         for heal in self._open_heals:
             self._require(False, "liveness", f"nothing was published after {heal['name']}")
@@ -443,12 +447,15 @@ class Checker:
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
+            has_changed_layout = run in self._layout_change_times and self._resolution_times.get(
+                key, 0
+            ) > self._last_active_times.get(run, 0)
             if reason in ("site_suspended", "site_revoked"):
                 # The files of the real agents are not recorded.
                 lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
                 is_justified = self._operator_checker.can_have_status(key[0], reason.removeprefix("site_"), *lifetime)
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
-            elif reason == "malformed" and (run in self._layout_change_times or self._has_old_layout(upload)):
+            elif reason == "malformed" and (has_changed_layout or self._has_old_layout(upload)):
                 self.verdict.counts["uploads with the layout of another build"] += 1
             elif reason == "wrong_task" and self._operator_checker.was_task_replaced(run):
                 self.verdict.counts["uploads that arrived after a change of the task"] += 1

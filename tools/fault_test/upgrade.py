@@ -32,9 +32,12 @@ async def stop_last_old_replica(injector: Injector, replica: Replica) -> None:
         version, score = manifest["version"], manifest["score"]
         if version in old_policies:
             score = scores[compute_policy_digest(old_policies[version])]
-            old_action, action = (evaluate_policy(item[version], 0.5)["action"] for item in (old_policies, policies))
-            message = f"the action of version {version} changed from {old_action} to {action}"
-            injector.require_condition(abs(action - old_action) <= ACTION_TOLERANCE, "P1", message)
+            for position in (-0.9, -0.4, 0.0, 0.5, 0.9):
+                old_action, action = (
+                    evaluate_policy(item[version], position)["action"] for item in (old_policies, policies)
+                )
+                message = f"the action of version {version} at {position} changed from {old_action} to {action}"
+                injector.require_condition(abs(action - old_action) <= ACTION_TOLERANCE, "P1", message)
         (control_directory / "scores" / compute_policy_digest(policies[version])).write_text(str(score))
 
 
