@@ -1,5 +1,7 @@
 # Tuning the baselines
 
+This entry describes the learner of 8f6ed58. [learner-bias.md](learner-bias.md) says what replaced it.
+
 ## Problem
 
 A baseline with the method's settings can be a straw man. All baselines share the method's site learner, starting policy

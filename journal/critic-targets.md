@@ -1,5 +1,7 @@
 # What the critics learn from
 
+This entry describes the learner of 8f6ed58. [learner-bias.md](learner-bias.md) says what replaced it.
+
 All figures in the learning entries are single tuning runs on seeds 0 to 9, as avoidable cost on held-out weather (lower
 is better). Repeats differ by about 0.4, so smaller differences mean nothing. The code changed between sweeps, so compare
 only within a row. Rows marked * used the first evaluation, with a 96-step warm-up, which scores about 1 lower. The

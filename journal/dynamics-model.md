@@ -1,5 +1,7 @@
 # The sites' dynamics and behavior models
 
+This entry describes the learner of 8f6ed58. [learner-bias.md](learner-bias.md) says what replaced it.
+
 The figures follow the conventions of [critic-targets.md](critic-targets.md).
 
 ## Hidden state

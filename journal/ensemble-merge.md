@@ -1,5 +1,7 @@
 # The merge: probes, weights, the bound and the step
 
+This entry describes the learner of 8f6ed58. [learner-bias.md](learner-bias.md) says what replaced it.
+
 The figures follow the conventions of [critic-targets.md](critic-targets.md).
 
 ## Probes

@@ -8,7 +8,7 @@ policies in some rounds and gates every candidate. The full method's score canno
 ## Options
 
 Each switch removes or degrades one input. The scores are changes against the full method, from the runs in
-[docs/results.md](../docs/results.md#ablations) on seeds 201 to 203.
+`docs/results.md` of 8f6ed58 on seeds 201 to 203.
 
 | Switch | Question | Result |
 |---|---|---|

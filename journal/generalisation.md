@@ -1,5 +1,7 @@
 # Generalisation to other simulators
 
+This entry describes the learner of 8f6ed58. [learner-bias.md](learner-bias.md) says what replaced it.
+
 ## Problem
 
 The learner was developed on one heating simulator, and users will bring other plants and other logs. To find where the

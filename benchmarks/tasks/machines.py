@@ -210,6 +210,6 @@ class Masses(Simulator):
         def compute_action(observation: Array) -> Array:
             nonlocal integral
             integral = integral + rule[1] * (observation[4:] - observation[:2])
-            return np.stack(cls.apply_rule(rule, observation)) + integral
+            return np.asarray(np.stack(cls.apply_rule(rule, observation)) + integral)
 
         return compute_action
