@@ -56,9 +56,9 @@ pub const DISTURBANCE_CHANGE_DIVISOR: f32 = 3.0;
 pub const TIME_EXPONENT: f32 = 4.0;
 pub const RIDGE_PENALTY: f32 = 1e-3;
 /// Whitening amplifies no direction of the inputs more than one with this variance.
-pub const MIN_WHITENED_VARIANCE: f32 = 0.04;
+pub const MIN_WHITENED_VARIANCE: f32 = 0.02;
 /// A log with fewer rows does not determine the weak directions, so that variance grows in proportion.
-pub const SMALL_LOG_ROW_COUNT: f32 = 5000.0;
+pub const SMALL_LOG_ROW_COUNT: f32 = 10_000.0;
 /// The dynamics model gets this many rounds' steps before the first rollout.
 pub const PRETRAINING_ROUND_COUNT: usize = 4;
 /// A round has at most one gradient step for this many rows.
@@ -94,7 +94,7 @@ pub const CONSTRAINT_MARGIN: f32 = 0.3;
 /// The weight of the rollout against the value network in each step of a return.
 pub const VALUE_LAMBDA: f32 = 0.96;
 /// The same for the return's derivatives.
-pub const DERIVATIVE_LAMBDA: f32 = 0.92;
+pub const DERIVATIVE_LAMBDA: f32 = 0.9;
 /// State derivatives are clipped at this multiple of the last round's mean norm.
 pub const MAX_DERIVATIVE_RATIO: f32 = 10.0;
 pub const DISPERSION_LOSS_WEIGHT: f32 = 0.1;
@@ -134,7 +134,7 @@ pub const STATE_DISTANCE_OFFSET: f32 = 0.5;
 /// Added to a state distance for each observation that only one of the state and the site has.
 pub const ABSENCE_DISTANCE: f32 = 1.0;
 /// A site's weight falls with this power of its state distance.
-pub const STATE_WEIGHT_EXPONENT: f32 = 5.0;
+pub const STATE_WEIGHT_EXPONENT: f32 = 2.5;
 /// The state distance at which the fleet's support is halved.
 pub const MAX_STATE_DISTANCE: f32 = 6.0;
 /// The relative error of a gradient at that distance. All sites extrapolate alike, so no mean removes it.
@@ -155,9 +155,9 @@ pub const SITE_ERROR_FRACTION: f32 = 0.4;
 /// In the first policy, the best operator outweighs the worst by the exponential of this.
 pub const OPERATOR_PREFERENCE: f32 = 8.0;
 /// The first policy is at most this far from the median operator.
-pub const MAX_INITIAL_OFFSET: f32 = 7.0;
+pub const MAX_INITIAL_OFFSET: f32 = 4.0;
 /// Operators are compared under this power of the state weights, since they lead a plant to different states.
-pub const COMPARISON_WEIGHT_EXPONENT: f32 = 0.1;
+pub const COMPARISON_WEIGHT_EXPONENT: f32 = 0.15;
 
 /// The number of sites whose behavior cloning policies a check ranks.
 pub const RANKED_POLICY_COUNT: usize = 6;
@@ -172,7 +172,7 @@ pub const MIN_ACTION_SCALE: f32 = 0.05;
 /// An unsupported action returns to this distance from the logged ones, which leaves the policy room for feedback.
 pub const SUPPORT_RADIUS: f32 = 2.5;
 /// Added to that distance, in the action's typical standard deviation.
-pub const SUPPORT_TOLERANCE: f32 = 4.0;
+pub const SUPPORT_TOLERANCE: f32 = 2.0;
 /// A step toward the logged actions is taken with at least this weight, whatever the support.
 pub const MIN_RETURN_WEIGHT: f32 = 0.5;
 
@@ -195,7 +195,7 @@ pub const SHARED_ACTION_RADIUS: f32 = 1.5;
 /// The smallest relative change of a reward's gain that is reported.
 pub const MIN_REWARD_CHANGE: f32 = 0.12;
 /// A site's effect is reversed if its peers contradict it at this fraction of the states plus twice the median site's,
-pub const MIN_CONTRADICTION_RATE: f32 = 0.48;
+pub const MIN_CONTRADICTION_RATE: f32 = 0.36;
 /// or at this fraction.
 pub const MAX_CONTRADICTION_RATE: f32 = 0.9;
 /// The number of consecutive periods of a log that each get their own gain of the reward.

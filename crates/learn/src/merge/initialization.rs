@@ -76,8 +76,7 @@ fn compute_initial_actions(
         let median = find_median(&get_action, &|_, weight| weight);
         let radius =
             max_offset * find_median(&|site| sites[site].0.get_estimate(index).standard_deviation, &|_, weight| weight);
-        find_median(&get_action, &|site, weight| preferences[site] * weight.sqrt())
-            .clamp(median - radius, median + radius)
+        find_median(&get_action, &|site, weight| preferences[site] * weight).clamp(median - radius, median + radius)
     };
     Matrix::from_vec(
         states.count_states(),
