@@ -88,3 +88,21 @@ correction and the masks stayed within the noise.
   for the mean gradient, and weighting the policy's fit by the damping.
 - Lambda 0.98 and step size 1.2 each gain 6 on `standard`, and lose 13 and 8 with held setpoints. A penalty margin of 3% gains 4 there, but the margin is what protects `tank`.
 - Pendulum fell from 60 to about 20, where 100 is a 5% gain, and we did not find why. `building` and `mill` still decline after an early peak.
+
+## The last tuning step
+
+Commit 04940a9 combined changes that had each looked good or neutral alone: state weight exponent 5, a support tolerance of 4, a start up to 7 deviations from the median,
+and a higher flag threshold. We did not run them together first. On plants of unlike design with no constants to say so, the start took the coolest plants' setpoints and never
+returned: -1209 against 18. We went back to 2.5, 2 and 4, and lowered the threshold, after also seeing seeds 300 to 319.
+
+| | Unlike designs, seed 0 | Dominant wrong meters, 12 and 24 sites | `standard` | `field` | `district-60` | Held | `battery` |
+|---|---|---|---|---|---|---|---|
+| 04940a9 | -1209 | 8, 28 | 74 | 5 | 75 | 34 | 71 |
+| 5343087 | 9 | 34, 48 | 71 | -15 | 72 | 29 | 57 |
+
+We chose the better worst cases. An exponent of 6 among unlike plants only, as in 9358d59, may restore `field`; it was not measured at 120 sites.
+
+## Speed
+
+`pessimist local` on `standard` with 120 sites and 32 idle cores, seed 300, in three alternating runs. 8f6ed58 took 130, 112 and 102 s and scored 76. Commit 5978276's learner with
+`--rounds 14 --settings '{"step_size": 1}'` took 82, 77 and 69 s, site policies included, and scored 69. Equal quality in half the time was not reached.
