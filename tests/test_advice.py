@@ -109,7 +109,7 @@ def test_a_trial_turns_a_veto_into_adoption_and_a_measured_saving(binary, cycle)
     assert [site["id"] for site in pooled["sites"] if site["measured_savings"]] == ["c"]
 
 
-@pytest.mark.parametrize("policy", ["out/sites/c/policy.onnx"])
+@pytest.mark.parametrize("policy", ["out/sites/c/policy.onnx", "out/policy.onnx"])
 def test_own_states_are_answered_until_the_feed_freezes(binary, cycle, tmp_path, policy):
     directory, plant, _ = cycle
     frozen_rows = [plant.rows[100] | {"timestamp": row["timestamp"]} for row in plant.rows[100:200]]

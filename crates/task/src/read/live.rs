@@ -129,7 +129,10 @@ impl JsonLines<'_> {
                 || object.keys().any(|key| ColumnName::new(key).rank_match(tag, &normalize_name(tag)).is_some())
         };
         if !self.settings.timestamp_tags.iter().any(has_tag) {
-            object.insert(self.settings.get_timestamp_tag().into(), jiff::Timestamp::now().to_string().into());
+            // A time under the task's name must not be replaced by the current time.
+            let timestamp = object.remove(&self.settings.task.columns.timestamp);
+            let timestamp = timestamp.unwrap_or_else(|| jiff::Timestamp::now().to_string().into());
+            object.insert(self.settings.get_timestamp_tag().into(), timestamp);
         }
         let layout = match self.layout.take().filter(|layout| layout.names.iter().eq(object.keys())) {
             Some(layout) => layout,

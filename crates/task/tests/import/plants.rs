@@ -54,6 +54,15 @@ fn an_action_is_absent_without_the_sensor_that_it_requires() {
 }
 
 #[test]
+fn a_json_row_keeps_its_time_although_the_exports_name_it_otherwise() {
+    let plant = parse_plant("format.columns.timestamp = 'Zeit'");
+    let reader = pessimist_task::RowReader::new(&Task::parse_toml(PLANT_TASK).unwrap(), &plant).unwrap();
+    let line = br#"{"timestamp": "2024-01-01T00:00:00Z", "supply": 81, "flow": 5, "outdoor": 0}"#;
+    let row = reader.follow_stream(&line[..]).unwrap().next().unwrap().unwrap();
+    assert_eq!(row.timestamp.to_string(), "2024-01-01T00:00:00Z");
+}
+
+#[test]
 fn absent_columns_hold_placeholders_and_disable_their_constraints() {
     let (log, report) = import_plant(SMALL_PLANT, "").unwrap();
     assert_eq!(
