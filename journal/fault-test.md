@@ -260,6 +260,8 @@ These used development builds, whose service crates are not optimized.
     starts from the row's own setpoint.
 16. The planted loss of a backup expected a P4 violation, which needs a read before the restore ends. It now expects the skipped numbers.
 
+The checker also crashed on a planted history in which a refused round's base version was lost. It now reports that as a violation.
+
 A second reader found 10, 11, 14 and 15 as strict, and the others weaker. Now 12 compares five positions, 13 excuses only uploads that were resolved
 after a run of the old build had ended, and a P4 violation after a restore is planted separately.
 

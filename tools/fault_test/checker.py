@@ -511,7 +511,10 @@ class Checker:
             expected_version = record["base_version"] + 1 if record["status"] == "published" else None
             is_consistent = publishing_rounds.get(number) == record.get("version") == expected_version
             self._require(is_consistent, "P5", f"{record['status']} round {number} has the wrong version")
-            if reason in ("below_previous", "below_best"):
+            is_gate_refusal = reason in ("below_previous", "below_best")
+            if is_gate_refusal and record["base_version"] not in best_scores:
+                self._require(False, "P5", f"round {number} was refused against a version without a known score")
+            elif is_gate_refusal:
                 # A minority can shift both the candidate's score and its comparison.
                 is_justified = not passes_gate(
                     record["candidate_score"] - 2 * tolerance, best_scores[record["base_version"]]
