@@ -20,6 +20,12 @@ pub(super) struct Monitor {
     coefficients: Vec<f64>,
     factor: Factor,
     threshold: f64,
+    /// The median absolute reward.
+    median_reward: f64,
+}
+
+pub fn read_parameter(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
 #[derive(Clone)]
@@ -88,7 +94,19 @@ impl Monitor {
         let noise_threshold = LOSS_QUANTILE_FACTORS.map(|(level, factor)| factor * find_quantile(&fit, level));
         let reward_scale = compute_mean(states.iter().map(|state| state.1.abs()));
         let threshold = noise_threshold[0].min(noise_threshold[1]).max(LOSS_REWARD_FRACTION * reward_scale);
-        Some(Self { filter, coefficients: fit.coefficients, factor: regression.factor, threshold })
+        let median_reward = compute_quantile(states.iter().map(|state| state.1.abs()), 0.5);
+        Some(Self { filter, coefficients: fit.coefficients, factor: regression.factor, threshold, median_reward })
+    }
+
+    /// Returns the smallest detectable loss as a fraction of the median absolute reward, unless either is 0.
+    pub fn get_relative_threshold(&self) -> Option<f64> {
+        Some(self.threshold / self.median_reward).filter(|fraction| fraction.is_normal())
+    }
+
+    pub fn limit_threshold(&mut self, max_relative_threshold: f64) {
+        if self.median_reward > 0.0 {
+            self.threshold = self.threshold.min(max_relative_threshold * self.median_reward);
+        }
     }
 
     /// Returns whether the reward is far below its prediction. Call it for each new transition that has a reward.
