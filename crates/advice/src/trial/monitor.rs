@@ -1,5 +1,7 @@
 //! Detects a sudden drop in the reward, such as a cliff causes, within a step or two.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Design, Sample};
 use crate::covariates::Covariates;
 use crate::regression::{Factor, Fit, Regression, RegressionRow, compute_dot, compute_mean, compute_quantile};
@@ -13,6 +15,12 @@ const FIT_BLOCK_COUNT: usize = 12;
 /// of the mean absolute reward.
 const LOSS_QUANTILE_FACTORS: [(f64, f64); 2] = [(0.75, 15.0), (0.99, 3.0)];
 const LOSS_REWARD_FRACTION: f64 = 0.03;
+/// The monitor is degraded if its relative threshold exceeds both this multiple of the reference and this value.
+const DEGRADED_THRESHOLD_FACTOR: f64 = 3.0;
+const MIN_DEGRADED_THRESHOLD: f64 = 0.3;
+/// The reference's largest growth per block, which follows the seasons, and its growth while the monitor is degraded.
+const REFERENCE_GROWTH: f64 = 1.02;
+const DEGRADED_REFERENCE_GROWTH: f64 = 1.002;
 
 #[derive(Clone)]
 pub(super) struct Monitor {
@@ -20,12 +28,30 @@ pub(super) struct Monitor {
     coefficients: Vec<f64>,
     factor: Factor,
     threshold: f64,
-    /// The median absolute reward.
-    median_reward: f64,
+    /// `threshold` as a fraction of the median absolute reward.
+    relative_threshold: f64,
 }
 
-pub fn read_parameter(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+/// A slowly increasing minimum of the monitors' relative thresholds.
+///
+/// After an equipment fault, losses are so frequent that the next fit treats them as noise and no longer detects them.
+/// See journal/trial-equipment-faults.md.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ReferenceThreshold(Option<f64>);
+
+impl ReferenceThreshold {
+    /// Returns whether the threshold of `monitor` is far above the reference. Call it once per block.
+    pub fn detect_degradation(&mut self, monitor: &Monitor) -> bool {
+        let threshold = monitor.relative_threshold;
+        if !threshold.is_normal() {
+            return false;
+        }
+        let reference = self.0.unwrap_or(threshold);
+        let is_degraded = threshold > (DEGRADED_THRESHOLD_FACTOR * reference).max(MIN_DEGRADED_THRESHOLD);
+        let growth = if is_degraded { DEGRADED_REFERENCE_GROWTH } else { REFERENCE_GROWTH };
+        self.0 = Some(threshold.min(growth * reference));
+        is_degraded
+    }
 }
 
 #[derive(Clone)]
@@ -94,19 +120,8 @@ impl Monitor {
         let noise_threshold = LOSS_QUANTILE_FACTORS.map(|(level, factor)| factor * find_quantile(&fit, level));
         let reward_scale = compute_mean(states.iter().map(|state| state.1.abs()));
         let threshold = noise_threshold[0].min(noise_threshold[1]).max(LOSS_REWARD_FRACTION * reward_scale);
-        let median_reward = compute_quantile(states.iter().map(|state| state.1.abs()), 0.5);
-        Some(Self { filter, coefficients: fit.coefficients, factor: regression.factor, threshold, median_reward })
-    }
-
-    /// Returns the smallest detectable loss as a fraction of the median absolute reward, unless either is 0.
-    pub fn get_relative_threshold(&self) -> Option<f64> {
-        Some(self.threshold / self.median_reward).filter(|fraction| fraction.is_normal())
-    }
-
-    pub fn limit_threshold(&mut self, max_relative_threshold: f64) {
-        if self.median_reward > 0.0 {
-            self.threshold = self.threshold.min(max_relative_threshold * self.median_reward);
-        }
+        let relative_threshold = threshold / compute_quantile(states.iter().map(|state| state.1.abs()), 0.5);
+        Some(Self { filter, coefficients: fit.coefficients, factor: regression.factor, threshold, relative_threshold })
     }
 
     /// Returns whether the reward is far below its prediction. Call it for each new transition that has a reward.

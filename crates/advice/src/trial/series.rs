@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::barrier::Barriers;
 use super::cliffs::Cliffs;
-use super::monitor::read_parameter;
+use super::monitor::ReferenceThreshold;
 use super::response::{Response, list_store_actions};
 use super::search::Search;
 use super::{Design, Sample};
@@ -45,9 +45,8 @@ pub(crate) struct SeriesTrial {
     samples: Vec<Sample>,
     /// For each observation, its latest value and the number of steps for which it has repeated.
     repeats: Vec<(f32, usize)>,
-    reference_threshold: Option<f64>,
     #[serde(default)]
-    recent_loss_count: f64,
+    reference_threshold: ReferenceThreshold,
     #[serde(skip)]
     response: Option<Response>,
 }
@@ -61,8 +60,7 @@ impl SeriesTrial {
             search: Search::new(design),
             samples: Vec::new(),
             repeats: vec![(0.0, 0); design.observations.len()],
-            reference_threshold: None,
-            recent_loss_count: 0.0,
+            reference_threshold: ReferenceThreshold::default(),
             response: None,
             barriers: Barriers::default(),
             cliffs: Cliffs::default(),
@@ -116,10 +114,6 @@ impl SeriesTrial {
 
     fn fit_response(&mut self, design: &Design) {
         self.response = Response::from_samples(design, &self.samples, self.search.evidence_start_microseconds);
-        let monitor = self.response.as_mut().and_then(|response| response.monitor.as_mut());
-        if let Some((monitor, reference)) = monitor.zip(self.reference_threshold) {
-            monitor.limit_threshold(read_parameter("CAP", 1e9) * reference);
-        }
         // A barrier outlasts a window that has too few of the policy's blocks to show it again.
         let known = &mut self.search.margin_responses;
         known.truncate(2 * design.constraint_bounds.len());
@@ -167,20 +161,6 @@ impl SeriesTrial {
         let loss = is_loss.then_some("the reward fell far below its prediction");
         if let Some(cause) = row.violation.as_deref().or(loss).or(unfamiliar_reason.filter(|_| !is_disturbance)) {
             self.start_fallback(design, &sample, cause, row.violation.is_some());
-        }
-        if is_loss && row.violation.is_none() {
-            let now = sample.microseconds;
-            let factor = read_parameter("BACKOFF", 1.0).powf(self.recent_loss_count).min(60.0);
-            if let Some((period, _)) = &mut self.fallback {
-                period.end = period.end.max(now + ((period.end - now) as f64 * factor) as i64);
-            }
-            if self.recent_loss_count > read_parameter("HALVE", 1e9) {
-                self.search.halve_deviations();
-            }
-            self.recent_loss_count += 1.0;
-        }
-        if self.samples.last().is_some_and(|last| last.is_controlled) {
-            self.recent_loss_count *= 1.0 - design.compute_lag_gain(read_parameter("DECAY", 6.0));
         }
         sample.is_policy_block = self.enter_block(design, row);
         let previous = self.samples.last().filter(|last| design.is_next_step(last.microseconds, sample.microseconds));
@@ -233,7 +213,10 @@ impl SeriesTrial {
             *repeat = (value, if repeat.0 == value { repeat.1 + 1 } else { 0 });
         }
         for (index, &(value, count)) in self.repeats.iter().enumerate() {
-            if count < MIN_FROZEN_STEP_COUNT || value == 0.0 && self.can_rest_at_zero(design, index) {
+            // Equipment that is off reads 0, but a signed disturbance, such as a temperature, does not stay there.
+            let scale = &design.observations[index];
+            let is_signed_disturbance = scale.is_disturbance && scale.min < 0.0 && scale.max > 0.0;
+            if count < MIN_FROZEN_STEP_COUNT || value == 0.0 && !is_signed_disturbance {
                 continue;
             }
             let triples = self.samples.windows(3).rev().take(2 * design.count_block_steps());
@@ -247,13 +230,6 @@ impl SeriesTrial {
             }
         }
         Ok(())
-    }
-
-    /// Equipment that is off reads 0, and so does a failed sensor. Only the latter applies to a disturbance whose range
-    /// has both signs, such as a temperature.
-    fn can_rest_at_zero(&self, design: &Design, index: usize) -> bool {
-        let scale = &design.observations[index];
-        !(scale.is_disturbance && scale.min < 0.0 && scale.max > 0.0)
     }
 
     /// Adds the outcome that `row` reports to the previous step's sample, and returns whether it is a loss.
@@ -323,25 +299,20 @@ impl SeriesTrial {
             let window_length = WINDOW_BLOCK_COUNT * design.count_block_steps();
             self.samples.drain(..self.samples.len().saturating_sub(window_length));
             self.fit_response(design);
+            let is_blind = row.constraints.iter().any(|value| value.is_nan());
             let monitor = self.response.as_ref().and_then(|response| response.monitor.as_ref());
-            if let Some(threshold) = monitor.and_then(|monitor| monitor.get_relative_threshold()) {
-                let reference = self.reference_threshold.unwrap_or(threshold);
-                self.reference_threshold = Some(threshold.min(read_parameter("GROWTH", 1.02) * reference));
-                if read_parameter("TRACE", 0.0) > 0.0 {
-                    eprintln!("T {} {threshold:.2}", design.schedule);
-                }
-                if threshold > (read_parameter("SUSPEND", 1e9) * reference).max(read_parameter("FLOOR", 0.0)) {
-                    self.reference_threshold = Some(1.002 * reference);
-                    let now = row.timestamp.as_microsecond();
-                    self.fallback = Some((now..now + design.schedule.block_microseconds, "noise".into()));
-                }
+            let is_degraded = monitor.is_some_and(|monitor| self.reference_threshold.detect_degradation(monitor));
+            // Without a measured constraint, only the monitor protects the plant.
+            if is_degraded && (is_blind || row.constraints.is_empty()) {
+                let now = row.timestamp.as_microsecond();
+                let cause = "the reward's prediction error is too large to detect a loss; check the equipment";
+                self.fallback = Some((now..now + design.schedule.block_microseconds, cause.into()));
             }
             let is_in_last_block =
                 |sample: &&Sample| design.schedule.find_block_index(sample.microseconds) == index - 1;
             let has_evidence =
                 self.samples.iter().rev().take_while(is_in_last_block).any(|sample| sample.is_controlled);
             if let Some(response) = self.response.as_ref().filter(|_| has_evidence) {
-                let is_blind = row.constraints.iter().any(|value| value.is_nan());
                 self.search.update_region(design, &self.samples, response, &self.barriers.buffer_scales, is_blind);
             }
             self.blocks.insert(index, self.search.policy_block_count);

@@ -183,14 +183,6 @@ impl Search {
         }
     }
 
-    /// Halves the planned deviations in every state, and the size of later steps.
-    pub fn halve_deviations(&mut self) {
-        self.offsets.0.iter_mut().flatten().for_each(|offset| *offset *= 0.5);
-        self.policy_weight *= 0.5;
-        self.mean_policy_deviations.iter_mut().flatten().for_each(|deviation| *deviation *= 0.5);
-        self.step_scale *= 0.5;
-    }
-
     /// Call it after each of the policy's blocks.
     pub fn update_region(
         &mut self,
@@ -203,7 +195,10 @@ impl Search {
         let score = response.block_gain.map_or(0.0, Estimate::get_score);
 
         if score < -BLOCK_LOSS_SCORE || design.is_reward_suspect {
-            self.halve_deviations();
+            self.offsets.0.iter_mut().flatten().for_each(|offset| *offset *= 0.5);
+            self.policy_weight *= 0.5;
+            self.mean_policy_deviations.iter_mut().flatten().for_each(|deviation| *deviation *= 0.5);
+            self.step_scale *= 0.5;
             self.policy_block_count = (self.policy_block_count / 2).max(1);
             self.evidence_start_microseconds = samples[samples.len() - 1].microseconds + 1;
             return;
