@@ -14,6 +14,7 @@ mod barrier;
 mod cliffs;
 mod config;
 mod design;
+mod headroom;
 mod monitor;
 mod offsets;
 mod own_rows;

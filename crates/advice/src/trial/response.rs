@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::barrier::DELAY_BLOCK_FRACTIONS;
+use super::headroom::Headroom;
 use super::monitor::Monitor;
 use super::{Design, Sample, partition_observations};
 use crate::covariates::Covariates;
@@ -36,6 +37,7 @@ pub(super) struct Response {
     /// The reward per step that the policy's recent blocks gained over the others.
     pub block_gain: Option<Estimate>,
     pub margins: Vec<MarginResponse>,
+    pub headrooms: Vec<Headroom>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +124,9 @@ impl Response {
             reward: is_measurable.then(|| periods.fit_means(list_action_values)),
             block_gain: has_both_arms.then(|| periods.fit_means(list_block_values).estimate_sum(&[0])),
             margins: (0..samples[0].margins.len()).map(fit_margin).collect(),
+            headrooms: (0..2 * design.constraint_bounds.len())
+                .filter_map(|margin| Headroom::from_samples(design, samples, margin))
+                .collect(),
         })
     }
 

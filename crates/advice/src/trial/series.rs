@@ -172,6 +172,9 @@ impl SeriesTrial {
                 planned.iter_mut().zip(&dither).for_each(|(deviation, dither)| *deviation += dither);
                 let mut deviations = planned.clone();
                 sample.dither = dither.into_iter().map(|value| value as f32).collect();
+                if let Some(response) = &self.response {
+                    self.search.bound_to_headroom(design, response, &self.samples, &sample, &mut deviations);
+                }
                 self.barriers.correct_deviations(
                     design,
                     &self.search.list_dither_amplitudes(design),

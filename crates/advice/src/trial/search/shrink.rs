@@ -1,9 +1,9 @@
-//! How the trust region shrinks after a fallback.
+//! How the trust region shrinks after a fallback or near a constraint.
 
 use super::Search;
 use crate::regression::compute_quantile;
 use crate::trial::offsets::compute_knot_weights;
-use crate::trial::response::MarginResponse;
+use crate::trial::response::{MarginResponse, Response};
 use crate::trial::{Design, Sample};
 
 const BOUND_FRACTION_AFTER_VIOLATION: f64 = 0.65;
@@ -58,6 +58,28 @@ impl Search {
                 *bound =
                     bound.min((fraction * f64::from(applied.deviations[action].abs())).max(design.amplitudes[action]));
             }
+        }
+    }
+
+    /// Scales the delayed actions' `deviations`, which include `sample.dither`, to the smallest headroom.
+    pub fn bound_to_headroom(
+        &self,
+        design: &Design,
+        response: &Response,
+        samples: &[Sample],
+        sample: &Sample,
+        deviations: &mut [f64],
+    ) {
+        let amplitudes = self.list_dither_amplitudes(design);
+        for action in (0..deviations.len()).filter(|&action| !self.is_store[action]) {
+            let planned = deviations[action] - f64::from(sample.dither[action]);
+            let headrooms = response.headrooms.iter().filter(|headroom| {
+                headroom.action == action && headroom.is_applicable(&self.margin_responses, deviations[action])
+            });
+            // A clamp would cancel the dither, and a factor only reduces it.
+            let max_size = planned.abs() + amplitudes[action];
+            let factors = headrooms.map(|headroom| headroom.compute_bound(design, samples, sample) / max_size);
+            deviations[action] *= factors.fold(1.0, f64::min);
         }
     }
 
