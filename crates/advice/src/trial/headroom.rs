@@ -38,9 +38,7 @@ impl Headroom {
             };
             let actions = subtract_mean(measured.clone().map(advance_lags).collect());
             let [action_norm, margin_norm] = [&actions, &margins].map(|values| compute_dot(values, values).sqrt());
-            // Without `min_norm`, a constant action would get no headroom and stay constant.
-            let min_norm = design.amplitudes[action] * (actions.len() as f64).sqrt();
-            let max_sensitivity = margin_norm / action_norm.max(min_norm);
+            let max_sensitivity = margin_norm / action_norm;
             let headroom = Self { action, margin, lag_block_fraction, max_sensitivity };
             (compute_dot(&actions, &margins).abs() / action_norm, headroom)
         };

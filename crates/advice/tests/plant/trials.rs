@@ -104,3 +104,22 @@ fn the_saving_until_an_end_time_counts_only_the_earlier_blocks() {
     assert_eq!(results[2], Some(measure_trial(&plant, &advisor)));
     assert!(end_times.len() > 30);
 }
+
+#[test]
+fn a_margin_that_responds_over_many_hours_is_not_violated() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_site_policy(false), Some(&create_trial_config()));
+    // The reward shows no shortfall, so only the constraint bounds the search.
+    plant.own_surplus = 100.0;
+    let (mut lags, mut violation_count) = ([0.0; 2], 0);
+    for step in 0..40 * STEPS_PER_DAY {
+        lags[0] += (plant.deviations.last().unwrap() - lags[0]) / 60.0;
+        lags[1] += (lags[0] - lags[1]) / 60.0;
+        let surplus = 12.0 + lags[1] + 1.5 * (step as f64 / 46.0).sin();
+        violation_count += usize::from(surplus < 0.0);
+        plant.stuck_reading = Some((2, surplus));
+        plant.run_steps(1, |row| advisor.decide_row(row));
+    }
+    let deviation = summarize_last_days(&plant).0;
+    assert!(violation_count == 0 && deviation < -5.0, "{violation_count} {deviation}");
+}

@@ -8,6 +8,7 @@ mod familiarity;
 mod features;
 mod feedback;
 mod limits;
+mod lookahead;
 mod network;
 mod replay;
 mod roles;
@@ -28,6 +29,7 @@ use self::effects::Effects;
 use self::estimate::{Gain, estimate_gains};
 use self::familiarity::Familiarity;
 use self::features::Basis;
+use self::lookahead::Lookahead;
 use self::replay::Replay;
 use self::sample::Sample;
 pub(crate) use self::sample::{invert_scale, standardize_rows};
@@ -54,6 +56,7 @@ pub struct SiteModel {
     baselines: Vec<Policy>,
     effects: Effects,
     replay: Replay,
+    lookahead: Lookahead,
     familiarity: Familiarity,
     action_space: ActionSpace,
     limit_tests: LimitTests,
@@ -128,6 +131,7 @@ impl SiteModel {
         summary.is_usable = log_defect.is_none();
         Ok(Self {
             replay: Replay::new(&sample, &outcomes, &effects),
+            lookahead: Lookahead::new(&sample, &outcomes, &effects),
             baselines: baseline.policies,
             effects,
             familiarity: Familiarity::from_sample(&sample),
@@ -177,6 +181,7 @@ impl SiteModel {
                 .into();
             return Ok(site_policy);
         }
+        self.lookahead.shrink_region(&mut region);
         // Each action gets its best width, so that one that probably loses does not veto the others.
         let (mut factors, mut best_merits) = (vec![0.0; shape.1], vec![0.0; shape.1]);
         for factor in WIDTH_FACTORS {

@@ -16,7 +16,7 @@ use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviati
 /// A cluster with fewer rows is left empty, so that no uploaded mean is close to a logged row.
 const MIN_CLUSTER_ROW_COUNT: usize = 16;
 /// A row belongs to every cluster with at least this membership, since each of them shapes its trust region.
-const MIN_MEMBERSHIP: f32 = 0.3;
+pub const MIN_MEMBERSHIP: f32 = 0.3;
 const MAX_ROW_COUNT: usize = 60_000;
 /// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;

@@ -68,6 +68,7 @@ impl SiteModel {
             let pairs = bounds.as_mut_slice().iter_mut().zip(offsets.as_slice());
             pairs.filter(|(_, offset)| offset.is_finite()).for_each(|(bound, offset)| *bound = *offset);
         }
+        self.lookahead.shrink_region(region);
         self.fit_to_constraints(region);
         let mut site_policy = self.bound_policy(policy, region, 1.0);
         site_policy.verdict.is_adopted = true;

@@ -3,4 +3,5 @@
 mod fixture;
 mod fleet_check;
 mod formats;
+mod lookahead;
 mod site_policy;
