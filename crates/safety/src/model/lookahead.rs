@@ -10,7 +10,7 @@ use super::features::LAG_COUNT;
 use super::sample::Sample;
 use super::summary::MIN_MEMBERSHIP;
 use crate::region::{SIGNS, TrustRegion};
-use crate::statistics::{compute_quantile, select_rows};
+use crate::statistics::{compute_quantile, compute_standard_deviation, select_rows};
 
 const MAX_ROW_COUNT: usize = 10_000;
 /// The delays at which an offset is compared with the margin, as fractions of the horizon.
@@ -19,6 +19,8 @@ const DELAY_FRACTIONS: [f32; 4] = [0.1, 0.2, 0.3, 0.4];
 const MARGIN_FRACTION: f32 = 0.5;
 /// The fraction of a cluster's rows in which they may use more.
 const EXCESS_FRACTION: f32 = 0.02;
+/// Offsets beyond the logged ones shrink where the margin is below this multiple of its `change_scale`.
+const CLEAR_MARGIN_DEVIATIONS: f32 = 2.0;
 
 pub struct Lookahead {
     /// For each cluster, the indices of its sampled rows.
@@ -34,6 +36,8 @@ struct LaterMargins {
     /// The direction of the bound.
     sign: f32,
     delayed_actions: Vec<usize>,
+    /// The standard deviation of the change between the shortest and the longest delay.
+    change_scale: f32,
     /// For each delay and sampled row.
     values: [Vec<f32>; DELAY_FRACTIONS.len()],
 }
@@ -69,9 +73,12 @@ impl Lookahead {
             let bounds = SIGNS.into_iter().zip([logged.min, logged.max]);
             for (sign, bound) in bounds.filter(|(_, bound)| bound.is_finite()) {
                 let compute_margin = |&row: &usize| (sign * (bound - outcomes[(row, 1 + sensor)])).max(0.0);
-                let values = later_rows.each_ref().map(|rows| rows.iter().map(compute_margin).collect());
+                let values: [Vec<f32>; _] = later_rows.each_ref().map(|rows| rows.iter().map(compute_margin).collect());
                 let delayed_actions = (0..log.action_count).filter(is_delayed).collect();
-                margins.push(LaterMargins { sensor, sign, delayed_actions, values });
+                let [first, .., last] = &values;
+                let changes: Vec<f32> = first.iter().zip(last).map(|(first, last)| last - first).collect();
+                let change_scale = compute_standard_deviation(&changes);
+                margins.push(LaterMargins { sensor, sign, delayed_actions, change_scale, values });
             }
         }
         let later_clusters =
@@ -82,6 +89,7 @@ impl Lookahead {
     pub fn shrink_region(&self, region: &mut TrustRegion) {
         for margins in &self.margins {
             for (cluster, members) in self.members.iter().enumerate().filter(|(_, members)| !members.is_empty()) {
+                margins.limit_extrapolation(region, cluster, members);
                 // `[later clusters, delayed actions]`
                 let pushes = Matrix::from_fn(CLUSTER_COUNT, margins.delayed_actions.len(), |later_cluster, column| {
                     let action = margins.delayed_actions[column];
@@ -100,6 +108,21 @@ impl Lookahead {
                     let factor = compute_quantile(members.iter().map(compute_factor), EXCESS_FRACTION);
                     region.bounds.iter_mut().for_each(|bounds| bounds[(cluster, action)] *= factor);
                 }
+            }
+        }
+    }
+}
+
+impl LaterMargins {
+    /// A response that is not significant counts as 0, so offsets beyond the logged ones also need a clear margin.
+    fn limit_extrapolation(&self, region: &mut TrustRegion, cluster: usize, members: &[usize]) {
+        let find_minimum = |&index: &usize| self.values.iter().map(|values| values[index]).fold(f32::MAX, f32::min);
+        let margin = compute_quantile(members.iter().map(find_minimum), EXCESS_FRACTION);
+        let factor = (margin / (CLEAR_MARGIN_DEVIATIONS * self.change_scale)).min(1.0).powi(2);
+        for cell in self.delayed_actions.iter().map(|&action| (cluster, action)) {
+            for bounds in &mut region.bounds {
+                let supported = bounds[cell].max(-region.support[0][cell]).min(region.support[1][cell]);
+                bounds[cell] = supported + factor * (bounds[cell] - supported);
             }
         }
     }
