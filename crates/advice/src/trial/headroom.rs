@@ -48,11 +48,10 @@ impl Headroom {
         Some(fits.max_by(|left, right| left.0.total_cmp(&right.0))?.1)
     }
 
-    /// Returns false if an immediate action protects the margin, or if `deviation` is known to increase it.
-    pub fn is_applicable(&self, responses: &[MarginResponse], deviation: f64) -> bool {
-        responses.get(self.margin).is_none_or(|response| {
-            !response.has_immediate_action() && response.steady_sensitivities[self.action] * deviation <= 0.0
-        })
+    /// Returns false if an immediate action protects the margin. The bound holds in both directions, because the
+    /// measured sign of a slow response is unreliable.
+    pub fn is_applicable(&self, responses: &[MarginResponse]) -> bool {
+        !responses.get(self.margin).is_some_and(MarginResponse::has_immediate_action)
     }
 
     /// Returns the bound on the size of the action's deviation in `current`, which follows `samples`.

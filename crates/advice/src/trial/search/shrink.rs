@@ -73,9 +73,10 @@ impl Search {
         let amplitudes = self.list_dither_amplitudes(design);
         for action in (0..deviations.len()).filter(|&action| !self.is_store[action]) {
             let planned = deviations[action] - f64::from(sample.dither[action]);
-            let headrooms = response.headrooms.iter().filter(|headroom| {
-                headroom.action == action && headroom.is_applicable(&self.margin_responses, deviations[action])
-            });
+            let headrooms = response
+                .headrooms
+                .iter()
+                .filter(|headroom| headroom.action == action && headroom.is_applicable(&self.margin_responses));
             // A clamp would cancel the dither, and a factor only reduces it.
             let max_size = planned.abs() + amplitudes[action];
             let factors = headrooms.map(|headroom| headroom.compute_bound(design, samples, sample) / max_size);
