@@ -14,6 +14,8 @@ from deployment import SITES, Deployment, create_rows, write_log
 from local_night import run_night
 from playwright.sync_api import expect, sync_playwright
 
+from tools.harness.cluster import wait_until
+
 CHROMIUM = shutil.which("chromium")
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not on PATH")
 TIMEOUT_MS = 90_000
@@ -165,7 +167,8 @@ def test_dashboard_names_missing_sites_and_nodes_and_keeps_the_focus(fleet, page
     with serve_dashboard(fleet.binary, fleet.root) as url:
         rows = [row | {"level": row["level"] / 1000} for row in create_rows("west")]
         write_log(fleet.root / "west/logs/log.csv", rows)
-        fleet.complete_run()
+        # On a busy machine, the other two sites can finish a short run without this one.
+        wait_until(lambda: fleet.complete_run() and fleet.get_site("west")["statistics"]["merged_count"], "a merge")
         page.goto(url)
         expect(page.locator("#nodes .success")).to_have_count(3)
         page.locator("#sites a", has_text="north").focus()

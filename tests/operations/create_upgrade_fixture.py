@@ -1,4 +1,4 @@
-"""Archives what a released binary stores: python create_upgrade_fixture.py BINARY ../fixtures/NAME.tar.xz"""
+"""Archives what a released binary stores. Arguments, with PYTHONPATH=.: BINARY tests/fixtures/NAME.tar.xz"""
 
 import json
 import sys

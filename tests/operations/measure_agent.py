@@ -1,4 +1,4 @@
-"""Prints an agent's footprint and a client's failover time. Usage: measure_agent.py PESSIMIST_BINARY"""
+"""Prints an agent's footprint and a client's failover time. Argument, with PYTHONPATH=.: PESSIMIST_BINARY"""
 
 import signal
 import sys
