@@ -190,3 +190,13 @@ Site policies of the night after 45 trial days, without a trial
 | plant-10: 151 MW condensing_gas, manual | -0.93 | -0.25 | -0.59 | 46.90 | 0.16 | 0.02 | 0.00 | 1.47 | -1.30 to 2.28, was 0.69: true |
 | plant-11: 67 MW wood_chips, manual | -0.92 | -0.84 | -1.02 | 73.52 | 1.78 | 0.15 | 0.00 | 3.32 | -0.53 to 7.99, was 1.02: true |
 | Mean | -2.63 | -0.83 | -2.12 | 58.94 | 0.79 | 0.89 | 0.00 | 1.80 | |
+
+## After the comfort and equipment fixes
+
+Commit 9bc354b on the unseen seeds 305 to 307, run by a developer of the product. The trial of seed 306 was stopped before it ended.
+
+| | Result |
+|---|---|
+| First night, 36 plants | -0.50, -0.41 and -0.77%; no plant worse; violations at most +0.09 points; 19 of 20 lower bounds hold |
+| Trials, 24 plants | Last 14 days -2.03 and -2.71%; worst 14 days +1.87%; 24 of 24 intervals hold |
+| Trial violations | **6 of 24 above 0.2 points**, the worst +1.68; one of the six has no remote sensors |

@@ -48,3 +48,9 @@ with no fault and from -3.50% to -3.48% with a pump loss, which harms no plant t
 - The plant at +1.96% (+1.84% before) measures its constraint, so the rule does not apply to it.
 - A threshold that grows by less than 2% per block is not detected, and a permanent fault becomes the reference after months.
 - Import and advice outside a trial still accept a sensor that is frozen at 0.
+
+## Unseen seeds
+
+The alternatives are in 5538715. At 9bc354b, seeds 310 to 314 give the table in docs/trials.md. The fix generalizes only in part. After a pump
+loss, the worst 14 days are +7.2% on the external workload and +9.7% on the field form, against a target of 2%. The final policy files of
+the external workload are up to 22.5% worse over a year after a pump loss, and 17.5% with logs without variation. Neither is diagnosed.
