@@ -51,3 +51,10 @@ the recoveries gave 98,704.
 One run on loopback, with the third replica paused so that every call to it times out. The exclusion was stored after
 20.5 s. From SIGKILL to the next publication took 10.4 s and 7.2 s for one replica, and 14.8 s for both. Much of that is
 polls that wait 2 s for the paused replica. They were kept, because that poll is how a node learns of a newer epoch.
+
+## A stop just after the readmission
+
+With five replicas, a test once ended with the leader not replicating to a returned voter. By reading, the last voter to enter `Ending` reads
+its partners 100 ms later. In that time another voter can readmit the minority, let it become ready, and be stopped, which leaves the first waiting for
+its report. A voter now waits 500 ms between seeing all releases and readmitting. This changes timing only. A voter that dies before its
+partners have read its release still causes the documented wait.

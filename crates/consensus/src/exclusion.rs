@@ -20,6 +20,9 @@ use crate::storage::{Storage, StorageResult};
 /// Ending an exclusion takes every remaining voter, so a restart or a brief partition should not start one.
 pub const EXCLUSION_DELAY: Duration = Duration::from_secs(20);
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Lets the partners read this node's stage before the returning voters become ready. A partner that has not read it
+/// would keep blocking them if this node then stopped.
+const READMISSION_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exclusion {
@@ -132,7 +135,11 @@ async fn find_next_stage(node: &Node, own_id: NodeId, voters: &[Member]) -> Opti
                 Some(report) => !exclusion.find_stage(report).unwrap_or_default().binds_partners(),
                 None => node.contact.is_waived(&partner.peer.name),
             };
-            partners.iter().zip(&reports).all(has_released).then_some(Inactive)
+            if !partners.iter().zip(&reports).all(has_released) {
+                return None;
+            }
+            sleep(READMISSION_DELAY).await;
+            Some(Inactive)
         }
     }
 }
