@@ -1,21 +1,27 @@
-"""Times one night of `pessimist local` on a generated fleet, and prints its cost and quality as JSON."""
+"""Times nights of `pessimist local` on a generated fleet, and prints the cost and quality of each as a line of JSON."""
 
 import argparse
 import json
 import os
 import re
 import resource
+import shutil
 import signal
 import statistics
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
+import pyarrow.parquet
+
+from tools.harness.ledger import check_ledger
+
 SAMPLE_INTERVAL_SECONDS = 1.0
-QUALITY_KEYS = ["score", "best_logging_policy", "ceiling", "headroom_share"]
 
 
 def list_peak_bytes(cluster_path: Path, group: str) -> Iterator[int]:
@@ -30,6 +36,33 @@ def list_peak_bytes(cluster_path: Path, group: str) -> Iterator[int]:
 def get_child_cpu_seconds() -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
+
+
+def prepare_earlier_fleet(fleet: Path, day_count: int) -> Path:
+    """Returns a copy of `fleet` without the last `day_count` days of each log. It is kept for later runs."""
+    directory = fleet.with_name(f"{fleet.name}-minus-{day_count}-days")
+
+    def truncate_log(path: Path) -> None:
+        table = pyarrow.parquet.read_table(path)
+        times = table["timestamp"].to_numpy()
+        table = table.filter(times <= times.max() - np.timedelta64(day_count, "D"))
+        pyarrow.parquet.write_table(table, directory / "sites" / path.name, use_dictionary=["series"])
+
+    if not directory.exists():
+        shutil.copytree(fleet, directory, ignore=shutil.ignore_patterns("site-*.parquet"))
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(truncate_log, fleet.glob("sites/*.parquet")))
+    return directory
+
+
+def measure_quality(evaluator: Path, fleet: Path, output: Path) -> dict[str, float]:
+    """Fails if the ledger breaks a promise."""
+    check_ledger(json.loads((output / "ledger.json").read_text()))
+    shared, sites = (
+        json.loads(subprocess.check_output([evaluator, "evaluate", fleet, path, "--json"]))
+        for path in (output / "policy.onnx", output)
+    )
+    return {"headroom_share": shared["headroom_share"], "site_cost_change_percent": sites["cost_change_percent"]}
 
 
 def measure_arithmetic(binary: Path, fleet: Path, local_arguments: list[str]) -> float:
@@ -60,7 +93,7 @@ def measure_night(
     binary: Path, fleet: Path, output: Path, local_arguments: list[str], kill_round: int | None
 ) -> dict[str, float]:
     peak_bytes = {"replica": 0, "site": 0}
-    started_at = time.monotonic()
+    started_at, earlier_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
     command = [str(binary), "local", str(fleet), "--output", str(output), *local_arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         while process.poll() is None:
@@ -79,7 +112,7 @@ def measure_night(
     uploads = json.loads((output / "ledger.json").read_text())["uploads"]
     return {
         "wall_seconds": wall_seconds,
-        "cpu_seconds": get_child_cpu_seconds(),
+        "cpu_seconds": get_child_cpu_seconds() - earlier_cpu_seconds,
         "core_count": len(os.sched_getaffinity(0)),
         "first_round_seconds": summary["round_seconds"][0],
         "median_round_seconds": statistics.median(summary["round_seconds"]),
@@ -99,21 +132,24 @@ def main() -> None:
     parser.add_argument("fleet", type=Path, help="a directory from `pessimist generate`")
     parser.add_argument("--binary", type=Path, default=Path("target/release/pessimist"))
     parser.add_argument("--evaluator", type=Path, help="the binary that evaluates the policy (default: --binary)")
-    parser.add_argument("--arithmetic", action="store_true", help="also time the same night in `pessimist compare`")
+    group = parser.add_mutually_exclusive_group()
+    group.add_argument("--added-days", type=int, help="run a night without the last days first, then the following one")
+    group.add_argument("--arithmetic", action="store_true", help="also time the same night in `pessimist compare`")
     parser.add_argument("--kill-leader-in-round", type=int, metavar="ROUND", help="send SIGKILL during its uploads")
     arguments, local_arguments = parser.parse_known_args()
     binary, evaluator = arguments.binary.absolute(), (arguments.evaluator or arguments.binary).absolute()
+    fleet = arguments.fleet.resolve()
+    earlier_fleets = [prepare_earlier_fleet(fleet, arguments.added_days)] if arguments.added_days else []
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory)
-        results = measure_night(binary, arguments.fleet, output, local_arguments, arguments.kill_leader_in_round)
-        command = [evaluator, "evaluate", arguments.fleet, output / "policy.onnx", "--json"]
-        evaluation = json.loads(subprocess.check_output(command))
-    results |= {key: evaluation[key] for key in QUALITY_KEYS}
-    if arguments.arithmetic:
-        cpu_seconds = measure_arithmetic(binary, arguments.fleet, local_arguments)
-        results["arithmetic_seconds"] = cpu_seconds / results["core_count"]
-        results["wall_over_arithmetic"] = results["wall_seconds"] / results["arithmetic_seconds"]
-    print(json.dumps({key: round(value, 3) for key, value in results.items()}))
+        for task_directory in [*earlier_fleets, fleet]:
+            results = measure_night(binary, task_directory, output, local_arguments, arguments.kill_leader_in_round)
+            results |= measure_quality(evaluator, fleet, output)
+            if arguments.arithmetic:
+                cpu_seconds = measure_arithmetic(binary, fleet, local_arguments)
+                results["arithmetic_seconds"] = cpu_seconds / results["core_count"]
+                results["wall_over_arithmetic"] = results["wall_seconds"] / results["arithmetic_seconds"]
+            print(json.dumps({key: round(value, 3) for key, value in results.items()}), flush=True)
 
 
 if __name__ == "__main__":

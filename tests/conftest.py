@@ -27,6 +27,7 @@ def pytest_make_collect_report(collector):
 
 
 def convert_skip_to_failure(report, config):
-    if report.skipped and config.getoption("--fail-on-skip"):
+    # pytest reports an expected failure as skipped.
+    if report.skipped and not hasattr(report, "wasxfail") and config.getoption("--fail-on-skip"):
         report.outcome, report.longrepr = "failed", f"--fail-on-skip forbids this skip: {report.longrepr}"
     return report

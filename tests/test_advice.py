@@ -28,9 +28,9 @@ constraints = [{ name = "comfort", expression = "surplus", min = 0 }]
 class Plant:
     """Its script never varies, and keeps the supply 12 K above what the customers need."""
 
-    def __init__(self, log_path, design_temperature):
+    def __init__(self, log_path, design_temperature, seed=""):
         self.log_path, self.design_temperature = log_path, design_temperature
-        self.generator, self.rows, self.deviation, self.saving = random.Random(log_path.name), [], 0.0, 0.0
+        self.generator, self.rows, self.deviation, self.saving = random.Random(log_path.name + seed), [], 0.0, 0.0
         self.run_days(20, lambda _: {"setpoints": None})
 
     def read_sensors(self):
@@ -83,21 +83,33 @@ def select_policy(directory, path="out/sites/c/policy.onnx"):
     return ["--policy", directory / path, "--task", directory / "task.toml"]
 
 
-@pytest.fixture(scope="module")
-def cycle(binary, tmp_path_factory):
-    """A night, a trial at plant c, and another night."""
-    directory = tmp_path_factory.mktemp("advice")
+def run_trial(binary, directory, seed=""):
+    """A trial of 30 days at plant c, with a night before it and after every sixth day."""
     (directory / "sites").mkdir()
     (directory / "task.toml").write_text(TASK)
     (directory / "sites/c.toml").write_text("[trial]\namplitude = { supply = 1.5 }\n")
-    *_, plant = (Plant(directory / f"sites/{name}.csv", value) for name, value in [("a", 95), ("b", 95), ("c", 115)])
+    # The quorum of two sites is both. With three, timing would decide which uploads each round merges.
+    _, plant = (Plant(directory / f"sites/{name}.csv", value, seed) for name, value in [("a", 95), ("c", 115)])
     assert not run_night(binary, directory)["c"]["adopted"]
-    with LiveAdvisor(binary, [*select_policy(directory), "--config", directory / "sites/c.toml"]) as advisor:
-        plant.run_days(20, advisor.request_advice)
-    return directory, plant, run_night(binary, directory)
+    for _ in range(5):
+        with LiveAdvisor(binary, [*select_policy(directory), "--config", directory / "sites/c.toml"]) as advisor:
+            plant.run_days(6, advisor.request_advice)
+        sites = run_night(binary, directory)
+    return directory, plant, sites
 
 
-def test_a_trial_turns_a_veto_into_adoption_and_a_measured_saving(binary, cycle):
+@pytest.fixture(scope="module")
+def cycle(binary, tmp_path_factory):
+    return run_trial(binary, tmp_path_factory.mktemp("advice"))
+
+
+def test_no_night_reverses_a_policy_that_saves(binary, tmp_path):
+    _, plant, _ = run_trial(binary, tmp_path, seed="4")
+    for start in range(26 * STEPS_PER_DAY, len(plant.rows), 2 * STEPS_PER_DAY):
+        assert sum(row["supply"] - 70 - 20 * row["load"] for row in plant.rows[start : start + 2 * STEPS_PER_DAY]) < 0
+
+
+def test_a_trial_turns_insufficient_evidence_into_adoption_and_a_measured_saving(binary, cycle):
     directory, plant, sites = cycle
     assert sites["c"]["adopted"]
     command = [binary, "savings", "--json"]

@@ -77,3 +77,15 @@ def test_example_imports_whole_and_runs_a_night(binary, tmp_path, example):
 
     night = run_json(binary, "compare", tmp_path, "--rounds", "2")
     assert night["gain_over_best_plant"]["mean"] == pytest.approx(night["score"] - night["best_operator"])
+
+
+def test_fleet_check_releases_a_version_that_beats_the_best_operator(binary):
+    arguments = ["--fleet-check", "--sites=12", "--scale=0.2", "--seed=402", "--rounds=14", "--json"]
+    result = json.loads(subprocess.check_output([binary, "compare", *arguments]))
+    assert result["score"] > result["best_operator"], f"the last version scores {result['last_score']}"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-fleet-check-prefers-early-version.md")
+def test_fleet_check_publishes_most_rounds_of_an_honest_night(binary):
+    arguments = ["--fleet-check", "--sites=12", "--scale=0.2", "--seed=403", "--rounds=20", "--json"]
+    assert json.loads(subprocess.check_output([binary, "compare", *arguments]))["rounds_refused"] < 10

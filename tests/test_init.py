@@ -103,6 +103,7 @@ EXPORTS = {
     "pi": (write_pi_workbook, "pi.xlsx", [ZONE, "QQ301.PV", "TI101.PV", "TI102.PV", "TIC101.SP"]),
     "ignition": (write_ignition_history, "ignition.csv.gz", [ZONE]),
 }
+PLANT_ANSWERS = {"network_flow": 600, "fuel_price": 45, "electricity_price": 0, "annual_heat_loss": 8760}
 
 
 @pytest.fixture
@@ -129,13 +130,16 @@ def test_four_historians_reach_a_first_night_by_answering_the_drafts_questions(r
     for site, (write_export, file_name, answers) in EXPORTS.items():
         write_export(tmp_path / "sites")
         run_command("init", f"sites/{file_name}", "--task", "task.toml")
-        check_arguments = ["check-log", "task.toml", "--config", f"sites/{site}.toml", "--json"]
+        answers = [*answers, *PLANT_ANSWERS.values()]
+        check_arguments = ["check-log", "task.toml", "--config", f"sites/{site}.toml", "--json", "--write-constants"]
         assert run_command(*check_arguments, expected_status=1).count("answer the question") == len(answers)
         answer_questions(tmp_path / f"sites/{site}.toml", answers)
         report = json.loads(run_command(*check_arguments))
         assert (report["transition_count"], report["last_timestamp"]) == (TRANSITION_COUNT, "2024-10-29T23:55:00Z")
         means = {column["name"]: column["mean"] for column in report["columns"] if column["name"] in PLANT}
         assert means == pytest.approx({name: values.mean() for name, values in PLANT.items()}, rel=1e-3)
+        # 1 MW of pipe loss costs 50 EUR an hour.
+        assert report["columns"][-1]["mean"] == pytest.approx(-50 / 12, rel=0.01)
         assert [setpoint["is_usable"] for setpoint in report["variation"]] == [True]
     run_command("local", ".", "--output", "out", "--rounds", "3")
     summary = json.loads((tmp_path / "out/summary.json").read_text())
@@ -166,6 +170,15 @@ def test_a_task_is_drafted_from_an_export(run_command, tmp_path, site, meter, se
     assert "site.toml exists" in run_command("init", file_name, "--task", "task.toml", expected_status=1)
 
 
+def test_init_estimates_constants_from_a_readable_log_and_asks_for_the_others(run_command, tmp_path):
+    write_ignition_history(tmp_path)
+    output = run_command("init", "ignition.csv.gz", "--template", "district-heating", "--time-zone", ZONE)
+    assert [line[2:].split(":")[0] for line in output.splitlines() if line.startswith("- ")] == list(PLANT_ANSWERS)
+    answer_questions(tmp_path / "site.toml", PLANT_ANSWERS.values())
+    assert tomllib.loads((tmp_path / "site.toml").read_text())["constants"]["usual_efficiency"] == 0.9
+    run_command("check-log", "task.toml", "--config", "site.toml")
+
+
 def test_what_is_ambiguous_is_asked_and_tags_stay_text(run_command, tmp_path):
     tag = 'Kessel\\Süd "1" #\x1b'
     rows = [f"01/02/2024;10:{minute:02};1.2{minute % 20:02};7;A" for minute in range(0, 60, 5)]
@@ -186,30 +199,109 @@ def test_an_unused_tag_that_could_be_an_optional_sensor_is_a_question(run_comman
     assert "remote_pressure: Which tag is it?" in run_command("init", "log.csv", "--template", "district-heating")
 
 
-@pytest.mark.parametrize(
-    ("number_format", "unit", "expected"),
-    [
-        ('0.00 "MW"', "kW", 400),
-        ("[Blue]#,##0.0\\ \\M\\W_);-0", "kW", 400),
-        ('0.0,"MW"', "kW", 0.4),
-        ('0.00 "€"', "kW", 0.4),
-        ("0%", "%", 40),
-        ("0%", "fraction", 0.4),
-        ('0.0"%"', "%", 0.4),
-    ],
-)
-def test_a_unit_in_a_cells_number_format_is_converted(binary, tmp_path, number_format, unit, expected):
-    (tmp_path / "task.toml").write_text(
-        'name = "test"\nstep_seconds = 300\ndiscount = 0.9\nactions = [{ name = "supply", min = 0, max = 99 }]\n'
-        f'observations = [{{ name = "load", min = 0, max = 999, unit = "{unit}" }}]'
+def draft_site_with_columns(run_command, directory, columns):
+    """Returns the config that `init` drafts for the template's columns and the constant `columns`."""
+    header = "timestamp,fuel_meter,outdoor_temperature,heat_load,supply_temperature,return_temperature,flow"
+    cells = ",".join(map(str, columns.values()))
+    rows = (f"2024-01-01T00:{minute:02}:00Z,{minute},1,5,80,45,120,81,{cells}\n" for minute in range(0, 60, 5))
+    (directory / "log.csv").write_text(f"{header},supply_setpoint,{','.join(columns)}\n" + "".join(rows))
+    run_command("init", "log.csv", "--template", "district-heating", "--time-zone", "UTC")
+    return (directory / "site.toml").read_text()
+
+
+def test_limit_examples_are_in_the_plants_units(run_command, tmp_path):
+    text = draft_site_with_columns(
+        run_command, tmp_path, {"remote_temperature [degF]": 160, "remote_pressure [kPa]": 90}
     )
-    (tmp_path / "site.toml").write_text(f'logs = ["log.xlsx"]\nformat.columns.load.unit = "{unit}"')
-    workbook = openpyxl.Workbook()
-    workbook.active.append(["timestamp", "load", "supply", "reward"])
-    for row, time in enumerate(TIMES[:9], start=2):
-        workbook.active.append([time.isoformat(), 0.4, 80, -1])
-        workbook.active.cell(row, 2).number_format = number_format
-    workbook.save(tmp_path / "log.xlsx")
-    command = [binary, "check-log", "task.toml", "--config", "site.toml", "--json"]
-    report = json.loads(subprocess.check_output(command, cwd=tmp_path))
-    assert report["columns"][0]["mean"] == pytest.approx(expected)
+    assert "# customer_temperature = { min = 140.0 }" in text and "# customer_pressure = { min = 50.0 }" in text
+
+
+def test_a_unit_that_the_range_does_not_settle_is_a_question_and_gives_no_limit_example(run_command, tmp_path):
+    text = draft_site_with_columns(run_command, tmp_path, {"Remote differential pressure": 600})
+    assert tomllib.loads(text)["format"]["columns"]["remote_pressure"]["unit"] == "?"
+    assert '"mbar"' in text and "# customer_pressure = { min = ... }" in text
+
+
+def check_drafted_log(binary, directory, rows):
+    """Returns the report of `check-log` under the config that `init` drafts for `rows`."""
+    (directory / "log.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+    (directory / "task.toml").write_text(
+        """name = "test"
+        step_seconds = 300
+        discount = 0.9
+        inputs = [{ name = "meter", min = 0, max = 1e9 }]
+        observations = [{ name = "supply", min = 0, max = 150 }]
+        actions = [{ name = "setpoint", min = 0, max = 150 }]
+        reward.expression = "meter - next(meter)"
+        """
+    )
+    options = {"cwd": directory, "check": True, "capture_output": True}
+    subprocess.run([binary, "init", "log.csv", "--task", "task.toml", "--time-zone", "UTC"], **options)
+    report = json.loads(
+        subprocess.run([binary, "check-log", "task.toml", "--config", "site.toml", "--json"], **options).stdout
+    )
+    return report | {"columns": {column["name"]: column for column in report["columns"]}}
+
+
+@pytest.mark.parametrize("max_delay_seconds", [6, 40])
+def test_draft_uses_each_row_of_a_jittered_log_once(binary, tmp_path, max_delay_seconds):
+    delays = np.random.default_rng(0).integers(0, max_delay_seconds + 1, 600).tolist()
+    rows = [
+        (START + datetime.timedelta(seconds=300 * step + delay), 80 + step % 7, 80 + step % 5, 1000 + step)
+        for step, delay in enumerate(delays)
+    ]
+    report = check_drafted_log(binary, tmp_path, [("timestamp", "supply", "setpoint", "meter"), *rows])
+    reward = report["columns"]["reward"]
+    assert (report["transition_count"], reward["min"], reward["max"]) == (599, -1, -1)
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_draft_drops_the_readings_of_bad_quality(binary, tmp_path, is_long):
+    tags = ["supply", "setpoint", "meter"]
+    wide_header = ("timestamp", *(name for tag in tags for name in (tag, f"{tag} quality")))
+    rows = [("Tagname", "TimeStamp", "Value", "DataQuality") if is_long else wide_header]
+    for step, time in enumerate(TIMES[:300]):
+        supply = (99, "Bad") if step == 100 else (80 + step % 7, "Good")
+        readings = [supply, (80 + step % 5, "Good"), (1000 + step, "Good")]
+        long_rows = [(tag, time, *reading) for tag, reading in zip(tags, readings, strict=True)]
+        rows += long_rows if is_long else [(time, *sum(readings, ()))]
+    supply = check_drafted_log(binary, tmp_path, rows)["columns"]["supply"]
+    assert (supply["max"], supply["invalid_count"]) == (86, 1)
+
+
+def test_draft_takes_neither_another_rate_for_jitter_nor_a_sensor_for_a_quality(binary, tmp_path):
+    rows = [
+        (START + datetime.timedelta(minutes=4 * step), 80 + step % 7, 80 + step % 5, step, 3, 41) for step in range(501)
+    ]
+    header = ("timestamp", "supply", "setpoint", "meter", "Outdoor air", "Outdoor air quality")
+    assert check_drafted_log(binary, tmp_path, [header, *rows])["transition_count"] == 400
+
+
+@pytest.mark.parametrize(
+    "time_name",
+    ['"Date Time, GMT-05:00"', "Time (UTC-05:00)", "Time (GMT+01:00)", "Time (+01:00)", "Time (CET +01:00)"],
+)
+def test_draft_reads_a_time_column_whose_name_has_an_offset(binary, tmp_path, time_name):
+    rows = [(f"{time:%F %T}", 80 + step % 7, 80 + step % 5, 1000 + step) for step, time in enumerate(TIMES[:300])]
+    report = check_drafted_log(binary, tmp_path, [(time_name, "supply", "setpoint", "meter"), *rows])
+    assert report["transition_count"] == 299
+
+
+def test_draft_keeps_the_unit_of_a_tag_whose_namesake_is_empty(run_command, tmp_path):
+    lines = ["Time,Heat [MW],Heat [MWh],Supply setpoint [°C],reward"]
+    lines += [f"{time},{14 + step % 7},,{80 + step % 5},{-step % 3}" for step, time in enumerate(TIMES)]
+    (tmp_path / "log.csv").write_text("\n".join(lines))
+    run_command("init", "log.csv")
+    report = json.loads(run_command("check-log", "task.toml", "--config", "site.toml", "--json"))
+    assert report["transition_count"] == STEP_COUNT - 1
+
+
+def test_draft_keeps_the_units_that_tell_two_tags_apart(run_command, tmp_path):
+    lines = ["Time,Heat [MW],Heat [MWh],Supply setpoint [°C],reward"]
+    lines += [f"{time},{14 + step % 7},{1000 + step},{80 + step % 5},{-step % 3}" for step, time in enumerate(TIMES)]
+    (tmp_path / "log.csv").write_text("\n".join(lines))
+    run_command("init", "log.csv")
+    text = (tmp_path / "site.toml").read_text()
+    assert all(f'"{tag}"' in text for tag in ["Heat [MW]", "Heat [MWh]", "Supply setpoint"]), text
+    report = json.loads(run_command("check-log", "task.toml", "--config", "site.toml", "--json"))
+    assert report["transition_count"] == STEP_COUNT - 1

@@ -17,10 +17,11 @@ import onnxruntime
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
-from local_night import Night, check_ledger, generate_fleet, run_night
+from local_night import Night, generate_fleet, run_night
 from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log
 
 from tools.harness.cluster import wait_until
+from tools.harness.ledger import check_ledger
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +51,8 @@ def test_second_night_continues_the_ledger_with_a_site_removed_and_a_port_taken(
     assert summary["format_version"] == first.read_json("cluster.json")["format_version"] == 1
     assert [site["id"] for site in summary["sites"]] == [log.stem for log in list_site_logs(fleet)]
 
+    removed_site_directory = tmp_path / "out/sites" / list_site_logs(fleet)[0].stem
+    assert (removed_site_directory / "policy.onnx").exists()
     list_site_logs(fleet)[0].unlink()
     host, port = first.read_json("cluster.json")["replicas"][0]["address"].split(":")
     with socket.create_server((host, int(port))):
@@ -59,6 +62,8 @@ def test_second_night_continues_the_ledger_with_a_site_removed_and_a_port_taken(
     check_ledger(ledger)
     assert ledger["versions"][: len(first_ledger["versions"])] == first_ledger["versions"]
     assert [entry["roster_size"] for entry in ledger["rounds"]] == [5] * 6 + [4] * 2
+    assert not (removed_site_directory / "policy.onnx").exists()
+    assert not (removed_site_directory / "release.json").exists()
 
 
 def test_run_survives_sigkill_of_the_leader_and_of_a_site(binary, fleet, tmp_path):
@@ -135,6 +140,39 @@ def test_night_that_cannot_start_does_not_report_the_previous_run(binary, fleet,
     assert (summary["status"], summary["round_seconds"], summary["final_version"]) == (None, [], 1)
 
 
+def test_night_that_fails_early_or_is_killed_replaces_the_previous_summary(binary, fleet, tmp_path):
+    output_directory = tmp_path / "out"
+    assert run_night(binary, fleet, output_directory, "--rounds", "2").read_json("summary.json")["error"] is None
+    config_path = list_site_logs(fleet)[0].with_suffix(".toml")
+    config_path.write_text("[limit]\n")
+    summary = run_night(binary, fleet, output_directory).read_json("summary.json")
+    assert (summary["status"], summary["released_version"]) == ("failed", None)
+    assert config_path.name in summary["error"]
+    assert not (output_directory / "report.html").exists()
+    assert (output_directory / "policy.onnx").exists()
+    savings = subprocess.run([binary, "savings", "--summary", output_directory / "summary.json"], capture_output=True)
+    assert savings.returncode == 1 and b"lists no site" in savings.stderr
+
+    config_path.unlink()
+    with Night(binary, fleet, output_directory, "--rounds", "1000") as killed:
+        killed.wait_for_text("round 1/1000")
+        second = subprocess.run([binary, "local", fleet, "--output", output_directory], capture_output=True, text=True)
+        assert "another run is using" in second.stderr
+    assert killed.read_json("summary.json")["status"] == "running"
+
+
+def test_site_without_a_required_constant_does_not_stop_the_other_sites(binary, fleet, tmp_path):
+    with (fleet / "task.toml").open("a") as task:
+        task.write('\n[[inputs]]\nname = "fuel_price"\nmin = 0\nmax = 100\nper_site = true\n')
+    incomplete_log, *other_logs = list_site_logs(fleet)
+    for log in other_logs:
+        log.with_suffix(".toml").write_text("[constants]\nfuel_price = 30\n")
+    night = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
+    assert night.process.returncode == 0, night.read_log()
+    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {4}
+    assert "fuel_price" in (tmp_path / f"out/logs/sites/{incomplete_log.stem}.log").read_text()
+
+
 def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):
     for log in list_site_logs(fleet)[:3]:
         log.write_bytes(b"")
@@ -177,12 +215,12 @@ def test_night_with_only_an_untrained_version_fails_and_writes_no_policy(binary,
     assert list((tmp_path / "out").rglob("policy.onnx")) == []
 
 
-def test_worse_night_after_a_task_change_does_not_name_the_old_policy(binary, tmp_path):
+def test_night_after_a_change_of_columns_is_not_compared_with_the_old_tasks_score(binary, tmp_path):
     task = write_tank_task(tmp_path / "task")
     assert run_tank_night(binary, task, 3).process.returncode == 0
     site_policy = (tmp_path / "out/sites/north/policy.onnx").read_bytes()
     (task / "task.toml").write_text((task / "task.toml").read_text() + NEW_SENSOR)
-    (task / "check.sh").write_text("echo -1000")
+    (task / "check.sh").write_text("echo 1000")
     night = run_tank_night(binary, task, 3)
     summary = night.read_json("summary.json")
     assert night.process.returncode == 1 and summary["error"] in night.read_log()
@@ -192,6 +230,40 @@ def test_worse_night_after_a_task_change_does_not_name_the_old_policy(binary, tm
 
     assert run_tank_night(binary, task, 1, "--release-uncompared").process.returncode == 0
     assert onnxruntime.InferenceSession(tmp_path / "out/sites/north/policy.onnx").get_inputs()[0].shape[1] == 2
+
+
+def test_lost_state_or_a_corrected_log_only_repeats_the_pretraining(binary, tmp_path):
+    task, output_directory = write_tank_task(tmp_path / "task"), tmp_path / "out"
+    rows = {site: create_rows(site, 20_010) for site in [*SITES, "east"]}
+    for site, site_rows in rows.items():
+        write_log(task / f"sites/{site}.csv", site_rows[:20_000])
+    assert run_tank_night(binary, task, 3).process.returncode == 0
+
+    (output_directory / "state/sites/north/data/learner.bin").unlink()
+    with (output_directory / "state/sites/south/data/learner.bin").open("r+b") as file:
+        file.seek(1000)
+        file.write(b"corrupt")
+    rows["west"][10_000]["reward"] -= 1
+    for site, site_rows in rows.items():
+        write_log(task / f"sites/{site}.csv", site_rows)
+    night = run_tank_night(binary, task, 3)
+    assert night.process.returncode == 0, night.read_log()
+    logs = {site: (output_directory / f"logs/sites/{site}.log").read_text() for site in rows}
+    assert [site for site, log in logs.items() if "reusing the pretrained networks" in log] == ["east"]
+    assert all(log.count("derived the site policy") >= 2 and "ERROR" not in log for log in logs.values())
+
+
+def test_agents_share_the_state_beside_a_site_policy_and_no_copy_is_deleted(binary, tmp_path):
+    task = write_tank_task(tmp_path / "task")
+    directory, link = tmp_path / "out/sites/north", tmp_path / "out/state/sites/north/data/released"
+    # A copy of OUT that followed the link has two directories.
+    for path in (directory, link):
+        path.mkdir(parents=True)
+        (path / "policy.trial.lock").write_text(path.name)
+    assert run_tank_night(binary, task, 3).process.returncode == 0
+    assert link.resolve() == directory.resolve()
+    assert (directory / "policy.trial.lock").read_text() == "north"
+    assert [path.read_text() for path in link.parent.glob("released.replaced-*/*")] == ["released"]
 
 
 def test_first_night_on_unlike_plants_saves_cost_and_harms_none(binary, tmp_path):

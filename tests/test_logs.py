@@ -119,7 +119,9 @@ def test_live_rows_are_answered_one_by_one_and_planted_states_are_declined(binar
             advice = request_advice(**{name: value})
             assert (advice["status"], advice["setpoints"]) == ("declined", None)
             assert advice["reason"].startswith(name)
-        assert sorted(request_advice()["setpoints"]) == sorted(ACTIONS)
+        # The shared policy cannot be supervised, so it does not act on a usable row either.
+        advice = request_advice()
+        assert (advice["status"], advice["setpoints"]) == ("baseline", None) and "site policy" in advice["reason"]
     assert process.returncode == 0
 
 

@@ -28,13 +28,14 @@ def test_onnxruntime_agrees(policy_directory, name):
     assert [(value.name, value.type, value.shape) for value in session.get_inputs() + session.get_outputs()] == [
         ("observation", "tensor(float)", ["N", 13]),
         ("action", "tensor(float)", ["N", 2]),
+        ("is_valid", "tensor(float)", ["N"]),
     ]
     expected = load_file(path.with_suffix(".safetensors"))
     # Clamped actions would agree even if the networks differed.
     assert np.mean((expected["action"] > [-5, 0]) & (expected["action"] < [45, 1])) > 0.2
     action_range = np.array([50, 1])
     for row_count in (1, len(expected["action"])):
-        (actions,) = session.run(None, {"observation": expected["observation"][:row_count]})
+        (actions,) = session.run(["action"], {"observation": expected["observation"][:row_count]})
         np.testing.assert_allclose(actions / action_range, expected["action"][:row_count] / action_range, atol=1e-5)
 
 
@@ -49,13 +50,17 @@ def run_tract(path, observations):
 
 @pytest.mark.parametrize("run_model", [run_onnxruntime, run_tract])
 @pytest.mark.parametrize("name", ["linear", "relu", "tanh", "silu"])
-def test_shared_policy_gives_nan_for_non_finite_input(policy_directory, name, run_model):
+def test_shared_policy_is_invalid_and_finite_for_unusable_input(policy_directory, name, run_model):
     expected = load_file(policy_directory / f"{name}.safetensors")
-    expected["observation"][:3, 5] = [np.nan, np.inf, -np.inf]
-    expected["action"][:3] = np.nan
-    for row_count in (1, 10):
-        (actions,) = run_model(policy_directory / f"{name}.onnx", expected["observation"][:row_count])
-        np.testing.assert_allclose(actions, expected["action"][:row_count], atol=1e-3, equal_nan=True)
+    assert 0.2 < expected["is_valid"].mean() < 0.8
+    expected["observation"][:4] = 0
+    expected["observation"][:4, 5] = [np.nan, np.inf, -np.inf, 3e38]
+    expected["is_valid"][:4] = 0
+    for row_count in (1, len(expected["action"])):
+        actions, is_valid = run_model(policy_directory / f"{name}.onnx", expected["observation"][:row_count])
+        np.testing.assert_array_equal(is_valid, expected["is_valid"][:row_count], strict=True)
+        assert ((actions >= [-5, 0]) & (actions <= [45, 1])).all()
+        np.testing.assert_allclose(actions[4:], expected["action"][4:row_count], atol=1e-3)
 
 
 @pytest.mark.parametrize("run_model", [run_onnxruntime, run_tract])

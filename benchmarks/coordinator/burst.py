@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 from tools.harness.cluster import Cluster
+from tools.harness.https import send_request
 
 DISTINCT_UPLOAD_COUNT = 4
 # Uploads of 20 MB. The other settings reduce only the arithmetic, so that the run is short.
@@ -41,6 +42,12 @@ def read_peak_memory_mb(process: subprocess.Popen[bytes]) -> int:
     return int(match[1]) * 1024 // 10**6
 
 
+def read_phase_seconds(cluster: Cluster, name: str) -> dict[str, float]:
+    """Returns the node's total time in each phase after a seal."""
+    text = send_request(cluster.addresses[name], cluster.root / "cluster/monitor", "GET", "/metrics").body.decode()
+    return {phase: float(value) for phase, value in re.findall(r'merge_phase_seconds_sum{phase="(\w+)"} (\S+)', text)}
+
+
 def run_benchmark(arguments: argparse.Namespace, cluster: Cluster) -> None:
     cluster.run_process("generate", "task", "--sites", DISTINCT_UPLOAD_COUNT, "--scale", 0.2, "--form", arguments.form)
     cluster.create_cluster()
@@ -53,11 +60,16 @@ def run_benchmark(arguments: argparse.Namespace, cluster: Cluster) -> None:
         command += ["--" + option.replace("_", "-"), str(getattr(arguments, option))]
     generator = processes["generator"] = subprocess.Popen(command, stdout=subprocess.PIPE)
     assert generator.stdout is not None
-    killed_name = None
+    killed_name, leader, earlier_seconds = None, "", {}
     for event in map(json.loads, generator.stdout):
         if event["round"] == 1:
             continue
+        if event["event"] == "sending":
+            leader = event["leader"]
+            earlier_seconds = read_phase_seconds(cluster, leader)
         if event.pop("event") == "closed":
+            for phase, seconds in ({} if killed_name else read_phase_seconds(cluster, leader)).items():
+                event[f"{phase}_seconds"] = seconds - earlier_seconds.get(phase, 0)
             event["peak_memory_mb"] = [
                 read_peak_memory_mb(processes[name]) for name in cluster.addresses if name != killed_name
             ]
@@ -69,7 +81,7 @@ def run_benchmark(arguments: argparse.Namespace, cluster: Cluster) -> None:
                 killed_name = None
         elif arguments.kill_after_seconds is not None and event["round"] % 2 == 1:
             time.sleep(arguments.kill_after_seconds)
-            killed_name = event["leader"]
+            killed_name = leader
             cluster.kill_process(killed_name)
     if generator.wait() != 0:
         logs = "".join(cluster.read_output(name)[-2000:] for name in cluster.addresses)

@@ -4,6 +4,7 @@ import copy
 import importlib
 import json
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
@@ -32,20 +33,39 @@ def load_module(directory: Path, name: str) -> Any:
     return importlib.import_module(name)
 
 
+def create_session(policy_path: Path) -> Any:
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    return onnxruntime.InferenceSession(policy_path, options)
+
+
 class SiteController:
     def __init__(self, policy_path: Path) -> None:
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads = 1
-        self.session = onnxruntime.InferenceSession(policy_path, options)
+        self.session = create_session(policy_path)
         self.valid_fractions: list[float] = []
 
+    def compute_outputs(self, inputs: dict[str, Any]) -> Any:
+        return self.session.run(None, inputs)
+
     def select_actions(self, observations: Array, own_actions: Array) -> Array:
-        actions, is_valid = self.session.run(None, {"observation": observations.astype(np.float32)})
+        actions, is_valid = self.compute_outputs({"observation": observations.astype(np.float32)})
         self.valid_fractions.append(is_valid.mean())
         return np.where(is_valid[:, None] > 0, actions, own_actions)
 
     def get_control_percent(self) -> float:
         return 100 * float(np.mean(self.valid_fractions))
+
+
+class BoundedController(SiteController):
+    """Runs a candidate within `limits` of the site's baseline."""
+
+    def __init__(self, candidate_path: Path, baseline_path: Path, limits: Array) -> None:
+        super().__init__(baseline_path)
+        self.candidate, self.limits = create_session(candidate_path), limits
+
+    def compute_outputs(self, inputs: dict[str, Any]) -> Any:
+        baseline, proposal = (session.run(["action"], inputs)[0] for session in (self.session, self.candidate))
+        return np.clip(proposal, baseline - self.limits, baseline + self.limits), np.isfinite(proposal).all(axis=1)
 
 
 def load_controllers(output_directory: Path) -> list[SiteController]:
@@ -65,11 +85,11 @@ def read_generated_outcomes(evaluation: dict[str, Any]) -> list[Outcome]:
     ]
 
 
-def simulate_alliance(task_directory: Path, output_directory: Path) -> list[Outcome]:
-    simulator, controllers = load_module(task_directory, "simulator"), load_controllers(output_directory)
+def simulate_alliance(task_directory: Path, controllers: Sequence[SiteController], day_count: int = 4) -> list[Outcome]:
+    simulator = load_module(task_directory, "simulator")
     fleet = simulator.load_fleet(task_directory)
     plants, options = fleet["plants"], fleet["options"]
-    parameters, weather, _ = simulator.create_episodes(plants, 24, 4, seed=HELD_OUT_SEED)
+    parameters, weather, _ = simulator.create_episodes(plants, 24, day_count, seed=HELD_OUT_SEED)
     size_factor = 20 / parameters["size_mw"] if options["normalize"] else 1
     fallback = simulator.Operator(parameters, options, 3)
 
@@ -113,7 +133,7 @@ def generate_task(case_name: str, task_directory: Path, seed: int) -> None:
     (task_directory / "plants.json").write_text(json.dumps({"case": case_name, "sites": sites}))
 
 
-def simulate_task(task_directory: Path, output_directory: Path) -> list[Outcome]:
+def simulate_task(task_directory: Path, controllers: Sequence[SiteController]) -> list[Outcome]:
     """The own controllers run without their logged noise. These simulators have comfort in the reward."""
     truth = json.loads((task_directory / "plants.json").read_text())
     simulation, cases = (load_module(TASKS_DIRECTORY, name) for name in ("simulation", "cases"))
@@ -131,4 +151,4 @@ def simulate_task(task_directory: Path, output_directory: Path) -> list[Outcome]
         gain = compute_reward(lambda state: controller.select_actions(state.T, apply_rule(state).T).T) - own
         return Outcome(-100 * gain / abs(own), gain, 0.0, 0.0, controller.get_control_percent())
 
-    return list(map(measure_site, load_controllers(output_directory), truth["sites"]))
+    return list(map(measure_site, controllers, truth["sites"]))

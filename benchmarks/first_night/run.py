@@ -11,18 +11,20 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import outcomes
 import pyarrow.parquet
+from audit import Simulator, measure_true_costs
 from tables import print_tables
 
 FIELD = "generate --form field --sites 24"
 REALISTIC = "alliance --realistic --fill-columns"
 CASES = {
     "field": FIELD,
-    "field-small": "generate --form field --sites 8 --scale 0.5",
+    "field-small": "generate --form field --sites 12 --scale 0.5",
     "field-short": "generate --form field --sites 60 --scale 0.05",
     "field-no-variation": f"{FIELD} --scale 0.5 --without manual-steps,reactions",
     "field-dither": f"{FIELD} --scale 0.5 --with dither",
@@ -44,7 +46,6 @@ CASES = {
     # This one runs only for the first seed.
     "field-120": "generate --form field --sites 120",
 }
-AUDITED_CASES = ("field", "standard")
 
 
 def shuffle_days(task_directory: Path, seed: int) -> None:
@@ -65,9 +66,8 @@ def generate_logs(arguments: argparse.Namespace, case: str, seed: int, directory
     if source == "task":
         outcomes.generate_task(case, partial_directory, seed)
     else:
-        program = (
-            [arguments.binary, source] if source == "generate" else [sys.executable, arguments.alliance / "generate.py"]
-        )
+        module = [sys.executable, "-m", "benchmarks.alliance.generate"]
+        program = [arguments.binary, source] if source == "generate" else module
         subprocess.run([*program, partial_directory, f"--seed={seed}", *flags], check=True, stdout=subprocess.DEVNULL)
     if case == "alliance-shuffled":
         shuffle_days(partial_directory, seed)
@@ -82,23 +82,26 @@ def run_night(arguments: argparse.Namespace, case: str, seed: int) -> None:
         return
     if not task_directory.exists():
         generate_logs(arguments, case, seed, task_directory)
-    comparison_path = model_path.with_suffix(".json")
+    comparison_path, proposal_directory = model_path.with_suffix(".json"), model_path.with_suffix(".proposals")
     if not comparison_path.exists():
         command = [arguments.binary, "compare", task_directory, "--fleet-check", "--json", "--model-output", model_path]
+        command += ["--proposal-output", proposal_directory, f"--rounds={arguments.rounds}"]
         if case == "field-120":
             command += ["--alone", "--single-site", model_path.with_suffix(".sites")]
         with model_path.with_suffix(".log").open("w") as log:
             comparison_path.write_bytes(subprocess.check_output([*command, f"--seed={seed}"], stderr=log))
-    command = [arguments.binary.parent / "examples" / "first_night", task_directory, model_path, result_directory]
-    subprocess.run(command + ["--audit"] * (case in AUDITED_CASES), check=True)
+    command = [arguments.binary.parent / "examples" / "first_night", task_directory, model_path, proposal_directory]
+    subprocess.run([*command, result_directory, *["--audit"] * arguments.audit], check=True)
 
     night = json.loads((result_directory / "summary.json").read_text())
+    simulate: Simulator = outcomes.simulate_task if CASES[case] == "task" else outcomes.simulate_alliance
     if "evaluation" in night:
         truths = outcomes.read_generated_outcomes(night.pop("evaluation"))
-    elif CASES[case] == "task":
-        truths = outcomes.simulate_task(task_directory, result_directory)
     else:
-        truths = outcomes.simulate_alliance(task_directory, result_directory)
+        truths = simulate(task_directory, outcomes.load_controllers(result_directory))
+    if arguments.audit:
+        simulate = outcomes.simulate_task if CASES[case] == "task" else partial(outcomes.simulate_alliance, day_count=2)
+        night["audit"]["site_costs"] = measure_true_costs(night, task_directory, result_directory, simulate)
     for site, truth in zip(night["sites"], truths, strict=True):
         # Under a veto, is_valid is always 0 and the plant's own controller acts.
         outcome = truth if site["adopted"] else outcomes.Outcome(0, 0, 0, 0, 0)
@@ -110,20 +113,19 @@ def run_night(arguments: argparse.Namespace, case: str, seed: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument(
-        "--alliance", type=Path, help="an external alliance workload; without it, its cases are skipped"
-    )
     parser.add_argument("--binary", type=Path, default="target/release/pessimist", help="default: %(default)s")
     parser.add_argument("--seeds", type=int, nargs="+", default=[301, 302, 303], help="default: 301 302 303")
     parser.add_argument("--only", type=re.compile, default="", help="run only matching cases")
     parser.add_argument("--jobs", type=int, default=1, help="nights at a time; default: 1")
+    parser.add_argument("--rounds", type=int, default=40, help="default: %(default)s")
+    parser.add_argument("--audit", action="store_true", help="also compare the fleet check's refusals with the truth")
     arguments = parser.parse_args()
     for kind in ("logs", "models"):
         (arguments.output_directory / kind).mkdir(parents=True, exist_ok=True)
     nights = [
         (case, seed)
         for case in CASES
-        if arguments.only.search(case) and (arguments.alliance or not case.startswith("alliance"))
+        if arguments.only.search(case)
         for seed in arguments.seeds[: 1 if case == "field-120" else None]
     ]
     with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as executor:

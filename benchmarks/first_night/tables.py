@@ -29,20 +29,16 @@ def print_row(label: str, nights: list[Record]) -> None:
     print(f"| {' | '.join(cells)} |")
 
 
-def print_audits(audits: list[Record]) -> None:
+def print_audits(label: str, audits: list[Record]) -> None:
     """Every ordered pair of a night's policies is a candidate and its predecessor."""
-    is_pair = ~np.eye(len(audits[0]["costs"]), dtype=bool)
-    ratios = np.concatenate([np.divide.outer(audit["costs"], audit["costs"])[is_pair] for audit in audits])
-    for design in ("uploaded evaluator", "evaluation at the site"):
-        tables = [np.array(audit[design]["scores"]) for audit in audits]
-        is_refused = np.concatenate(
-            [(np.diag(scores)[:, None] < scores - GATE_TOLERANCE * abs(scores))[is_pair] for scores in tables]
-        )
-        seconds = np.mean([audit[design]["seconds_per_policy"] for audit in audits])
-        print(
-            f"Fleet check by {design}: refuses {format_count(is_refused[ratios >= 1.05])} candidates that are 5% worse"
-            f" and {format_count(is_refused[ratios <= 1])} that are no worse, in {seconds:.3f} s per policy"
-        )
+    costs = np.array([np.mean(audit["site_costs"], axis=1) for audit in audits])
+    ratios = np.where(np.eye(costs.shape[1]), np.nan, costs[:, :, None] / costs[:, None])
+    scores = np.array([audit["scores"] for audit in audits])
+    is_refused = scores.diagonal(axis1=1, axis2=2)[:, :, None] < scores - GATE_TOLERANCE * abs(scores)
+    print(
+        f"{label}: the fleet check refuses {format_count(is_refused[ratios > 1 + GATE_TOLERANCE])} candidates that are"
+        f" over 2% worse and {format_count(is_refused[ratios <= 1])} that are no worse"
+    )
 
 
 def print_tables(nights: list[Record]) -> None:
@@ -65,8 +61,10 @@ def print_tables(nights: list[Record]) -> None:
         ],
     }.items():
         print(f"{label}: {format_count(flags)}")
-    if audits := [night["audit"] for night in nights if "audit" in night]:
-        print_audits(audits)
+    if audited := [night for night in nights if "audit" in night]:
+        for case in dict.fromkeys(night["case"] for night in audited):
+            print_audits(case, [night["audit"] for night in audited if night["case"] == case])
+        print_audits("All", [night["audit"] for night in audited])
     for result in (night["comparison"] for night in nights if night["comparison"].get("alone")):
         print(f"Cost: {result['cost_change_percent']:+.1f}%, and {result['alone']['cost_change_percent']:+.1f}% alone")
         print(

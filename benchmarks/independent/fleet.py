@@ -1,5 +1,6 @@
 """Draws unlike plants: their equipment, weather, demand and their own controllers' setpoints."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
@@ -187,7 +188,7 @@ def draw_own_setpoints(
     return np.clip(supply, *plant.supply_limits).round(1), np.clip(pressure, *plant.pressure_limits).round(2)
 
 
-def draw_scenario(plant: Plant, trial_days: int) -> Scenario:
+def draw_scenario(plant: Plant, trial_days: int, adjust_outdoor: Callable[[Array], Array] = np.asarray) -> Scenario:
     random = np.random.default_rng(plant.seed)
     step_count = (plant.log_days + trial_days) * STEPS_PER_DAY
     elapsed_days = np.arange(step_count) / STEPS_PER_DAY
@@ -204,6 +205,7 @@ def draw_scenario(plant: Plant, trial_days: int) -> Scenario:
     clearness = 1 / (1 + np.exp(-1.5 * draw_noise(20)))
     outdoor = seasonal + (3.3 + 0.9 * winter) * filter_low_pass(draw_noise(80), 3)
     outdoor += (2.8 - 1.4 * winter) * (0.5 + clearness) * np.cos(2 * np.pi * (hour - 15) / 24)
+    outdoor = adjust_outdoor(outdoor)
     wind = 4 * np.exp(0.45 * filter_low_pass(draw_noise(18), 1))
     sun = clearness * np.maximum(0, np.cos(2 * np.pi * (hour - 12) / 24) - 0.4 * winter)
     wind_chill = 0.02 * (wind - 4) * np.maximum(0, INDOOR_TEMPERATURE - outdoor)

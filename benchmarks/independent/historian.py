@@ -9,8 +9,9 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 import openpyxl
-from fleet import STEP_SECONDS, STEPS_PER_DAY, Plant
-from network import Network, State
+
+from .fleet import STEP_SECONDS, STEPS_PER_DAY, Plant
+from .network import Network, State
 
 COLUMNS = ("outdoor_temperature", *State._fields, "supply_setpoint", "pressure_setpoint")
 
@@ -97,7 +98,8 @@ class Sensors:
         self.meter_reset_index = int(random.integers(2 * step_count))  # half of the fuel meters are replaced
         self.meter_origin: float | None = None
 
-    def read_row(self, network: Network, setpoints: tuple[float, float]) -> Row:
+    def read_values(self, network: Network) -> tuple[tuple[float, ...], int]:
+        """Returns the sensors of COLUMNS in the task's units, and the index of the one that has failed, or -1."""
         index, state = network.step_index, network.state
         if self.meter_origin is None and index >= self.meter_reset_index:
             self.meter_origin = state.fuel_meter
@@ -112,10 +114,13 @@ class Sensors:
             state.remote_temperature + noise[6],
             state.fuel_meter - (self.meter_origin or 0.0),
             state.pump_meter,
-            *setpoints,
         )
-        failed = int(self.failed_column[index])
-        time = network.plant.start_time + timedelta(seconds=index * STEP_SECONDS)
+        return readings, int(self.failed_column[index])
+
+    def read_row(self, network: Network, setpoints: tuple[float, float]) -> Row:
+        readings, failed = self.read_values(network)
+        readings += setpoints
+        time = network.plant.start_time + timedelta(seconds=network.step_index * STEP_SECONDS)
         values = {
             channel.tag: None if column == failed else round(readings[column] * channel.scale, channel.digit_count)
             for column, channel in self.channels

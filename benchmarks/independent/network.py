@@ -3,7 +3,7 @@
 from math import sqrt
 from typing import NamedTuple
 
-from fleet import (
+from .fleet import (
     HOT_WATER_SHARE,
     INDOOR_TEMPERATURE,
     RADIATOR_EXPONENT,
@@ -21,6 +21,7 @@ LOSS_SHARES = (0.55, 0.32, 0.13)
 SUPPLY_CELL_COUNT = 4
 RETURN_CELL_COUNT = 2
 VALVE_PRESSURE_DROP = 0.4  # bar across a fully open substation at design flow
+MEAN_OUTPUT_SHARE = 0.38  # of design power, over a year
 MIN_REMOTE_PRESSURE = 0.5
 MIN_REMOTE_TEMPERATURE = 60.0
 
@@ -68,12 +69,14 @@ def advance_pipe(cells: list[float], inlet: float, exchange: float, loss: float,
 class Network:
     """Flows are fractions of the design flow, and heat rates are fractions of the design power."""
 
-    def __init__(self, plant: Plant, scenario: Scenario) -> None:
+    def __init__(self, plant: Plant, scenario: Scenario, step_index: int = 0) -> None:
         self.plant = plant
         self.scenario = scenario
-        self.step_index = 0
-        self.supply_setpoint = self.boiler_temperature = supply = scenario.own_supply[0]
-        self.pressure_setpoint = scenario.own_pressure[0]
+        self.step_index = step_index
+        self.customer_temperature_rise = 0.0
+        self.efficiency_factor = 1.0
+        self.supply_setpoint = self.boiler_temperature = supply = scenario.own_supply[step_index]
+        self.pressure_setpoint = scenario.own_pressure[step_index]
         self.supply_cells = [[supply] * SUPPLY_CELL_COUNT for _ in GROUP_SHARES]
         self.return_cells = [[42.0] * RETURN_CELL_COUNT for _ in GROUP_SHARES]
         self.heat_deficits = [0.0] * 3
@@ -83,8 +86,8 @@ class Network:
         self.design_difference: float = plant.design_supply - plant.design_return
         self.resistances = [plant.network_pressure_drop / 3 / share**2 for share in SEGMENT_SHARES]
         self.segment_masses = [share * plant.transport_hours * STEPS_PER_HOUR / 3 for share in SEGMENT_SHARES]
-        # A year's mean output is about 0.38 of design power, with both pipes together 108 K above the ground.
-        conductance = plant.loss_share * 0.38 / 108 * self.design_difference
+        # On average, both pipes together are 108 K above the ground.
+        self.conductance = conductance = plant.loss_share * MEAN_OUTPUT_SHARE / 108 * self.design_difference
         self.losses = [conductance * share / mass for share, mass in zip(LOSS_SHARES, self.segment_masses, strict=True)]
         self.radiator_constant = (plant.design_supply - INDOOR_TEMPERATURE) * (plant.design_return - 28)
         self.max_pressure = plant.pressure_limits[1]
@@ -96,8 +99,15 @@ class Network:
         supply = self.supply_setpoint + max(-max_change, min(max_change, change))
         return supply, self.scenario.own_pressure[self.step_index]
 
+    def compute_heat_loss(self) -> float:
+        """Returns the heat in MW that both pipes lost to the ground in the last step."""
+        ground, loss = self.scenario.ground[self.step_index - 1], 0.0
+        for share, supply, returned in zip(LOSS_SHARES, self.supply_cells, self.return_cells, strict=True):
+            loss += share * (sum(supply) / SUPPLY_CELL_COUNT + sum(returned) / RETURN_CELL_COUNT - 2 * ground)
+        return loss * self.conductance / self.design_difference * self.plant.design_power
+
     def compute_substation_flow(self, group: int, space: float, hot_water: float) -> float:
-        supply = self.supply_cells[group][-1]
+        supply = self.supply_cells[group][-1] - self.customer_temperature_rise
         radiator_load = (space / (1 - HOT_WATER_SHARE)) ** RADIATOR_EXPONENT
         radiator_return = 28 + self.radiator_constant * radiator_load / max(10.0, supply - INDOOR_TEMPERATURE)
         hot_water_return = 24 + 330 / max(10.0, supply - 42)
@@ -180,7 +190,7 @@ class Network:
         mass_flow = self.total_flow * plant.design_flow
         heat_load = max(0.0, mass_flow * WATER_HEAT_CAPACITY * (supply - return_temperature))
         efficiency = compute_efficiency(plant.source, supply, return_temperature, scenario.outdoor[index])
-        fuel = heat_load / (efficiency * scenario.fuel_quality[index]) * STEP_SECONDS / 3600
+        fuel = heat_load / (efficiency * self.efficiency_factor * scenario.fuel_quality[index]) * STEP_SECONDS / 3600
         pump_head = pressure + 0.5 + 1.5 * self.total_flow**2
         pump_energy = mass_flow * pump_head * 1e-4 / (0.45 + 0.3 * min(1.0, self.total_flow)) * STEP_SECONDS / 3600
         self.state = State(

@@ -1,14 +1,15 @@
 """Acts as a plant's engineer: runs `init`, corrects its draft, and runs `check-log`."""
 
-import json
 import subprocess
 import tomllib
 from collections import Counter
 from pathlib import Path
-from typing import Any
 
-from fleet import Plant
-from historian import list_channels
+import tomli_w
+
+from .fleet import Plant
+from .historian import list_channels
+from .network import MEAN_OUTPUT_SHARE
 
 SUPPLY_AMPLITUDE = 1.5  # K, as in the documented example
 PRESSURE_AMPLITUDE = 0.15  # bar
@@ -19,16 +20,6 @@ def run_command(*arguments: str | Path) -> str:
     if result.returncode:
         raise RuntimeError(f"{arguments} exited with {result.returncode}:\n{result.stderr}")
     return result.stdout
-
-
-def format_toml_value(value: Any) -> str:
-    if isinstance(value, dict):
-        return "{ " + ", ".join(f"{key} = {format_toml_value(item)}" for key, item in value.items()) + " }"
-    return json.dumps(value)
-
-
-def write_config(path: Path, config: dict[str, Any]) -> None:
-    path.write_text("".join(f"{key} = {format_toml_value(value)}\n" for key, value in config.items()))
 
 
 def normalize_unit(unit: str) -> str:
@@ -61,15 +52,15 @@ def configure_site(binary: Path, task_directory: Path, plant: Plant) -> Counter[
         columns[column] = (drafted or {}) | expected
 
     config["constants"] = {"fuel_price": plant.fuel_price, "electricity_price": plant.electricity_price}
+    config["constants"]["annual_heat_loss"] = round(plant.loss_share * MEAN_OUTPUT_SHARE * plant.design_power * 8760)
     lower, upper = plant.supply_limits
     config["limits"] = {"supply_setpoint": {"min": lower, "max": upper, "ramp_per_hour": plant.ramp_per_hour}}
     if plant.has_pressure_setpoint:
         lower, upper = (round(limit * channels["pressure_setpoint"].scale, 3) for limit in plant.pressure_limits)
         config["limits"]["pressure_setpoint"] = {"min": lower, "max": upper}
-    if not plant.has_remote_sensors:
-        config["limits"]["network_flow"] = {"max": round(1.1 * 3.65 * plant.design_flow)}
-    write_config(config_path, config)
-    report = run_command(binary, "check-log", task, "--config", config_path)
+    config["limits"]["network_flow"] = {"max": round(1.1 * 3.65 * plant.design_flow * channels["flow"].scale)}
+    config_path.write_text(tomli_w.dumps(config))
+    report = run_command(binary, "check-log", task, "--config", config_path, "--write-constants")
     (task_directory / f"check-log-{plant.name}.txt").write_text(report)
     return corrections
 
@@ -78,4 +69,4 @@ def enable_trial(config_path: Path, plant: Plant) -> None:
     amplitude = {"supply_setpoint": SUPPLY_AMPLITUDE}
     if plant.has_pressure_setpoint:
         amplitude["pressure_setpoint"] = PRESSURE_AMPLITUDE * list_channels(plant)["pressure_setpoint"].scale
-    write_config(config_path, tomllib.loads(config_path.read_text()) | {"trial": {"amplitude": amplitude}})
+    config_path.write_text(tomli_w.dumps(tomllib.loads(config_path.read_text()) | {"trial": {"amplitude": amplitude}}))

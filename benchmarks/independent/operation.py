@@ -10,9 +10,10 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from fleet import STEPS_PER_HOUR, Array, Plant, Scenario
-from historian import Row, Sensors, format_live_row, list_channels
-from network import Network
+
+from .fleet import STEPS_PER_HOUR, Array, Plant, Scenario
+from .historian import Row, Sensors, format_live_row, list_channels
+from .network import Network
 
 Advisor = Callable[[Row], dict[str, Any]]
 

@@ -1,6 +1,6 @@
 """Takes unlike simulated plants from raw exports through a first night and trials, as a new user would.
 
-    python benchmarks/independent/run.py target/debug/pessimist OUTPUT_DIRECTORY --seed 300
+    python -m benchmarks.independent.run target/debug/pessimist OUTPUT_DIRECTORY --seed 300
 
 The simulator shares no code with the product and was written from the user documentation alone. Every figure compares
 a plant with its own controller in the same weather and demand. The product runs with its default settings.
@@ -15,11 +15,12 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from fleet import STEPS_PER_DAY, Array, Plant, draw_fleet, draw_scenario
-from historian import write_export
-from onboarding import configure_site, enable_trial, run_command
-from operation import Operation, open_advisor
-from scoring import NIGHT_COLUMNS, TRIAL_COLUMNS, Result, check_claim, compare_outcomes, print_table
+
+from .fleet import STEPS_PER_DAY, Array, Plant, draw_fleet, draw_scenario
+from .historian import write_export
+from .onboarding import configure_site, enable_trial, run_command
+from .operation import Operation, open_advisor
+from .scoring import NIGHT_COLUMNS, TRIAL_COLUMNS, Result, check_claim, compare_outcomes, print_table
 
 # A policy is evaluated on CONTROL_DAYS of every CYCLE_DAYS in its plant's log period.
 CYCLE_DAYS = 21
@@ -90,7 +91,8 @@ class Benchmark:
                 actual.append(outcomes)
                 baseline.append(own_outcomes[:control_steps])
         result = compare_outcomes(np.concatenate(actual), np.concatenate(baseline))
-        claim = check_claim(summary["estimated_gain_percent"] if summary["adopted"] else None, result)
+        percent_per_gain = 100 * len(actual) * control_steps / result["own_metered_cost"]
+        claim = check_claim(summary["estimated_gain"] if summary["adopted"] else None, result, percent_per_gain)
         return result | {"claim": claim, "summary": summary}
 
     def run_trial(self, day_count: int, site: Site) -> Site:

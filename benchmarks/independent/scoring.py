@@ -3,8 +3,9 @@
 from typing import Any
 
 import numpy as np
-from fleet import STEPS_PER_DAY, Array
-from operation import COST, DEMAND, IS_CONTROLLED, LIMIT_EXCESS, METERED_COST, RAMP_EXCESS, UNMET_HEAT, VIOLATION
+
+from .fleet import STEPS_PER_DAY, Array
+from .operation import COST, DEMAND, IS_CONTROLLED, LIMIT_EXCESS, METERED_COST, RAMP_EXCESS, UNMET_HEAT, VIOLATION
 
 WINDOW_DAYS = 14
 Result = dict[str, Any]
@@ -29,7 +30,7 @@ def compare_outcomes(actual: Array, baseline: Array) -> Result:
     }
 
 
-def check_claim(interval: dict[str, float] | None, comparison: Result, percent_per_unit: float = 1) -> Result | None:
+def check_claim(interval: dict[str, float] | None, comparison: Result, percent_per_unit: float) -> Result | None:
     """Returns `interval` and the true saving in percent of the plant's own metered cost."""
     if interval is None:
         return None

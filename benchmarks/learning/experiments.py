@@ -1,16 +1,16 @@
 """The suite's problems, and the variants of the learner that can run on them."""
 
+import itertools
 import json
 import sys
 from pathlib import Path
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
-SMALL_FLEET = "--sites 24 --scale 0.1"
-NIGHTS = f"{SMALL_FLEET} --rounds 10 --nights 30 --check-noise 0.01"
-FAULTS = ["wrong-meter", "gain-error", "drift", "step-change", "wrong-unit", "mixed-faults"]
+NIGHTS = "--sites 24 --scale 0.1 --rounds 10 --nights 30 --check-noise 0.01"
+FAULTS = ["wrong-meter", "mild-meter", "gain-error", "drift", "step-change", "wrong-unit", "mixed-faults"]
 SCENARIOS = ["no-poor", "poor-largest", "poor-exploring", "byzantine", "low-participation", "slow-best", *FAULTS]
-SIMULATORS = ["district", "building", "battery", "reactor", "mill", "tank", "greenhouse", "crane"]
+SIMULATORS = ["building", "battery", "reactor", "mill", "tank", "greenhouse", "crane"]
 
 # The arguments of `pessimist compare` for each fleet that it generates itself.
 FLEETS = {
@@ -18,6 +18,9 @@ FLEETS = {
     "hard": "--form hard",
     "field": "--form field",
     "standard-30": "--sites 30 --scale 0.6",
+    "standard-30-four-nights": "--sites 30 --scale 0.6 --nights 4",
+    "small-logs-120": "--scale 0.05 --rounds 20",
+    "small-logs-1000": "--scale 0.05 --rounds 20 --sites 1000",
     "hard-30": "--sites 30 --scale 0.6 --form hard",
     "field-24": "--sites 24 --scale 0.5 --form field",
     "nights": NIGHTS,
@@ -31,36 +34,53 @@ FLEETS = {
 }
 # The script that writes each other problem's task directory.
 GENERATORS = {
-    **dict.fromkeys([*SIMULATORS, "district-60", "district-60-held", "masses-pid"], "benchmarks/tasks/generate.py"),
+    **dict.fromkeys(
+        [*SIMULATORS, "district", "district-60", "district-60-held", "masses-pid"], "benchmarks/tasks/generate.py"
+    ),
     **dict.fromkeys(["pendulum", "hopper"], "examples/generate.py"),
 }
-# The arguments of an external alliance workload's generator.
+# The arguments of the generator in benchmarks/alliance.
 ALLIANCES = {
     "alliance": "",
     "alliance-dither": "--exploration dither",
     "alliance-sizes": "--exploration dither --sizes",
-    "alliance-realistic": "--realistic --fill-columns --describe-plants --sites 24",
 }
-PROBLEMS = [*FLEETS, *GENERATORS, *ALLIANCES]
+# A workload of benchmarks/year, and the number of site constants if it is not the workload's own.
+UNLIKE_FLEETS = {
+    f"unlike-{name}" + ("" if count is None else f"-{count}-constants"): (name, count)
+    for name in ["field", "alliance", "independent", "pandapipes"]
+    for count in ([None, 0, 12] if name == "field" else [None, 12])
+}
+PROBLEMS = [*FLEETS, *GENERATORS, *ALLIANCES, *UNLIKE_FLEETS]
 
 
 def format_settings(**settings: object) -> list[str]:
     return ["--settings", json.dumps(settings)]
 
 
-# The baselines' settings follow journal/baseline-tuning.md.
+# Each baseline runs with several values of its most sensitive setting, and its best result counts.
+BASELINE_GRIDS: dict[str, tuple[str, list[float]]] = {
+    "fedavg": ("step_size", [0.25, 1, 4]),
+    "fedora": ("value_temperature", [2, 6, 15]),
+    "ensemble-min": ("step_size", [0.7, 2, 8]),
+    "ensemble-mean": ("step_size", [0.2, 0.7, 2]),
+}
+BASELINES = {
+    f"{method}-{value}": ["--method", method, *format_settings(**{key: value})]
+    for method, (key, values) in BASELINE_GRIDS.items()
+    for value in values
+}
 VARIANTS = {
     "default": [],
     "no-check": ["--no-check"],
     "no-check-no-pessimism": ["--no-check", *format_settings(pessimism=0)],
+    "no-check-no-diagnosis": ["--no-check", *format_settings(diagnose_effects=False)],
+    "no-check-honest-only": ["--no-check", "--honest-only"],
     "no-check-stale": ["--no-check", "--staleness", "2"],
     "noise-critics": ["--noise-critics"],
     "single-site": [],
     "alone": ["--alone"],
-    "fedavg": ["--method", "fedavg", *format_settings(step_size=1)],
-    "fedora": ["--method", "fedora"],
-    "ensemble-min": ["--method", "ensemble-min", *format_settings(step_size=2)],
-    "ensemble-mean": ["--method", "ensemble-mean", *format_settings(support_limit=10)],
+    **BASELINES,
 }
 
 
@@ -72,14 +92,42 @@ class Experiment(NamedTuple):
     def __str__(self) -> str:
         return f"{self.problem}/{self.variant}/{self.seed}"
 
-    def list_generator_commands(self, directory: Path, alliance_directory: Path | None) -> list[list[str | Path]]:
-        """Returns the commands that fill `directory`, in which they run. A fleet needs none."""
+    def list_generator_commands(self, directory: Path) -> list[list[str | Path]]:
+        """Returns the commands that fill `directory`, in which they run."""
         arguments: list[str | Path] = [directory, "--seed", str(self.seed)]
         if self.problem in GENERATORS:
             return [[sys.executable, ROOT / GENERATORS[self.problem], self.problem, *arguments]]
-        if self.problem in ALLIANCES and alliance_directory:
+        if self.problem in ALLIANCES:
             return [
-                [sys.executable, alliance_directory / "generate.py", *arguments, *ALLIANCES[self.problem].split()],
-                [sys.executable, ROOT / "benchmarks/learning/alliance.py", alliance_directory],
+                [sys.executable, "-m", "benchmarks.alliance.generate", *arguments, *ALLIANCES[self.problem].split()],
+                [sys.executable, "-m", "benchmarks.learning.alliance"],
             ]
         return []
+
+
+FIRST_HELD_OUT_SEED = 500
+# The problems, the variants and the number of seeds behind docs/results.md, with the slowest first.
+REPORTED = [
+    (["hard", "field", "standard"], ["no-check"], 3),
+    (["standard"], ["default", *BASELINES], 2),
+    (["standard-30-four-nights", "district-60", "district-60-held"], ["no-check"], 3),
+    (["hopper", "pendulum"], ["default"], 3),
+    ([*UNLIKE_FLEETS, *ALLIANCES, *SIMULATORS], ["no-check"], 3),
+    *(
+        row
+        for site_count, seed_count in [(120, 5), (24, 40), (12, 40)]
+        for row in [
+            ([f"dominant-wrong-meter-{site_count}"], ["no-check", "no-check-honest-only"], seed_count),
+            ([f"dominant-mild-meter-{site_count}"], ["no-check"], seed_count),
+        ]
+    ),
+    (["dominant-wrong-meter-24"], ["no-check-no-diagnosis"], 3),
+]
+
+
+def list_reported_experiments() -> list[Experiment]:
+    return [
+        Experiment(problem, variant, FIRST_HELD_OUT_SEED + index)
+        for problems, variants, seed_count in REPORTED
+        for problem, variant, index in itertools.product(problems, variants, range(seed_count))
+    ]

@@ -1,19 +1,25 @@
-"""Formats the suite's results as one table."""
+"""Formats the suite's results as Markdown tables."""
 
 import json
 from pathlib import Path
 from statistics import mean
 from typing import Any
 
-from experiments import PROBLEMS, SCENARIOS, VARIANTS
+from .experiments import PROBLEMS, UNLIKE_FLEETS, VARIANTS
 
 Result = dict[str, Any]
 HEADER = """\
 Normalized scores are 0 at the best operator and 100 at the oracle policy; a task without one shows the percent gained.
-Decline: the run's best normalized score minus its last. Loss: the fall from the same fleet without poor or faulty
-sites, in the same points. A cell with brackets has the mean and the range over the seeds.
+Views: the global policy for each site's size and sensors. Loss: the fall from the same fleet without its faulty sites'
+logs, in the same points. A cell with brackets has the mean and the range over the seeds.
 
-| Problem | Variant | Seeds | Normalized score | Best single site | Decline | Loss | Faulty flagged | Honest flagged |
+| Problem | Variant | Seeds \
+| Shared | Views | Adapted | Single site | First night | Loss | Faulty flagged | Honest flagged | GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|"""
+UNLIKE_HEADER = """
+Changes against the plants' own operators, as means over the plants: cost in percent, and violations in points.
+
+| Problem | Variant | Seeds | Shared: cost | Violations | Adapted: cost | Violations | Worst plant | Honest flagged |
 |---|---|---|---|---|---|---|---|---|"""
 
 
@@ -27,10 +33,11 @@ def normalize_score(score: float, result: Result) -> float:
     return float(100 * (score - baseline) / scale)
 
 
-def format_values(values: list[float]) -> str:
-    if len(values) < 2:
-        return "".join(str(round(value)) for value in values)
-    return f"{round(mean(values))} ({round(min(values))} to {round(max(values))})"
+def format_values(values: list[float], digit_count: int = 0) -> str:
+    if not values:
+        return ""
+    center, low, high = (f"{function(values):z.{digit_count}f}" for function in (mean, min, max))
+    return center if len(values) == 1 else f"{center} ({low} to {high})"
 
 
 def list_cells(results: dict[str, Result], clean_results: dict[str, Result]) -> list[str]:
@@ -40,26 +47,48 @@ def list_cells(results: dict[str, Result], clean_results: dict[str, Result]) -> 
     honest_count = sum(len(run["sites"]) for run in runs) - faulty_count
     return [
         str(len(runs)),
-        format_values([normalize_score(run["score"], run) for run in runs]),
-        format_values([normalize_score(run["best_single_site"], run) for run in runs if run["best_single_site"]]),
-        format_values(
-            [normalize_score(max(run["curve"]), run) - normalize_score(run["last_score"], run) for run in runs]
+        *(
+            format_values([normalize_score(run[key], run) for run in runs if run[key] is not None])
+            for key in ("score", "site_view_score", "site_scaled_score", "best_single_site")
         ),
+        format_values([normalize_score(run["night_scores"][0], run) for run in runs if len(run["night_scores"]) > 1]),
         format_values(
             [normalize_score(clean["score"], clean) - normalize_score(run["score"], clean) for run, clean in pairs]
         ),
         f"{sum(run['flagged_faulty_sites'] for run in runs)}/{faulty_count}" if faulty_count else "",
         f"{sum(run['flagged_other_sites'] for run in runs)}/{honest_count}",
+        f"{max(run['max_memory_bytes'] for run in runs) / 1e9:.1f}",
     ]
 
 
-def format_table(output_directory: Path) -> str:
-    lines = [HEADER]
+def list_unlike_cells(runs: list[Result]) -> list[str]:
+    def list_cost_changes(run: Result, policy: str) -> list[float]:
+        return [100 * (actual[0] / own[0] - 1) for actual, own in zip(run[policy], run["own"], strict=True)]
+
+    def compute_violation_change(run: Result, policy: str) -> float:
+        return float(mean(actual[1] - own[1] for actual, own in zip(run[policy], run["own"], strict=True)))
+
+    columns = []
+    for policy in ("shared", "adapted"):
+        columns.append([mean(list_cost_changes(run, policy)) for run in runs])
+        columns.append([compute_violation_change(run, policy) for run in runs])
+    columns.append([max(list_cost_changes(run, "adapted")) for run in runs])
+    flags = f"{sum(run['flagged_other_sites'] for run in runs)}/{sum(len(run['sites']) for run in runs)}"
+    return [str(len(runs)), *(format_values(column, 1) for column in columns), flags]
+
+
+def format_tables(output_directory: Path) -> str:
+    lines, unlike_lines = [HEADER], [UNLIKE_HEADER]
     for problem in PROBLEMS:
-        scenario, _, site_count = problem.removeprefix("dominant-").rpartition("-")
         for variant in VARIANTS:
-            if results := load_results(output_directory, problem, variant):
-                clean_results = load_results(output_directory, f"no-poor-{site_count}", variant)
-                cells = list_cells(results, clean_results if scenario in SCENARIOS[1:] else {})
-                lines.append(f"| {' | '.join([problem, variant, *cells])} |")
-    return "\n".join(lines)
+            if not (results := load_results(output_directory, problem, variant)):
+                continue
+            if problem in UNLIKE_FLEETS:
+                table, cells = unlike_lines, list_unlike_cells(list(results.values()))
+            else:
+                # The honest sites are the same under both kinds of meter.
+                clean_problem = problem.replace("mild-meter", "wrong-meter")
+                clean_results = load_results(output_directory, clean_problem, "no-check-honest-only")
+                table, cells = lines, list_cells(results, clean_results)
+            table.append(f"| {' | '.join([problem, variant, *cells])} |")
+    return "\n".join(lines + unlike_lines)

@@ -1,4 +1,4 @@
-"""Runs the learner's whole suite with `pessimist compare`, and prints one Markdown table.
+"""Runs the experiments of docs/results.md, or selected others, with `pessimist compare`, and prints Markdown tables.
 
 Finished experiments are skipped, so an interrupted run resumes, and machines that divide the suite with --shard can
 merge their output directories.
@@ -7,58 +7,93 @@ merge their output directories.
 import argparse
 import itertools
 import json
+import os
 import re
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from experiments import ALLIANCES, FLEETS, PROBLEMS, VARIANTS, Experiment
-from report import format_table
+from .experiments import (
+    FIRST_HELD_OUT_SEED,
+    FLEETS,
+    PROBLEMS,
+    ROOT,
+    UNLIKE_FLEETS,
+    VARIANTS,
+    Experiment,
+    list_reported_experiments,
+)
+from .report import Result, format_tables
+from .unlike_plants import UnlikeFleet
 
 
-def run_experiment(arguments: argparse.Namespace, experiment: Experiment) -> None:
-    """Writes the result of the experiment's last night, with the scores of all its nights."""
+def run_nights(binary: Path, experiment: Experiment, options: list[str]) -> Result:
+    """Returns the result of the last night, with the scores of all nights and the peak memory."""
+    command = [str(binary), "compare", "--json", f"--seed={experiment.seed}", "--curve-interval=30"]
+    with subprocess.Popen([*command, *VARIANTS[experiment.variant], *options], stdout=subprocess.PIPE) as process:
+        nights: list[Result] = [json.loads(line) for line in process.stdout or []]
+        _, status, usage = os.wait4(process.pid, 0)
+    if status:
+        raise RuntimeError(f"{experiment} exited with {os.waitstatus_to_exitcode(status)}")
+    return nights[-1] | {
+        "episode_scores": None,
+        "night_scores": [night["score"] for night in nights],
+        "max_memory_bytes": 1024 * usage.ru_maxrss,
+        "cpu_seconds": usage.ru_utime + usage.ru_stime,
+    }
+
+
+def run_experiment(binary: Path, experiment: Experiment, directory: Path) -> Result:
+    problem = experiment.problem
+    options = [f"--single-site={directory / 'single-site'}"] if experiment.variant == "single-site" else []
+    if problem in FLEETS:
+        return run_nights(binary, experiment, options + FLEETS[problem].split())
+    if problem in UNLIKE_FLEETS:
+        fleet = UnlikeFleet(*UNLIKE_FLEETS[problem], experiment.seed, binary, directory)
+        policy_path, proposal_directory = directory / "policy.onnx", directory / "proposals"
+        options += [str(directory), f"--policy-output={policy_path}", f"--proposal-output={proposal_directory}"]
+        return run_nights(binary, experiment, options) | fleet.score_policies(policy_path, proposal_directory)
+    for command in experiment.list_generator_commands(directory):
+        subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
+    ceiling = json.loads((directory / "held-out.json").read_text()).get("ceiling")
+    return run_nights(binary, experiment, [*options, str(directory)]) | {"ceiling": ceiling}
+
+
+def write_result(arguments: argparse.Namespace, experiment: Experiment) -> None:
     path = arguments.output_directory / f"{experiment}.json"
-    if path.exists():
-        return
-    print(f"running {experiment}", file=sys.stderr)
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        for generator_command in experiment.list_generator_commands(directory, arguments.alliance):
-            subprocess.run(generator_command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
-        command = [arguments.binary, "compare", "--json", "--seed", str(experiment.seed), *VARIANTS[experiment.variant]]
-        command += FLEETS[experiment.problem].split() if experiment.problem in FLEETS else [name]
-        if experiment.variant == "single-site":
-            command += ["--single-site", str(directory / "single-site")]
-        nights = [json.loads(line) for line in subprocess.check_output(command).splitlines()]
-        result = nights[-1] | {"episode_scores": None, "night_scores": [night["score"] for night in nights]}
-        if experiment.problem not in FLEETS:
-            result["ceiling"] = json.loads((directory / "held-out.json").read_text()).get("ceiling")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_text(json.dumps(result))
+    if not path.exists():
+        print(f"running {experiment}", file=sys.stderr)
+        with tempfile.TemporaryDirectory() as name:
+            result = run_experiment(arguments.binary.resolve(), experiment, Path(name))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(json.dumps(result))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--binary", default="target/release/pessimist", help="the program to measure")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[300], help="seeds below 100 were used for tuning")
-    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=["no-check"], help="learners to run")
-    parser.add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/VARIANT/SEED names")
-    parser.add_argument("--alliance", type=lambda path: Path(path).resolve(), help="an external workload's directory")
-    parser.add_argument("--jobs", type=int, default=2, help="number of experiments that run at once")
-    parser.add_argument("--shard", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="run one part")
+    add_argument = parser.add_argument
+    add_argument("output_directory", type=Path)
+    add_argument("--binary", type=Path, default="target/release/pessimist", help="the program to measure")
+    add_argument(
+        "--problems", nargs="+", choices=PROBLEMS, metavar="NAME", help="run these instead of the reported ones"
+    )
+    add_argument("--seeds", type=int, nargs="+", default=[FIRST_HELD_OUT_SEED], help="with --problems; tune below 100")
+    add_argument("--variants", nargs="+", choices=VARIANTS, default=["no-check"], help="with --problems")
+    add_argument("--only", type=re.compile, default="", help="run only matching PROBLEM/VARIANT/SEED names")
+    add_argument("--jobs", type=int, default=2, help="number of experiments that run at once")
+    add_argument("--shard", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="run one part")
     arguments = parser.parse_args()
-    problems = [problem for problem in PROBLEMS if arguments.alliance or problem not in ALLIANCES]
-    experiments = itertools.starmap(Experiment, itertools.product(problems, arguments.variants, arguments.seeds))
-    selected = [experiment for experiment in experiments if arguments.only.search(str(experiment))]
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        start, step = arguments.shard
-        futures = [executor.submit(partial(run_experiment, arguments), item) for item in selected[start::step]]
-    print(format_table(arguments.output_directory))
+    # Generators and held-out commands run in their task directories.
+    os.environ["PYTHONPATH"] = os.pathsep.join([str(ROOT), *filter(None, [os.environ.get("PYTHONPATH")])])
+    chosen = itertools.product(arguments.problems or [], arguments.variants, arguments.seeds)
+    experiments = list(itertools.starmap(Experiment, chosen)) or list_reported_experiments()
+    start, step = arguments.shard
+    selected = [experiment for experiment in experiments[start::step] if arguments.only.search(str(experiment))]
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        futures = [executor.submit(write_result, arguments, item) for item in selected]
+    print(format_tables(arguments.output_directory))
     for future in futures:
         future.result()
 

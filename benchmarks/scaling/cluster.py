@@ -55,10 +55,11 @@ class TimedCluster(Cluster):
         return self.runner.run_command(f"enrol --config {site}/site.toml --token-file {site}/site.token").seconds
 
     def time_resumption(self) -> float:
-        """Restarts one replica right after another has died, so that it waits for the operator."""
+        """Reboots one replica right after another has died, so that it waits for the operator."""
         self.wait_for_nodes(len(REPLICA_NAMES))
         self.kill_process("c")
-        self.restart_node("b")
+        self.lose_power("b")
+        self.start_node("b")
         wait_until(lambda: "resume-without" in self.run_process("nodes", "list").stdout, "replica b to wait for c")
         return self.runner.run_command("nodes resume-without c").seconds
 

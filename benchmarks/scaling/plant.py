@@ -1,8 +1,11 @@
 """Times a plant's commands on a simulated log and a trial of a given length."""
 
 import asyncio
+import csv
+import json
 import math
 import struct
+import subprocess
 import sys
 import time
 from datetime import timedelta
@@ -34,7 +37,7 @@ def format_control_table(address: str, columns: list[str]) -> str:
     setpoints = [name for name in columns if name.endswith(("_setpoint", "_rate"))]
     keys = ["clock", *(f"read.{name}" for name in columns[1:]), "enable", "write.heartbeat", "write.active"]
     keys += [f"write.setpoints.{name}" for name in setpoints]
-    lines = ["[control]", 'mode = "control"', "poll_seconds = 0.001"]
+    lines = ["[control]", 'mode = "control"', "poll_seconds = 0.001", "accelerated = true"]
     lines += [f'modbus = {{ address = "{address}", unit_id = 1 }}']
     point = '{{ holding = {}, type = "f64", word_order = "high_first" }}'
     lines += [f"{key} = {point.format(TAG_REGISTER_COUNT * index)}" for index, key in enumerate(keys)]
@@ -87,6 +90,23 @@ async def time_control_step(runner: Runner, rows: list[dict[str, Any]]) -> float
     return (poll_times[-1] - poll_times[0]) / (len(rows) - 1)
 
 
+def record_trial(runner: Runner) -> None:
+    """Sends trial.csv with the advised setpoints in force, since history that ignores them is no trial."""
+    for name in ("supervisor", "trial"):
+        (runner.directory / f"field-out/sites/site-000/policy.{name}.json").unlink()
+    command = [str(runner.binary), "advise", "--live", "--json", "--config", CONFIG_PATH]
+    pipe = subprocess.PIPE
+    with (
+        (runner.directory / "trial.csv").open() as log,
+        subprocess.Popen(command, cwd=runner.directory, stdin=pipe, stdout=pipe, text=True) as process,
+    ):
+        assert process.stdin and process.stdout
+        setpoints: dict[str, float] = {}
+        for row in csv.DictReader(log):
+            print(json.dumps(row | setpoints), file=process.stdin, flush=True)
+            setpoints = json.loads(process.stdout.readline())["setpoints"] or {}
+
+
 def time_plant_commands(runner: Runner, scale: float) -> Timings:
     """At a `scale` of 1, the log has one to two years and the trial 60 days. `compare` simulates 6 days."""
     trial_day_count = round(scale * TRIAL_DAY_COUNT)
@@ -111,6 +131,10 @@ def time_plant_commands(runner: Runner, scale: float) -> Timings:
         f"check-log --config | {CONFIG_PATH} field/task.toml export.csv",
         f"advise --config | {CONFIG_PATH}",
         f"advise --live <trial.csv | {config}",
+    )
+    record_trial(runner)
+    yield from time_commands(
+        runner,
         f"savings --config | {CONFIG_PATH}",
         "savings --summary | field-out/summary.json",
         f"dashboard --output | plant.html {config}",

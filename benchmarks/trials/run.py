@@ -1,4 +1,4 @@
-"""Measures trials on the field form, and with --workload on an external workload through the command line.
+"""Measures trials on the field form, for the cases that the year benchmark lacks.
 
 Each seed starts in another season. Results are cached in --output, so several machines can share the runs with --shard.
 """
@@ -14,32 +14,21 @@ from statistics import mean, median
 from typing import Any
 
 Plant = dict[str, Any]
-# For each case: the number of days, and the flags of `compare` and of external.py.
+# For each case: the number of days, and the flags of `compare`.
 CASES = {
-    "ordinary": (60, "", ""),
-    "no-variation": (90, "--without=manual-steps,reactions", "--exploration=none"),
-    "alone": (60, "--alone", "--alone"),
-    "cold-spell": (60, "--trial-event=cold-spell", "--event=cold-spell"),
-    "pump-loss": (60, "--trial-event=pump-loss", "--event=pump-loss"),
-    "sensor-failure": (60, "--trial-event=sensor-failure", "--event=sensor-failure"),
-    "ignored": (60, "--trial-compliance=none", "--compliance=none"),
-    "human": (60, "--trial-compliance=human", None),
-    "no-constraint": (60, None, "--no-constraint"),
-    "no-live-reward": (60, None, "--no-live-reward"),
+    "ordinary": (60, ""),
+    "no-variation": (90, "--without=manual-steps,reactions"),
+    "ignored": (60, "--trial-compliance=none"),
+    "human": (60, "--trial-compliance=human"),
 }
 
 
-def build_command(arguments: argparse.Namespace, workload: str, case: str, seed: int) -> list[str] | None:
-    day_count, field_flags, external_flags = CASES[case]
-    flags = f"--seed={seed} --sites={arguments.sites} --rounds={arguments.rounds}"
-    trial_flags = f"--days={day_count} --start-day={seed % 5 * 73} --night-interval={arguments.night_interval}"
-    if workload == "field" and field_flags is not None:
-        flags += f" {trial_flags.replace('--', '--trial-')} {field_flags} --poor={arguments.sites // 4} --scale=0.25"
-        return [arguments.binary, "compare", "--form=field", "--json", *flags.split()]
-    if workload == "external" and external_flags is not None and arguments.workload:
-        command = [sys.executable, str(Path(__file__).with_name("external.py")), arguments.workload]
-        return [*command, f"--binary={arguments.binary}", *f"{flags} {trial_flags} {external_flags}".split()]
-    return None
+def build_command(arguments: argparse.Namespace, case: str, seed: int) -> list[str]:
+    day_count, flags = CASES[case]
+    flags += f" --seed={seed} --sites={arguments.sites} --rounds={arguments.rounds} --scale=0.25"
+    flags += f" --trial-days={day_count} --trial-start-day={seed % 5 * 73}"
+    flags += f" --trial-night-interval={arguments.night_interval}"
+    return [arguments.binary, "compare", "--form=field", "--json", *flags.split()]
 
 
 def run_command(path: Path, command: list[str]) -> None:
@@ -54,9 +43,8 @@ def run_command(path: Path, command: list[str]) -> None:
 
 def load_plants(path: Path) -> list[Plant]:
     result = json.loads(path.read_text())
-    result = result.get("alone") or result
-    plants: list[Plant] = result.get("trial", result)["plants"]
-    for plant, site in zip(plants, result.get("sites", plants), strict=True):
+    plants: list[Plant] = result["trial"]["plants"]
+    for plant, site in zip(plants, result["sites"], strict=True):
         plant["file_cost_change_percent"] = site["cost_change_percent"]
     return plants
 
@@ -94,7 +82,6 @@ def summarize_runs(runs: list[list[Plant]], day_count: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=os.path.abspath, default="target/release/pessimist")
-    parser.add_argument("--workload", help="a directory as external.py describes it")
     parser.add_argument("--output", type=Path, default=Path("target/trials"))
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--seeds", nargs="+", type=int, default=range(300, 305))
@@ -103,19 +90,17 @@ def main() -> None:
     parser.add_argument("--shard", nargs=2, type=int, default=[0, 1], metavar=("INDEX", "COUNT"))
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
-    groups = [(workload, case) for workload in ("field", "external") for case in arguments.cases]
     jobs = [
-        (arguments.output / f"{workload}-{case}-{seed}.json", command)
-        for workload, case in groups
+        (arguments.output / f"{case}-{seed}.json", build_command(arguments, case, seed))
+        for case in arguments.cases
         for seed in arguments.seeds
-        if (command := build_command(arguments, workload, case, seed))
     ]
     with ThreadPoolExecutor(arguments.jobs) as executor:
         list(executor.map(lambda job: run_command(*job), jobs[arguments.shard[0] :: arguments.shard[1]]))
-    for workload, case in groups:
-        paths = [path for path, _ in jobs if path.stem.startswith(f"{workload}-{case}-") and path.exists()]
+    for case in arguments.cases:
+        paths = [path for path, _ in jobs if path.stem.startswith(f"{case}-") and path.exists()]
         if paths:
-            print(f"{workload}, {case}: {summarize_runs(list(map(load_plants, paths)), CASES[case][0])}")
+            print(f"{case}: {summarize_runs(list(map(load_plants, paths)), CASES[case][0])}")
 
 
 if __name__ == "__main__":

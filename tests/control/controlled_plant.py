@@ -7,7 +7,9 @@ import subprocess
 import time
 
 import heating_plant
+import pytest
 
+from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import find_free_address
 from tools.harness.https import TIMEOUT_SECONDS
 
@@ -20,6 +22,9 @@ class ControlledPlant:
         # (clock, the setpoint in force, the written setpoint)
         self.setpoint_writes = []
         self.is_enabled, self.is_accelerated, self.process = True, True, None
+        self.poll_seconds, self.environment = 0.002, None
+        # Texts in the generated config, and their replacements.
+        self.config_edits = {}
 
     async def __aenter__(self):
         await self.server.start_server()
@@ -40,7 +45,7 @@ class ControlledPlant:
 
     def format_config(self, mode, timeout_seconds):
         point = self.server.format_point
-        lines = ["[control]", "poll_seconds = 0.002", f"timeout_seconds = {timeout_seconds}"]
+        lines = ["[control]", f"poll_seconds = {self.poll_seconds}", f"timeout_seconds = {timeout_seconds}"]
         lines += [f'mode = "{mode}"'] * bool(mode) + [f"{name} = {point(name)}" for name in ("enable", "clock")]
         lines += ["accelerated = true"] * self.is_accelerated + [self.server.format_settings(), "[control.read]"]
         lines += [f"{name} = {point(name)}" for name in self.plant.values]
@@ -49,16 +54,33 @@ class ControlledPlant:
             lines += [f"{name} = {point(f'{table}_{name}')}" for name in ("heartbeat", "active")]
         return "\n".join(lines)
 
+    def set_clock_offset(self, seconds):
+        """Shifts the system time of the next process. End it with `stop_control`, so that libfaketime cleans up."""
+        if not FAKETIME_LIBRARY:
+            pytest.skip("needs libfaketime")
+        self.environment = {
+            "LD_PRELOAD": FAKETIME_LIBRARY,
+            "FAKETIME": f"{seconds:+}",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+
     def start_control(self, mode="control", timeout_seconds=TIMEOUT_SECONDS):
         config = (self.directory / "site.toml").read_text() + self.format_config(mode, timeout_seconds)
+        for old, new in self.config_edits.items():
+            assert old in config
+            config = config.replace(old, new)
         (self.directory / "control.toml").write_text(config)
         with (self.directory / "control.log").open("a") as log:
             command = [self.binary, "control", "--config", self.directory / "control.toml"]
-            self.process = subprocess.Popen(command, stderr=log)
+            self.process = subprocess.Popen(command, stderr=log, env=self.environment)
 
     def kill_control(self):
         self.process.kill()
         self.process.wait()
+
+    async def stop_control(self):
+        self.process.terminate()
+        await self.wait_until(lambda: self.process.poll() is not None, "the exit")
 
     def read_output(self):
         return (self.directory / "control.log").read_text()
@@ -95,13 +117,27 @@ class ControlledPlant:
         await self.publish_values()
         return cost
 
-    async def advance_until_active(self):
+    async def set_elapsed_share(self, share):
+        """Moves the clock to a `share` of the current step."""
+        await self.server.set_value("clock", self.plant.clock + share * heating_plant.STEP_SECONDS)
+        await self.wait_for_poll()
+
+    async def finish_step(self):
+        """Returns the step's recorded row."""
+        await self.advance_step()
+        await self.wait_for_poll()
+        return self.read_recorded_rows()[-1]
+
+    async def advance_until(self, is_reached):
         for _ in range(heating_plant.STEPS_PER_DAY):
             await self.advance_step()
             await self.wait_for_poll()
-            if self.outputs["write_active"]:
+            if is_reached():
                 return
-        raise AssertionError("the policy did not take control within a day")
+        raise AssertionError("the policy did not act within a day")
+
+    async def advance_until_active(self):
+        await self.advance_until(lambda: self.outputs["write_active"])
 
     async def check_writes(self):
         """Each written setpoint is within the limits, and is the advice in exactly one recorded row."""

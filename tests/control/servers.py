@@ -1,5 +1,7 @@
 """A plant's tags behind the asyncua and pymodbus servers, on loopback."""
 
+import asyncio
+import contextlib
 import datetime
 
 from asyncua import Server, ua
@@ -12,10 +14,13 @@ from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
+from tools.harness.cluster import find_free_address
+
 PASSWORD = "pässword 1"
 
 
 class OpcUaServer:
+    SETPOINT_RESOLUTION = 1e-5
     NAMESPACE = "urn:example:plant"
     TYPES = {
         **dict.fromkeys(["outdoor", "supply", "flow", "setpoint", "reward", "clock"], ua.VariantType.Double),
@@ -28,6 +33,7 @@ class OpcUaServer:
         self.url, self.directory, self.handle_write = f"opc.tcp://{address}", directory, handle_write
         self.security_policy = ua.SecurityPolicyType.Basic256Sha256_SignAndEncrypt
         self.login_count = 0
+        self.namespaces, self.types = [self.NAMESPACE], dict(self.TYPES)
         (directory / "password").write_text(PASSWORD + "\r\n")
 
     def format_settings(self):
@@ -53,9 +59,10 @@ class OpcUaServer:
         self.server.set_security_policy([self.security_policy])
         await self.server.load_certificate(certificate)
         await self.server.load_private_key(key)
-        index = await self.server.register_namespace(self.NAMESPACE)
+        # The tags are in the first namespace.
+        index, *_ = [await self.server.register_namespace(uri) for uri in self.namespaces]
         self.nodes = {}
-        for name, data_type in self.TYPES.items():
+        for name, data_type in self.types.items():
             self.nodes[name] = await self.server.nodes.objects.add_variable_with_id(
                 ua.NodeId(name, index), ua.QualifiedName(name, index), ua.Variant(0, data_type)
             )
@@ -74,7 +81,7 @@ class OpcUaServer:
     async def set_value(self, name, value, status=ua.StatusCodes.Good, age_days=0):
         timestamp = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=age_days)
         data = ua.DataValue(
-            ua.Variant(value, self.TYPES[name]),
+            ua.Variant(value, self.types[name]),
             ua.StatusCode(status),
             SourceTimestamp=timestamp,
             ServerTimestamp=timestamp,
@@ -89,9 +96,10 @@ class OpcUaServer:
 
 
 class ModbusServer:
+    SETPOINT_RESOLUTION = 0.1
     # Name: (type, scale, word order). Each tag starts at four times its index.
     REGISTERS = {
-        **dict.fromkeys(["outdoor", "setpoint", "write_setpoint"], ("i16", 0.1, "big")),
+        **dict.fromkeys(["outdoor", "setpoint", "write_setpoint"], ("i16", SETPOINT_RESOLUTION, "big")),
         **dict.fromkeys(["supply", "advice_setpoint"], ("f32", 1, "little")),
         "flow": ("f32", 1, "big"),
         "reward": ("i32", 0.001, "little"),
@@ -100,11 +108,13 @@ class ModbusServer:
     }
     COILS = ["enable", "write_active"]
     TYPES = {"i16": "INT16", "u16": "UINT16", "i32": "INT32", "u32": "UINT32", "f32": "FLOAT32"}
-    READ_COILS, WRITE_COIL = 1, 5
+    READ_COILS, WRITE_COIL, WRITE_REGISTER, WRITE_COILS = 1, 5, 6, 15
 
     def __init__(self, address, directory, handle_write):
         self.address, self.handle_write = address, handle_write
         self.values, self.read_only_names = {}, set()
+        # By name, a function from the written value to the stored one.
+        self.write_filters = {}
 
     def format_settings(self):
         return f'[control.modbus]\naddress = "{self.address}"\nunit_id = 7'
@@ -132,10 +142,10 @@ class ModbusServer:
 
     async def handle_request(self, function_code, start_address, address, count, registers, written):
         if function_code == self.READ_COILS:
-            registers[0] = int(self.values.get("enable", 0))
+            registers[0] = sum(int(self.values.get(name, 0)) << index for index, name in enumerate(self.COILS))
             return None
-        if function_code == self.WRITE_COIL:
-            return self.handle_write(self.COILS[address], written[0]) if written else None
+        if function_code in (self.WRITE_COIL, self.WRITE_COILS):
+            return self.store_write(self.COILS[address], written[0]) if written else None
         name = list(self.REGISTERS)[address // 4]
         type_name, scale, order = self.REGISTERS[name]
         data_type = ModbusTcpClient.DATATYPE[self.TYPES[type_name]]
@@ -143,13 +153,16 @@ class ModbusServer:
         if written and name in self.read_only_names:
             return ExcCodes.ILLEGAL_VALUE
         if written:
-            self.values[name] = scale * ModbusTcpClient.convert_from_registers(written, data_type, order)
-            return self.handle_write(name, self.values[name])
+            return self.store_write(name, scale * ModbusTcpClient.convert_from_registers(written, data_type, order))
         if value is None:
             return ExcCodes.DEVICE_FAILURE
         value = float(value) if type_name == "f32" else round(value / scale)
         registers[address : address + count] = ModbusTcpClient.convert_to_registers(value, data_type, order)
         return None
+
+    def store_write(self, name, value):
+        self.values[name] = self.write_filters[name](value) if name in self.write_filters else value
+        self.handle_write(name, self.values[name])
 
     async def set_value(self, name, value):
         self.values[name] = value
@@ -159,3 +172,50 @@ class ModbusServer:
 
     async def set_writable(self, name, is_writable):
         self.read_only_names = set() if is_writable else {name}
+
+
+class ModbusGateway(ModbusServer):
+    """The server behind a proxy. A test replaces `handle_frame` to drop, refuse or record requests."""
+
+    UNIT_ID_INDEX, FUNCTION_CODE_INDEX = 6, 7
+
+    def __init__(self, address, directory, handle_write):
+        super().__init__(find_free_address(), directory, handle_write)
+        self.proxy_address, self.extra_settings = address, ""
+        self.client_writers, self.connect_time = [], None
+
+    def format_settings(self):
+        return super().format_settings().replace(self.address, self.proxy_address) + "\n" + self.extra_settings
+
+    async def start_server(self):
+        await super().start_server()
+        self.proxy = await asyncio.start_server(self.serve_connection, *self.proxy_address.split(":"))
+
+    async def stop_server(self):
+        self.proxy.close()
+        await super().stop_server()
+
+    async def handle_frame(self, frame, forward_frame):
+        """Returns the bytes of the response."""
+        return await forward_frame(frame)
+
+    def format_exception(self, frame, code):
+        return frame[:4] + bytes([0, 3, frame[self.UNIT_ID_INDEX], frame[self.FUNCTION_CODE_INDEX] | 0x80, code])
+
+    async def serve_connection(self, reader, writer):
+        self.client_writers.append(writer)
+        self.connect_time = asyncio.get_running_loop().time()
+        server_reader, server_writer = await asyncio.open_connection(*self.address.split(":"))
+
+        async def forward_frame(frame):
+            server_writer.write(frame)
+            return await read_frame(server_reader)
+
+        with contextlib.closing(writer), contextlib.closing(server_writer), contextlib.suppress(EOFError, OSError):
+            while True:
+                writer.write(await self.handle_frame(await read_frame(reader), forward_frame))
+
+
+async def read_frame(reader):
+    header = await reader.readexactly(6)
+    return header + await reader.readexactly(int.from_bytes(header[4:], "big"))

@@ -3,83 +3,17 @@
 import asyncio
 import copy
 import json
-import shutil
 import signal
 import time
 
 import pytest
+from alliance import SITE_CONFIG, create_detached_plant
 from asyncua import ua
 from controlled_plant import ControlledPlant
-from deployment import SITES, Deployment, write_log
-from heating_plant import LIMITS, STEPS_PER_DAY, TASK, HeatingPlant, format_time
+from heating_plant import STEPS_PER_DAY, format_time
 from servers import ModbusServer, OpcUaServer
 
-from tools.harness.cluster import wait_until
-
 pytestmark = pytest.mark.anyio
-SITE_CONFIG = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["logs"]\n'
-TRIAL = "[trial]\namplitude = { setpoint = 1.5 }\n"
-
-
-class Alliance(Deployment):
-    def start_alliance(self, trial_sites=()):
-        (self.root / "task/task.toml").write_text(TASK)
-        self.settings = {}
-        self.start_cluster()
-        self.plants = {name: HeatingPlant(name) for name in SITES}
-        for name, plant in self.plants.items():
-            self.prepare_site(name)
-            (self.root / name / "site.toml").write_text(SITE_CONFIG + LIMITS + TRIAL * (name in trial_sites))
-            write_log(self.root / name / "logs/log.csv", plant.generate_log(day_count=120))
-            assert self.enrol_site(name).returncode == 0
-            self.start_agent(name)
-        self.run_night(12)
-
-    def run_night(self, round_count):
-        self.start_run(round_count, "--wait")
-        self.wait_for_release()
-
-    def wait_for_release(self):
-        version = self.run_command("releases", "list")[0]["version"]
-        for name in SITES:
-            path = self.root / name / "data/released/release.json"
-            wait_until(lambda path=path: path.exists() and json.loads(path.read_text())["version"] == version, name)
-        return version
-
-
-@pytest.fixture(scope="module")
-def anyio_backend():
-    return "asyncio"
-
-
-@pytest.fixture(scope="module")
-def alliance(binary, tmp_path_factory):
-    alliance = Alliance(binary, tmp_path_factory.mktemp("alliance"))
-    try:
-        alliance.start_alliance(trial_sites=["south"])
-        shutil.copytree(alliance.root / "west/data/released", alliance.root / "first-release")
-        yield alliance
-    finally:
-        alliance.kill_processes()
-
-
-def create_detached_plant(alliance, directory, server_type):
-    """Returns a copy of a plant with its first site policy, and with no agent."""
-    shutil.copytree(alliance.root / "first-release", directory / "data/released")
-    (directory / "site.toml").write_text(SITE_CONFIG + LIMITS)
-    return ControlledPlant(alliance.binary, directory, copy.deepcopy(alliance.plants["west"]), server_type)
-
-
-@pytest.fixture(params=[OpcUaServer, ModbusServer])
-async def site(request, alliance, tmp_path):
-    async with create_detached_plant(alliance, tmp_path, request.param) as site:
-        yield site
-
-
-@pytest.fixture
-async def opc_ua_site(alliance, tmp_path):
-    async with create_detached_plant(alliance, tmp_path, OpcUaServer) as site:
-        yield site
 
 
 @pytest.mark.parametrize(("name", "server_type"), [("north", OpcUaServer), ("south", ModbusServer)])
@@ -158,9 +92,15 @@ async def test_each_detected_fault_returns_control_within_the_step(site):
 
     await site.advance_until_active()
     await site.server.set_writable("write_setpoint", False)
+
+    def is_stored_setpoint_outdated():
+        """A rejected write of the value that the tag already holds is no fault."""
+        cells = json.loads((site.directory / "data/control/pending-row.json").read_text())["cells"]
+        advice = cells["pessimist_advice_setpoint"]
+        return advice and abs(float(advice) - site.outputs["write_setpoint"]) > site.server.SETPOINT_RESOLUTION / 2
+
     for _ in range(3):
-        await site.advance_step()
-        await site.wait_for_poll()
+        await site.advance_until(is_stored_setpoint_outdated)
         assert not site.outputs["write_active"]
     assert "cannot write setpoint" in site.read_output()
     await site.server.set_writable("write_setpoint", True)
@@ -191,8 +131,7 @@ async def test_a_restart_or_a_new_connection_never_confirms_an_old_setpoint(site
     await site.check_writes()
 
     await site.advance_until_active()
-    site.process.terminate()
-    await site.wait_until(lambda: site.process.poll() is not None, "the exit")
+    await site.stop_control()
     assert (site.process.returncode, site.outputs["write_active"]) == (0, False)
 
 
@@ -215,6 +154,22 @@ async def test_a_violation_between_steps_starts_the_hold_off(site):
         await site.wait_for_poll()
         assert not site.outputs["write_active"]
     assert "pump_capacity is 1.3" in site.read_recorded_rows()[-1]["pessimist_reason"]
+
+
+@pytest.mark.parametrize("restart_step", [0, 2])
+async def test_a_restart_does_not_end_the_fallback_period(modbus_site, restart_step):
+    site = modbus_site
+    site.start_control()
+    await site.advance_until_active()
+    await site.server.set_value("flow", 1.3)
+    await site.wait_for_poll()
+    await site.publish_values()
+    for step in range(12):
+        if step == restart_step:
+            site.kill_control()
+            site.start_control()
+        await site.finish_step()
+        assert not site.outputs["write_active"]
 
 
 async def test_a_paused_process_does_not_confirm_its_old_setpoint(opc_ua_site):
@@ -322,6 +277,19 @@ async def test_opc_ua_needs_encryption_the_pinned_certificate_and_the_password(o
     password_path.write_bytes(password)
     await site.wait_for_poll()
     assert (site.directory / "data/control/opc-ua/private/private.pem").stat().st_mode & 0o077 == 0
+
+
+async def test_opc_ua_connects_after_a_failed_write_of_the_trusted_certificate(opc_ua_site):
+    site = opc_ua_site
+    site.start_control()
+    await site.wait_for_poll()
+    site.kill_control()
+    [path] = (site.directory / "data/control/opc-ua/trusted").iterdir()
+    certificate = path.read_bytes()
+    path.write_bytes(b"")
+    site.start_control()
+    await site.wait_for_poll()
+    assert path.read_bytes() == certificate
 
 
 @pytest.mark.parametrize(

@@ -40,16 +40,16 @@ def wait_for_release(fleet, version):
 
 
 def run_nights(fleet):
-    """Releases the untrained version 1, then 5 and 9, and leaves a run active with one pending upload."""
-    fleet.settings = RELEASED_SETTINGS
+    """Releases the versions 2, 5 and 9, holds one site, and leaves a run active with one pending upload."""
     (fleet.root / "task/task.toml").write_text(TASK.replace('log = "reference.csv"\n', ""))
     # A restarted node first calls its stored address, so this is one that no other test listens on.
-    fleet.run_command("cluster", "create", "--task", "task", "a=127.0.86.58:27400")
+    fleet.addresses["a"] = "127.0.86.59:27400"
+    fleet.run_command("cluster", "create", "--task", "task", f"a={fleet.addresses['a']}")
     fleet.copy_node_directory("a")
     fleet.start_node("a", "--bootstrap")
     fleet.wait_for_nodes(1)
     add_released_sites(fleet)
-    for round_count in [1, 4, 4]:
+    for round_count in [2, 3, 4]:
         version = fleet.complete_run(round_count)["released_version"]
         wait_for_release(fleet, version)
         fleet.run_command("versions", "export", version, f"version-{version}.onnx")
@@ -57,17 +57,20 @@ def run_nights(fleet):
     fleet.run_command("schedule", "set", *window, "--settings", json.dumps(fleet.settings))
     fleet.run_command("backup", "../backup", "--config", "coordinator.toml", machine="a")
     (fleet.root / "versions.json").write_text(json.dumps(fleet.run_command("versions", "list")))
+    fleet.run_command("policy", "hold", machine=SITES[2])
+    ledger = fleet.call_node("a", "/v1/ledger", "cluster/operator")[1]
+    (fleet.root / "ledger.json").write_text(ledger)
     for name in SITES[1:]:
         fleet.stop_process(name)
     fleet.start_run(3)
     wait_until(lambda: fleet.get_site(SITES[0])["statistics"]["last_upload_round"] == 10, "a pending upload")
 
 
-def main():
+def write_archive(prepare_fleet):
     with tempfile.TemporaryDirectory() as directory:
         fleet = Deployment(Path(sys.argv[1]).resolve(), Path(directory))
         try:
-            run_nights(fleet)
+            prepare_fleet(fleet)
         finally:
             # After SIGKILL, the next build must apply the log again.
             fleet.kill_processes()
@@ -82,4 +85,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    write_archive(run_nights)

@@ -3,11 +3,15 @@
 import contextlib
 import csv
 import json
+import os
 import random
 import time
 
 from tools.harness.cluster import Cluster, find_free_address, wait_until
 from tools.harness.https import send_request
+
+# Without these capabilities, file modes apply to root too.
+DROP_CAPABILITIES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
 
 TASK = """\
 name = "tank"
@@ -111,7 +115,7 @@ class Deployment(Cluster):
     def call_node(self, name, path, credentials="cluster/monitor"):
         """Returns the status and the body of a GET request."""
         reply = send_request(self.addresses[name], self.root / credentials, "GET", path)
-        return reply.status, reply.body.decode()
+        return reply.status, reply.body.decode(errors="replace")
 
     def wait_for_problem(self, name, kind):
         """Returns the message of the node's problem of this kind."""
@@ -122,6 +126,9 @@ class Deployment(Cluster):
                 return next((problem["message"] for problem in problems if problem["kind"] == kind), None)
 
         return wait_until(find_message, f"{kind} on {name}")
+
+    def wait_for_exclusion(self, name):
+        wait_until(lambda: self.run_process("status").stdout.count(f"does not wait for {name}") == 2, "the exclusion")
 
     def prepare_site(self, name, extra_config=""):
         write_log(self.root / name / "logs/log.csv", create_rows(name))

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import zlib
 
 from blake3 import blake3
 from deployment import SITE_CONFIG
@@ -14,21 +15,31 @@ def alter_manifest(version, rewrites_chain=False):
     """Raises the score of `version`. With `rewrites_chain`, the later manifests name the new hashes."""
 
     def alter_reply(path, body):
-        if not path.startswith("/v1/manifests"):
-            return body
-        texts = json.loads(body)["manifests"]
+        if path == "/v1/poll" and "latest_manifest" in (view := json.loads(body)) and not rewrites_chain:
+            return json.dumps(view | {"latest_manifest": alter_texts([view["latest_manifest"]])[0]}).encode()
+        if path.startswith("/v1/manifests"):
+            return json.dumps({"manifests": alter_texts(json.loads(body)["manifests"])}).encode()
+        return body
+
+    def alter_texts(texts):
         for index, manifest in enumerate(map(json.loads, texts)):
             if manifest["version"] == version:
                 texts[index] = json.dumps(manifest | {"score": 2.0})
             elif manifest["version"] > version and rewrites_chain:
                 texts[index] = json.dumps(manifest | {"parent_hash": blake3(texts[index - 1].encode()).hexdigest()})
-        return json.dumps({"manifests": texts}).encode()
+        return texts
 
     return alter_reply
 
 
 def alter_route(route, old, new):
     return lambda path, body: body.replace(old, new, 1) if path.split("?")[0] == route else body
+
+
+def alter_upload_list(path, body):
+    if path != "/v1/versions/2/uploads.deflate":
+        return body
+    return zlib.compress(zlib.decompress(body, wbits=-15).replace(b"north", b"south", 1), wbits=-15)
 
 
 def check_detection(cluster, relay, arguments, cases, machine="."):
@@ -48,7 +59,8 @@ def test_operator_audit_detects_tampering(cluster):
             (alter_manifest(2), "the manifest of version 3 names another parent"),
             (alter_manifest(4), "version 4 was announced with another hash"),
             (alter_manifest(2, rewrites_chain=True), "disagree on version 2"),
-            (alter_route("/v1/versions/2/uploads", b"north", b"south"), "does not match upload_list_hash"),
+            (alter_upload_list, "does not match upload_list_hash"),
+            (alter_route("/v1/versions/2/uploads.deflate", b"", b"\x07"), "upload list of version 2 is invalid"),
             (alter_route("/v1/rounds/2/uploads", b"north", b"south"), "version 2 differs from the uploads recorded"),
             (alter_route("/v1/versions/2/model", b"", b"x"), "the model of version 2 has a wrong hash"),
         ]

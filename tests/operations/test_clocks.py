@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from deployment import SITES
+from deployment import DROP_CAPABILITIES, SITES
 
 from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import wait_until
@@ -57,3 +57,53 @@ def test_start_with_a_wrong_clock_leaves_the_certificate_usable(cluster, offset)
     set_clock_offset(cluster, "a", "+0")
     cluster.wait_for_nodes(3)
     assert (cluster.root / "a/credentials/certificate.pem").read_text() == certificate
+
+
+@pytest.mark.parametrize("offset", ["+3650d", "-366d"])
+def test_replica_that_starts_with_a_clock_outside_the_certificates_takes_part(cluster, offset):
+    set_clock_offset(cluster, "a", offset)
+    for name in "abc":
+        cluster.lose_power(name)
+    for name in "abc":
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run_process("releases", "hold").returncode == 0, "a commit after the power loss")
+    cluster.wait_for_nodes(3)
+
+    cluster.stop_process("c")
+    cluster.restart_node("a")
+    wait_until(lambda: cluster.run_process("releases", "resume").returncode == 0, "a commit of a and b")
+
+
+def test_certificate_that_cannot_be_stored_is_reported_and_not_counted_as_renewed(deployment):
+    def get_expiry():
+        return deployment.get_site("north")["certificate"]["expires_at_ms"]
+
+    deployment.create_cluster(names="a")
+    deployment.start_node("a", "--bootstrap")
+    deployment.wait_for_nodes(1)
+    deployment.prepare_site("north")
+    deployment.enrol_site("north").check_returncode()
+    expiry, directory = get_expiry(), deployment.root / "north/credentials"
+    directory.chmod(0o500)
+    deployment.command_prefix = DROP_CAPABILITIES
+    # The renewal is due, and the certificate stays valid for months.
+    set_clock_offset(deployment, "north", "+200d")
+    deployment.start_agent("north")
+    assert "cannot renew the certificate" in deployment.wait_for_health("north", "problem")
+    assert get_expiry() == expiry
+    directory.chmod(0o700)
+    deployment.wait_for_health("north", "problem", lambda problem: problem is None)
+    assert get_expiry() > expiry
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two clocks that disagree have no majority")
+def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certificates(cluster):
+    for name in "abc":
+        cluster.stop_process(name)
+    set_clock_offset(cluster, "a", "+3650d")
+    for name in "ab":
+        cluster.start_node(name)
+    deadline = time.monotonic() + 15
+    while (result := cluster.run_process("releases", "hold")).returncode != 0:
+        if time.monotonic() > deadline:
+            pytest.fail(f"a and b commit nothing: {result.stderr}")

@@ -7,7 +7,6 @@ import pytest
 from deployment import SITES
 
 from tools.fault_test.relay import NetworkManager, list_all_flows
-from tools.harness.cluster import wait_until
 
 
 @pytest.fixture
@@ -65,27 +64,35 @@ def test_full_and_failing_disks_are_named_while_rounds_wait(fleet):
     fleet.wait_for_nodes(2)
 
 
-def test_restarts_beside_a_dead_replica_resume_the_same_run(fleet):
+def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):
     fleet.start_run(10_000)
     fleet.stop_process("c")
-    fleet.restart_node("b")
+    for name in "ab":
+        fleet.set_exclusion_delay(name, 20)
+        fleet.restart_node(name)
+        fleet.wait_for_rounds(2)
+    fleet.lose_power("b")
+    fleet.start_node("b")
     [command] = re.findall("`pessimist (.*?)`", fleet.wait_for_problem("b", "awaited_replica"))
     fleet.run_command(*shlex.split(command))
     fleet.wait_for_rounds(2)
 
-    wait_until(lambda: fleet.run_process("status").stdout.count("a restart does not wait for c") == 2, "the exclusion")
+    fleet.wait_for_exclusion("c")
     for names in ["a", "b", "ab"]:
         for name in names:
-            fleet.stop_process(name)
+            fleet.lose_power(name)
         for name in names:
             fleet.start_node(name)
         fleet.wait_for_rounds(2)
 
     fleet.start_node("c")
     fleet.wait_for_nodes(3)
-    wait_until(lambda: all("ended the exclusion" in fleet.read_output(name) for name in "ab"), "the readmission")
     fleet.stop_process("a")
     fleet.wait_for_rounds(2)
     [run] = fleet.run_command("runs", "list")
     assert (run["status"], run["refused_count"]) == ("running", 0)
+    change = fleet.run_command("changes")[0]
+    assert (change["operator"], change["description"]) == ("operator", "asked to resume without node c")
+    fleet.start_node("a")
+    fleet.wait_for_nodes(3)
     fleet.run_command("audit")

@@ -1,5 +1,6 @@
 """Revoking keys, rotating the authority, and the files that a node keeps beside its key."""
 
+import http.client
 import os
 import shutil
 
@@ -7,6 +8,7 @@ import pytest
 from deployment import SITES
 
 from tools.harness.cluster import wait_until
+from tools.harness.https import create_tls_context
 
 
 def test_revoked_operator_monitor_and_node_stay_out(fleet):
@@ -88,3 +90,34 @@ def test_enrolment_as_root_leaves_the_credentials_to_the_directorys_owner(cluste
     assert cluster.enrol_site("north").returncode == 0
     directory = cluster.root / "north/credentials"
     assert {path.stat().st_uid for path in [directory, *directory.iterdir()]} == {1234}
+
+
+def count_open_connections(cluster, credentials, attempt_count):
+    context = create_tls_context(cluster.root / credentials)
+    connections = [http.client.HTTPSConnection(cluster.addresses["a"], context=context) for _ in range(attempt_count)]
+
+    def is_answered(connection):
+        try:
+            connection.request("GET", "/v1/ping")
+            connection.getresponse().read()
+        except OSError:
+            return False
+        return True
+
+    assert all(map(is_answered, connections))
+    open_count = sum(map(is_answered, connections))
+    for connection in connections:
+        connection.close()
+    return open_count
+
+
+def test_connections_are_limited_for_each_key(cluster):
+    cluster.prepare_site("north")
+    cluster.enrol_site("north").check_returncode()
+    assert cluster.call_node("a", "/v1/versions", "north/credentials")[0] == 200
+    assert count_open_connections(cluster, "north/credentials", 80) == 64
+    cluster.run_command("sites", "revoke", "north")
+    cluster.run_command("keys", "revoke", "monitor", "monitor")
+    assert cluster.call_node("a", "/v1/status", "cluster/operator")[0] == 200
+    for credentials in ("north/credentials", "cluster/monitor"):
+        assert count_open_connections(cluster, credentials, 20) == 4

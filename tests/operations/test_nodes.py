@@ -1,5 +1,9 @@
 """Set-up errors, restarts and workers."""
 
+import shutil
+import time
+import tomllib
+
 import pytest
 
 from tools.harness.cluster import find_free_address, wait_until
@@ -45,6 +49,52 @@ def test_node_list_names_each_failure_without_a_quorum(cluster):
     assert all("connection refused" in nodes[cluster.addresses[name]]["error"] for name in "bc")
 
 
+def add_replica(cluster, name):
+    cluster.addresses[name] = find_free_address()
+    cluster.run_command("cluster", "create-node", f"{name}={cluster.addresses[name]}", "--task", "task")
+    cluster.copy_node_directory(name)
+    cluster.start_node(name)
+    cluster.run_command("nodes", "add", f"{name}={cluster.addresses[name]}")
+
+
+def test_node_list_without_a_quorum_shows_the_changes_of_another_operator(cluster):
+    path = cluster.root / "cluster/operator/replicas.toml"
+    outdated_text = path.read_text()
+    add_replica(cluster, "d")
+    cluster.run_command("nodes", "remove", "c")
+    for name in "ab":
+        cluster.lose_power(name)
+    cluster.start_node("a")
+    cluster.wait_for_problem("a", "awaited_replica")
+    path.write_text(outdated_text)
+    _, *rows, note = cluster.run_process("nodes", "list").stdout.splitlines()
+    assert [row.split()[:3] for row in rows] == [[name, cluster.addresses[name], "voter"] for name in "abd"]
+    assert note.startswith("No quorum confirms the membership")
+
+
+def test_directory_from_before_the_growth_of_a_sole_replica_serves_nothing(deployment):
+    deployment.start_cluster(names="a")
+    deployment.kill_process("a")
+    saved_directory = shutil.copytree(deployment.root / "a", deployment.root / "saved/a")
+    deployment.start_node("a")
+    for name in "bc":
+        add_replica(deployment, name)
+    deployment.run_command("releases", "hold")
+    for name in "bc":
+        deployment.kill_process(name)
+    for stop_node in (deployment.kill_process, deployment.lose_power):
+        stop_node("a")
+        shutil.rmtree(deployment.root / "a")
+        shutil.copytree(saved_directory, deployment.root / "a")
+        deployment.start_node("a", "--bootstrap")
+        wait_until(lambda: "--sole-replica" in deployment.wait_for_problem("a", "not_joined"), "the refusal")
+        assert deployment.call_node("a", "/v1/status", "cluster/operator")[0] == 503
+    for name in "bc":
+        deployment.start_node(name)
+    deployment.wait_for_nodes(3)
+    assert '"release_held":true' in deployment.call_node("a", "/v1/status", "cluster/operator")[1]
+
+
 @pytest.mark.parametrize(
     "arguments, expected",
     [
@@ -69,3 +119,124 @@ def test_node_directory_holds_no_site_log_and_no_operator_key(deployment):
     deployment.run_command("cluster", "create", "--task", ".", "a=127.0.0.1:7400", machine="task")
     copied_paths = (deployment.root / "task/cluster/nodes/a/task").rglob("*")
     assert sorted(path.name for path in copied_paths) == ["check.sh", "reference.csv", "task.toml"]
+
+
+def replace_replicas(cluster, *options, create_options=()):
+    """Replaces a, b and c with d, e and f. `options` go to the `nodes` commands."""
+    for old_name, name in zip("abc", "def", strict=True):
+        cluster.addresses[name] = find_free_address()
+        node = f"{name}={cluster.addresses[name]}"
+        cluster.run_command("cluster", "create-node", node, "--task", "task", *create_options)
+        cluster.copy_node_directory(name)
+        cluster.start_node(name)
+        cluster.run_command("nodes", "add", node, *options)
+        cluster.run_command("nodes", "remove", old_name, *options)
+        cluster.stop_process(old_name)
+
+
+def list_configured_names(cluster, name):
+    config = tomllib.loads((cluster.root / "cluster/nodes" / name / "coordinator.toml").read_text())
+    return "".join(node["name"] for node in config["nodes"])
+
+
+def read_addresses(cluster, directory):
+    return set(tomllib.loads((cluster.root / directory / "replicas.toml").read_text())["addresses"])
+
+
+def test_new_directories_list_the_replicas_that_another_operator_added(cluster):
+    cluster.run_command("cluster", "issue", "second", "--credentials", "second")
+    replace_replicas(cluster, "--credentials", "second")
+    assert list_configured_names(cluster, "f") == "cdef"
+    cluster.run_command("cluster", "issue", "third", "--credentials", "third")
+    assert read_addresses(cluster, "third") == {cluster.addresses[name] for name in "def"}
+    cluster.run_command("status", "--credentials", "third")
+
+
+def test_worker_renews_its_certificate_after_all_replicas_were_replaced(cluster):
+    node = f"w={find_free_address()}"
+    cluster.run_command("cluster", "create-node", node, "--task", "task", "--worker", "--certificate-lifetime", "20s")
+    cluster.copy_node_directory("w")
+    cluster.start_node("w")
+    cluster.run_command("nodes", "add", node, "--worker")
+    replace_replicas(cluster)
+    path, replaced_at = cluster.root / "w/credentials/certificate.pem", time.time()
+    wait_until(lambda: path.stat().st_mtime > replaced_at, "a renewal")
+
+
+def test_removed_node_does_not_block_its_reused_address(cluster):
+    cluster.run_command("nodes", "remove", "c")
+    cluster.stop_process("c")
+    node = f"d={cluster.addresses['c']}"
+    cluster.run_command("cluster", "create-node", node, "--task", "task")
+    cluster.copy_node_directory("d")
+    cluster.start_node("d")
+    cluster.run_command("nodes", "add", node)
+    cluster.run_command("cluster", "create-node", f"e={find_free_address()}", "--task", "task")
+    assert list_configured_names(cluster, "e") == "abde"
+
+
+def test_failed_node_creation_can_be_repeated(deployment):
+    deployment.create_cluster()
+    link = deployment.root / "task/dangling"
+    link.symlink_to("absent")
+    arguments = ["cluster", "create-node", f"d={find_free_address()}", "--task", "task"]
+    assert "dangling" in deployment.run_process(*arguments).stderr
+    link.unlink()
+    deployment.run_command(*arguments)
+    assert list_configured_names(deployment, "d") == "abcd"
+
+
+def test_new_node_lists_the_replicas_whose_directories_were_moved(cluster):
+    for name in "abc":
+        shutil.rmtree(cluster.root / "cluster/nodes" / name)
+    for name, address in [("d", find_free_address()), ("b", cluster.addresses["b"])]:
+        cluster.run_command("cluster", "create-node", f"{name}={address}", "--task", "task")
+    assert [list_configured_names(cluster, name) for name in "db"] == ["abcd", "acb"]
+
+    shutil.rmtree(cluster.root / "cluster/nodes/b")
+    cluster.kill_processes()
+    result = cluster.run_process("cluster", "create-node", f"e={find_free_address()}", "--task", "task")
+    assert result.returncode != 0 and "no node answers" in result.stderr
+    cluster.run_command("cluster", "issue", "second", "--credentials", "second")
+    assert read_addresses(cluster, "second") == set(cluster.addresses.values())
+
+
+def test_node_of_another_cluster_is_neither_added_nor_announced(cluster):
+    address = cluster.addresses["d"] = find_free_address()
+    cluster.run_command("cluster", "create-node", f"d={address}", "--task", "task")
+    cluster.copy_node_directory("d")
+    path = cluster.root / "d/coordinator.toml"
+    header, *entries = path.read_text().split("[[nodes]]")
+    path.write_text(f"{header}[[nodes]]{entries[-1]}")
+    cluster.start_node("d", "--bootstrap")
+    wait_until(lambda: (cluster.root / "d/credentials/joined.txt").exists(), "the second cluster")
+    wait_until(lambda: cluster.call_node("d", "/v1/ready")[0] == 204, "a ready node")
+    result = cluster.run_process("nodes", "add", f"d={address}")
+    assert result.returncode != 0 and "works in another cluster" in result.stderr
+    assert len(cluster.run_command("nodes", "list")) == 3
+
+    # A silent node is admitted.
+    cluster.stop_process("d")
+    cluster.start_process(".", "nodes", "add", f"d={address}")
+    wait_until(lambda: len(cluster.run_command("nodes", "list")) == 4, "the admission")
+    cluster.start_node("d")
+    cluster.add_site("north")
+    wait_until(lambda: "connected to the cluster" in cluster.read_output("north"), "the first poll")
+    cluster.wait_for_health("north", "agent_version")
+    for directory in ("north/credentials", "cluster/operator"):
+        assert read_addresses(cluster, directory) == {cluster.addresses[name] for name in "abc"}
+
+
+def test_new_credentials_ignore_a_node_that_tests_a_backup(cluster):
+    cluster.run_command("backup", "../backup", "--config", "coordinator.toml", machine="a")
+    cluster.addresses["d"] = find_free_address()
+    cluster.run_command("cluster", "create-node", f"d={cluster.addresses['d']}", "--task", "task")
+    cluster.copy_node_directory("d")
+    path = cluster.root / "d/coordinator.toml"
+    header, *entries = path.read_text().split("[[nodes]]")
+    path.write_text(f"{header}[[nodes]]{entries[-1]}")
+    cluster.run_command("restore", "../backup", "--config", "coordinator.toml", machine="d")
+    cluster.start_node("d")
+    wait_until((cluster.root / "d/credentials/joined.txt").exists, "the restored cluster")
+    cluster.run_command("cluster", "issue", "second", "--credentials", "second")
+    assert read_addresses(cluster, "second") == {cluster.addresses[name] for name in "abc"}

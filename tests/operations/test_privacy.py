@@ -6,6 +6,7 @@ import struct
 
 import numpy as np
 import psutil
+import pytest
 import safetensors.numpy
 from blake3 import blake3
 from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
@@ -98,6 +99,7 @@ def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
             write_log(directory / "logs/log.csv", rows)
             cluster.start_agent("north")
             uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT", b"")))
+            cluster.run_command("policy", "resume", machine="north")
             healths.append(json.loads(relay.wait_for_request("POST /v1/poll", b'"release":1', b":599"))["health"])
             cluster.stop_process("north")
     assert healths[0] == healths[1] and healths[0]["estimated_gain"] is None
@@ -155,3 +157,29 @@ def test_log_too_small_to_hide_its_rows_is_not_uploaded_from(cluster):
     wait_until(lambda: "transition_count is 199 round=1" in cluster.read_output("north"), "the skipped round")
     assert "too small to hide its rows" in cluster.wait_for_health("north", "problem")
     assert cluster.run_command("uploads", "--site", "north") == []
+
+
+def test_versions_hold_only_the_policy_and_no_constant_of_any_site(cluster):
+    constants = {"north": 83.71, "south": 97.37, "west": 114.93, "east": 71.19, "center": 104.57}
+    for name in "abc":
+        design = '[[observations]]\nname = "design"\nmin = 0\nmax = 200\nrole = "disturbance"\nexpression = "90"\n'
+        (cluster.root / name / "task/task.toml").write_text(TASK + design)
+    for name, value in constants.items():
+        cluster.add_site(name, f"constants.design = {value}\n")
+    cluster.complete_run()
+    for version in (1, 2, 3):
+        path = f"/v1/versions/{version}/model"
+        model = send_request(cluster.addresses["a"], cluster.root / "north/credentials", "GET", path).body
+        assert set(safetensors.numpy.load(model)) <= {"policy", "size_independent_policy"}
+        header = json.loads(model[8 : 8 + int.from_bytes(model[:8], "little")])
+        numbers = [float(text) for text in re.findall(r"\d+\.\d+", header["__metadata__"]["description"])]
+        assert numbers and not np.isclose(np.array(numbers)[:, None], list(constants.values()), atol=0.05).any()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the manifest's hash covers each site's evidence")
+def test_site_cannot_read_the_evidence_of_other_sites(fleet):
+    version = fleet.complete_run()["released_version"]
+    status, body = fleet.call_node("a", f"/v1/versions/{version}/uploads", "north/credentials")
+    assert status == 200
+    if any("evidence" in upload for upload in json.loads(body) if upload["site"] != "north"):
+        pytest.fail(f"north reads other sites' weights and flags: {body}")

@@ -1,11 +1,13 @@
 """Backup, restore and the operator's override."""
 
+import json
 import shutil
 
 import pytest
 from deployment import SITES
 
-from tools.harness.cluster import wait_until
+from tools.harness.cluster import find_free_address, wait_until
+from tools.harness.https import send_request
 
 CONFIG = ("--config", "coordinator.toml")
 REPLICAS = "abc"
@@ -16,7 +18,7 @@ def list_version_hashes(fleet):
     return {version["manifest"]["version"]: version["hash"] for version in versions}
 
 
-def complete_run_at_all_sites(fleet):
+def complete_run_at_all_sites(fleet, sites=SITES):
     """Returns the versions once every site has seen the last one."""
     fleet.complete_run()
     hashes = list_version_hashes(fleet)
@@ -25,7 +27,7 @@ def complete_run_at_all_sites(fleet):
         path = fleet.root / name / "data/latest-model.bin"
         return path.exists() and max(hashes).to_bytes(8, "little") in path.read_bytes()[:24]
 
-    wait_until(lambda: all(map(has_latest_model, SITES)), "the latest model at every site")
+    wait_until(lambda: all(map(has_latest_model, sites)), "the latest model at every site")
     return hashes
 
 
@@ -72,8 +74,38 @@ def test_restore_recovers_newer_versions_from_the_sites(fleet):
     # The restored replica was the only one with the old models, so this shows that the others copied them.
     fleet.stop_process("a")
     fleet.run_command("versions", "export", 2, "old.onnx")
+    result = fleet.run_process("audit", "--json")
+    assert result.returncode == 1 and "the audit is incomplete" in result.stderr
+    assert json.loads(result.stdout).items() >= {"violations": [], "unaudited_replicas": ["a"]}.items()
+    fleet.run_command("audit", "--config", "site.toml", machine="north")
+
+
+def test_backup_alone_restores_the_cluster_with_the_outcomes_that_sites_were_told(fleet):
+    fleet.stop_process("south")
+    fleet.stop_process("west")
+    fleet.start_run(3)
+    wait_until(lambda: fleet.run_command("uploads", "--round", 1), "a pending upload")
+    create_backup(fleet)
+    fleet.start_agent("south")
+    fleet.start_agent("west")
+    fleet.wait_for_policy("north", fleet.run_command("runs", "wait", 1)["run"]["released_version"])
+    for name in REPLICAS:
+        fleet.stop_process(name)
+    for name in [*REPLICAS, "cluster", "task"]:
+        shutil.rmtree(fleet.root / name)
+
+    fleet.run_command("cluster", "create", "--from-backup", "backup")
+    for name in REPLICAS:
+        fleet.copy_node_directory(name)
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    [upload] = fleet.run_command("uploads", "--round", 1)
+    assert (upload["receipt"]["site"], upload["status"], upload["version"]) == ("north", "merged", 1)
+    fleet.complete_run()
+    assert sorted(list_version_hashes(fleet)) == list(range(7))
     fleet.run_command("audit")
     fleet.run_command("audit", "--config", "site.toml", machine="north")
+    assert (fleet.root / "backup/authority/ca-key.pem").stat().st_mode & 0o077 == 0
 
 
 def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
@@ -81,7 +113,8 @@ def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
     create_backup(fleet)
     fleet.stop_process("west")
     fleet.run_command("sites", "revoke", "west")
-    fleet.complete_run()
+    # A restore ends by itself only if a site holds the latest model.
+    complete_run_at_all_sites(fleet, ["north", "south"])
     destroy_replicas(fleet, REPLICAS)
 
     restore_cluster(fleet)
@@ -102,7 +135,16 @@ def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
     assert get_restore(fleet)["awaited_sites"] == SITES
     assert "3 sites have not reported" in fleet.run_process("finish-restore").stderr
 
+    view = send_request(fleet.addresses["a"], fleet.root / "north/credentials", "POST", "/v1/poll", {}).parse_json()
+    assert (view["is_restoring"], view["latest_version"], view["latest_hash"]) == (True, None, None)
+    assert "a restore is in progress" in fleet.run_process("audit").stderr
+
     fleet.run_command("finish-restore", "--force")
+    listed = [version["manifest"] for version in fleet.run_command("versions", "list", "--limit", 3)]
+    assert [manifest["version"] for manifest in listed[:2]] == [2, 3] and listed[2]["kind"] == "restored"
+    finish, restore = fleet.run_command("changes", "--limit", 2)
+    assert (finish["operator"], finish["kind"]) == ("operator", "finish_restore")
+    assert restore["operator"].endswith(" on node a") and restore["kind"] == "restore"
     for name in SITES:
         fleet.start_agent(name)
     fleet.complete_run()
@@ -201,3 +243,21 @@ def test_invalid_directories_are_refused_and_change_nothing(cluster):
         cluster.start_node(name)
     cluster.wait_for_nodes(3)
     assert cluster.run_command("status")["state"]["epoch"] == 0
+
+
+def test_backup_of_another_cluster_is_not_restored(cluster):
+    create_backup(cluster)
+    cluster.run_command("cluster", "create", "--task", "task", "--directory", "other", "x=127.0.0.1:7400")
+    result = cluster.run_process("restore", "backup", "--config", "other/nodes/x/coordinator.toml")
+    assert result.returncode == 1 and "is a backup of cluster" in result.stderr
+    assert not (cluster.root / "other/nodes/x/data/consensus").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the authority names a backup's cluster")
+def test_backup_of_another_cluster_is_not_restored_without_its_authority(cluster):
+    """Backups of release 0.2.0 have no authority."""
+    create_backup(cluster)
+    shutil.rmtree(cluster.root / "backup/authority")
+    cluster.run_command("cluster", "create", "--task", "task", "--directory", "other", f"x={find_free_address()}")
+    if cluster.run_process("restore", "backup", "--config", "other/nodes/x/coordinator.toml").returncode == 0:
+        pytest.fail("another cluster's backup was restored")

@@ -1,9 +1,12 @@
 """Holds, rollbacks, withdrawals and changed tasks, as the plants see them."""
 
 import json
+import time
 
 import onnxruntime
 from deployment import NEW_SENSOR, TASK, create_rows, write_log
+
+from tools.harness.cluster import wait_until
 
 
 def fail_run(fleet, round_count):
@@ -32,6 +35,39 @@ def test_edited_task_replaces_the_release_only_with_a_trained_policy_that_is_no_
     assert fleet.run_command("status")["release"]["version"] == 3
     install_file(fleet, "check.sh", "echo 1")
     assert fleet.complete_run()["release_outcome"] == "released"
+
+
+def test_narrower_limit_replaces_a_release_that_scores_higher(fleet):
+    old_task_hash = fleet.complete_run()["task_hash"]
+    install_file(fleet, "check.sh", f'grep -q {old_task_hash} "$1" && echo 2 || echo 1')
+    install_file(
+        fleet, "task.toml", TASK.replace('"inflow"\nmin = 0.0\nmax = 1000.0', '"inflow"\nmin = 0.0\nmax = 999.0')
+    )
+    run = fleet.complete_run()
+    assert run["task_hash"] != old_task_hash
+    assert run["release_outcome"] == "released"
+
+
+def test_new_column_with_a_constraint_is_left_to_the_operator(fleet):
+    fleet.complete_run()
+    observation = '[[observations]]\nname = "half"\nexpression = "level / 2"\nmin = 0.0\nmax = 500.0\n'
+    constraint = '[[constraints]]\nname = "overflow"\nexpression = "half"\nmax = 500.0\n'
+    install_file(fleet, "task.toml", f"{TASK}\n{observation}{constraint}")
+    assert "could not compare" in fail_run(fleet, 3)
+
+
+def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fleet):
+    for score, expected_published_count in [(1000, 3), (979, 0), (981, 3)]:
+        # Only the initial policy has no coverage. Every other policy keeps its first score.
+        script = f"""grep -q coverage "$1" || {{ echo 999; exit; }}
+            path={fleet.root}/score-$(b2sum <"$1" | cut -c 1-16)
+            [ -e "$path" ] || echo {score} >"$path"
+            cat "$path"
+        """
+        install_file(fleet, "check.sh", script)
+        fleet.settings["seed"] = score
+        fleet.run_command("runs", "start", "--rounds", 3, "--settings", json.dumps(fleet.settings), "--wait")
+        assert fleet.run_command("runs", "list")[0]["published_count"] == expected_published_count
 
 
 def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
@@ -90,3 +126,31 @@ def test_new_sensor_starts_a_new_policy_and_names_the_site_without_it(fleet):
     assert kinds == 2 * ["initial", "merged", "merged", "merged"]
     assert "lacks a column (outflow)" in fleet.wait_for_health("west", "problem")
     fleet.run_command("audit")
+
+
+def test_finish_time_releases_nothing_by_the_scores_of_a_replaced_check(fleet):
+    run = fleet.start_run(10_000, "--finish-within", "40s")
+    wait_until(lambda: fleet.run_command("runs", "list")[0]["best"], "a trained version")
+    script = "touch ../../started; until rm ../../permit 2>/dev/null; do sleep 0.1; done; echo 0\n"
+    install_file(fleet, "check.sh", script)
+    wait_until((fleet.root / "started").exists, "a call of the check")
+    # The leader notices this edit when the call ends. No later call ends.
+    install_file(fleet, "check.sh", script + "# edited\n")
+    (fleet.root / "permit").touch()
+    fleet.run_process("runs", "wait", run["run"])
+    run = fleet.run_command("runs", "list")[0]
+    assert (run["status"], run["release_outcome"]) == ("failed", "aborted")
+
+
+def test_scratch_file_of_the_check_prevents_no_release_after_an_outage_at_the_finish_time(fleet):
+    install_file(fleet, "check.sh", "echo >>calls.log; echo 1\n")
+    run = fleet.start_run(10_000, "--finish-within", "30s")
+    wait_until(lambda: fleet.run_command("runs", "list")[0]["best"], "a trained version")
+    for node in "abc":
+        fleet.kill_process(node)
+    wait_until(lambda: time.time() * 1000 > run["finish_by_ms"], "the finish-by time")
+    for node in "abc":
+        fleet.start_node(node)
+    fleet.wait_for_nodes(3)
+    fleet.run_process("runs", "wait", run["run"])
+    assert fleet.run_command("runs", "list")[0]["release_outcome"] == "released"

@@ -2,9 +2,14 @@
 
 import json
 import os
+import shutil
+import subprocess
 
 import onnxruntime
-from deployment import create_rows, write_log
+import pytest
+from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
+from intermediaries import Relay
+from test_recovery import destroy_replicas, get_restore, restore_cluster
 from test_upgrade import released_fleet  # noqa: F401
 
 from tools.harness.cluster import wait_until
@@ -50,6 +55,20 @@ def test_engineer_holds_approves_and_withdraws_without_the_cluster(cluster):
     assert read_installed_version(cluster) == second_version
 
 
+@pytest.mark.parametrize("name", ["policy.supervisor.json", "policy.trial.json"])
+def test_site_with_an_unreadable_state_trains_and_reports_that_it_derives_no_policy(cluster, name):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    state_path = cluster.root / "north/data/released" / name
+    state_path.write_text('{"format_version": 1, "ser')
+    version = cluster.complete_run()["released_version"]
+    wait_for_latest_release(cluster, 2)
+    assert read_installed_version(cluster) is None
+    cluster.wait_for_health("north", "problem", lambda problem: "state is unreadable" in (problem or ""))
+    state_path.unlink()
+    wait_until(lambda: read_installed_version(cluster) == version, f"the policy of version {version}")
+
+
 def test_alliance_withdrawal_overrides_a_hold_and_survives_a_restart(cluster):
     cluster.add_site("north")
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
@@ -65,6 +84,29 @@ def test_alliance_withdrawal_overrides_a_hold_and_survives_a_restart(cluster):
     cluster.wait_for_health("north", "release", lambda release: release == 2)
     assert cluster.get_site("north")["health"]["adoption"] == "no_policy"
     assert read_installed_version(cluster) is None
+
+
+@pytest.mark.parametrize("command", ["rollback", "withdraw"])
+def test_held_site_drops_a_policy_that_was_undone_while_it_was_offline(cluster, command):
+    cluster.add_site("north")
+    first_version = cluster.complete_run()["released_version"]
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    run_policy_command(cluster, "hold")
+    cluster.stop_process("north")
+    cluster.run_command("releases", command)
+    cluster.run_command("releases", "create", first_version)
+    cluster.start_agent("north")
+    wait_until(lambda: not run_policy_command(cluster, "show")["has_policy"], "the removal of the policy")
+
+
+def test_rollback_to_a_higher_version_is_marked_in_the_policy_file(cluster):
+    cluster.add_site("north")
+    version = cluster.complete_run()["released_version"]
+    cluster.run_command("releases", "create", version - 1)
+    cluster.wait_for_policy("north", version - 1)
+    cluster.run_command("releases", "rollback")
+    session = onnxruntime.InferenceSession(cluster.wait_for_policy("north", version))
+    assert session.get_modelmeta().custom_metadata_map["restored_release"] == "1"
 
 
 def test_withdrawal_does_not_wait_for_the_sites_round(cluster):
@@ -126,6 +168,93 @@ def test_unusable_log_is_reported_before_the_first_run_and_cleared_when_correcte
     write_log(cluster.root / "north/logs/log.csv", create_rows("north"))
     cluster.wait_for_health("north", "problem", lambda problem: problem is None)
     assert cluster.run_command("runs", "list") == []
+
+
+def test_status_names_a_plant_and_its_frozen_sensor_without_the_value(cluster):
+    cluster.prepare_site("north")
+    rows = create_rows("north", row_count=900)
+    write_log(cluster.root / "north/logs/log.csv", rows[:600] + [row | {"level": 512.3} for row in rows[600:]])
+    cluster.enrol_site("north").check_returncode()
+    cluster.start_agent("north")
+    assert cluster.wait_for_health("north", "live_problem") == "a sensor is frozen in the log's newest rows (level)"
+    [entry] = cluster.run_command("status")["site_problems"]
+    assert entry["site"] == "north" and "frozen" in entry["problem"]
+    write_log(cluster.root / "north/logs/later.csv", create_rows("later", first_row=900))
+    cluster.wait_for_health("north", "live_problem", lambda problem: problem is None)
+
+
+def test_status_names_a_plant_whose_live_advice_has_long_been_declined(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    rows = create_rows("live", row_count=1200, first_row=600)
+    write_log(cluster.root / "live.csv", rows[:200] + [row | {"level": 502.3} for row in rows[200:]])
+    command = [cluster.binary, "advise", "--live", "--config", cluster.root / "north/site.toml"]
+    subprocess.run(command, input=(cluster.root / "live.csv").read_bytes(), stdout=subprocess.DEVNULL, check=True)
+    cluster.wait_for_health("north", "live_problem")
+    [entry] = cluster.run_command("status")["site_problems"]
+    assert entry["site"] == "north" and "readings of level" in entry["problem"] and "502" not in entry["problem"]
+
+
+def test_release_whose_task_a_restore_lost_is_never_installed_beside_another_task(cluster):
+    cluster.add_site("north")
+    first_version = cluster.complete_run()["released_version"]
+    cluster.wait_for_policy("north", first_version)
+    released_directory = cluster.root / "north/data/released"
+    cluster.stop_process("north")
+    shutil.copytree(released_directory, cluster.root / "first-policy")
+    cluster.start_agent("north")
+    cluster.run_command("backup", "../backup", "--config", "coordinator.toml", machine="a")
+    (cluster.root / "wider.toml").write_text(TASK + NEW_SENSOR)
+    cluster.run_command("releases", "hold")
+    version = cluster.start_run(3, "--task", "wider.toml", "--wait")["best"]["version"]
+    cluster.run_command("releases", "create", version)
+    cluster.wait_for_policy("north", version)
+    destroy_replicas(cluster, "abc")
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    # The site loses its own copies of the task too, and has the first task's policy installed.
+    cluster.stop_process("north")
+    for name in ["released-task.bin", "task.toml"]:
+        (cluster.root / "north/data" / name).unlink()
+    for name in ["released", "latest"]:
+        shutil.rmtree(cluster.root / "north/data" / name)
+    shutil.copytree(cluster.root / "first-policy", released_directory)
+    assert (read_installed_version(cluster), (released_directory / "task.toml").read_text()) == (first_version, TASK)
+    cluster.start_agent("north")
+    wait_until(lambda: run_policy_command(cluster, "show")["latest"], "the derivation from the stored model")
+    assert "needs the task with hash" in run_policy_command(cluster, "show")["installed"]["reason"]
+    cluster.run_command("releases", "create", version)
+    assert "needs the task with hash" in cluster.wait_for_health("north", "problem")
+    assert read_installed_version(cluster) is None
+
+    for name in "abc":
+        (cluster.root / name / "task/task.toml").write_text(TASK + NEW_SENSOR)
+    cluster.run_command("releases", "create", version)
+    wait_until(lambda: read_installed_version(cluster) == version, "the policy")
+    assert (cluster.root / "north/data/released/task.toml").read_text() == TASK + NEW_SENSOR
+
+
+def test_diagnosis_vetoes_the_policy_until_it_ends_and_survives_a_restart(cluster):
+    def wait_for_diagnosis(expected):
+        wait_until(lambda: run_policy_command(cluster, "show")["installed"]["diagnosis"] == expected, "a derivation")
+        return run_policy_command(cluster, "show")["installed"]
+
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    cluster.stop_process("north")
+    with Relay(cluster, cluster.root / "north/credentials") as relay:
+        relay.alter_reply = lambda _, body: body.replace(b'"diagnosis":null', b'"diagnosis":"wrong_unit"')
+        (cluster.root / "north/site.toml").write_text(f'{SITE_CONFIG}replica_addresses = ["{relay.address}"]\n')
+        cluster.start_agent("north")
+        record = wait_for_diagnosis("wrong_unit")
+        cluster.kill_processes()
+    (cluster.root / "north/site.toml").write_text(f'{SITE_CONFIG}replica_addresses = ["{cluster.addresses["a"]}"]\n')
+    cluster.start_agent("north")
+    wait_until(lambda: wait_for_diagnosis("wrong_unit")["checked_at_ms"] > record["checked_at_ms"], "a derivation")
+    assert "wrong_unit" in wait_for_diagnosis("wrong_unit")["reason"]
+    for name in "abc":
+        cluster.start_node(name)
+    assert "wrong_unit" not in wait_for_diagnosis(None)["reason"]
 
 
 def test_directory_of_the_previous_release_gets_a_site_policy_without_the_cluster(released_fleet):  # noqa: F811

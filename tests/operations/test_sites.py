@@ -1,6 +1,7 @@
 """Enrolment, proxies, certificates and the agent's life cycle."""
 
 import json
+import os
 import re
 import shutil
 import time
@@ -143,6 +144,8 @@ def test_killed_agent_resumes_and_wiped_agent_rejoins(cluster):
     cluster.wait_for_rounds(3)
     cluster.run_command("runs", "cancel")
     assert cluster.read_output("north").count("resumed the learner's state") == 2
+    wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"], "the release")
+    cluster.run_command("policy", "resume", machine="north")
     cluster.wait_for_policy("north", released_version)
     cluster.run_command("audit", "--config", "site.toml", machine="north")
 
@@ -157,3 +160,15 @@ def test_suspended_site_leaves_the_roster_but_gets_releases(fleet):
     fleet.run_command("sites", "resume", "west")
     fleet.start_run(10_000)
     wait_until(lambda: fleet.get_site("west")["statistics"]["merged_count"], "an upload of the resumed site")
+
+
+def test_site_whose_first_import_blocks_stops_setting_the_pace(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_health("north", "agent_version")
+    # The import blocks on a named pipe, as on a network share that does not respond.
+    (cluster.root / "north/logs").rename(cluster.root / "north/earlier-logs")
+    os.mkfifo(cluster.root / "north/logs")
+    cluster.start_run(3)
+    wait_until(lambda: cluster.get_site("north")["progress"], "the first cycle")
+    wait_until(lambda: not cluster.get_site("north")["progress"], "the end of its reports")
+    assert cluster.run_command("status")["live_site_count"] == 1

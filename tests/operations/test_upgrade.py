@@ -1,4 +1,4 @@
-"""This build continues from the directories that release 0.1.0 wrote. See create_upgrade_fixture.py."""
+"""This build continues from the directories that earlier releases wrote. See create_*_fixture.py."""
 
 import datetime
 import json
@@ -18,7 +18,7 @@ from deployment import SITES
 
 from tools.harness.cluster import find_free_address, wait_until
 
-ARCHIVE = Path(__file__).parent.parent / "fixtures/deployment-0.1.0.tar.xz"
+FIXTURE_DIRECTORY = Path(__file__).parent.parent / "fixtures"
 
 
 def renew_certificates(root):
@@ -35,20 +35,40 @@ def renew_certificates(root):
 
 
 def replace_addresses(root):
-    [node] = tomllib.loads((root / "a/coordinator.toml").read_text())["nodes"]
-    address = find_free_address()
-    host, port = address.split(":")
-    for path in root.rglob("*.toml"):
-        text = path.read_text().replace(node["raft_address"], f"{host}:{int(port) + 1}")
-        path.write_text(text.replace(node["api_address"], address))
+    addresses = {}
+    for node in tomllib.loads((root / "a/coordinator.toml").read_text())["nodes"]:
+        host, port = node["api_address"].split(":")[0], find_free_address().split(":")[1]
+        address = addresses[node["name"]] = f"{host}:{port}"
+        for path in root.rglob("*.toml"):
+            text = path.read_text().replace(node["raft_address"], f"{host}:{int(port) + 1}")
+            path.write_text(text.replace(node["api_address"], address))
+    return addresses
+
+
+def extract_deployment(path, root):
+    with tarfile.open(path) as archive:
+        archive.extractall(root, filter="data")
+    renew_certificates(root)
+    return replace_addresses(root)
+
+
+def test_exclusion_of_release_0_2_0_lets_two_replicas_start_and_then_ends(deployment):
+    extract_deployment(FIXTURE_DIRECTORY / "exclusion-0.2.0.tar.xz", deployment.root)
+    expected_hashes = [version["hash"] for version in json.loads((deployment.root / "versions.json").read_text())]
+    for name in "ab":
+        deployment.start_node(name)
+    deployment.wait_for_nodes(2)
+    deployment.start_node("c")
+    deployment.wait_for_nodes(3)
+    deployment.run_command("audit")
+    deployment.kill_process("a")
+    assert [version["hash"] for version in deployment.run_command("versions", "list")] == expected_hashes
 
 
 @pytest.fixture
-def released_fleet(deployment):
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(deployment.root, filter="data")
-    renew_certificates(deployment.root)
-    replace_addresses(deployment.root)
+def released_fleet(deployment, request):
+    release = getattr(request, "param", "0.1.0")
+    deployment.addresses = extract_deployment(FIXTURE_DIRECTORY / f"deployment-{release}.tar.xz", deployment.root)
     wait_until(
         lambda: not "02:58" <= time.strftime("%H:%M", time.gmtime()) <= "03:00", "the end of the scheduled minute"
     )
@@ -60,6 +80,25 @@ def compute_actions(path):
     return onnxruntime.InferenceSession(path).run(["action"], {"observation": observations})[0]
 
 
+def check_state_of_release_2(fleet):
+    expected = json.loads((fleet.root / "ledger.json").read_text())
+    actual = json.loads(fleet.call_node("a", "/v1/ledger", "cluster/operator")[1])
+    for name in ("versions", "rounds", "uploads", "releases"):
+        for expected_record, record in zip(expected[name], actual[name][: len(expected[name])], strict=True):
+            assert record.items() >= expected_record.items()
+    status = fleet.run_command("policy", "show", machine="west")
+    assert (status["is_held"], status["installed"]["version"]) == (True, 9)
+    fleet.run_command("policy", "resume", machine="west")
+    # Its models describe single plants, which only the sites that trained from them have seen.
+    fleet.prepare_site("east")
+    fleet.enrol_site("east").check_returncode()
+    fleet.run_command("sites", "suspend", "east")
+    assert fleet.call_node("a", "/v1/versions/5/model", "north/credentials")[0] == 200
+    statuses = [fleet.call_node("a", f"/v1/versions/{version}/model", "east/credentials")[0] for version in (5, 9)]
+    assert statuses == [403, 200]
+
+
+@pytest.mark.parametrize("released_fleet", ["0.1.0", "0.2.0"], indirect=True)
 @pytest.mark.parametrize("source", ["data directory", "backup"])
 def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, source):
     fleet = released_fleet
@@ -72,7 +111,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
 
     def is_upgraded():
         state = fleet.run_command("status")["state"]
-        return state["version"]["ledger"] > 1 and state["restore"] is None
+        return state["version"]["ledger"] > 2 and state["restore"] is None
 
     wait_until(is_upgraded, "the upgrade")
     if source == "backup":
@@ -81,6 +120,9 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     else:
         assert fleet.run_command("runs", "show", 4)["run"]["detail"] == "the cluster was upgraded"
         assert [upload["reason"] for upload in fleet.run_command("uploads", "--round", 10)] == ["run_finished"]
+
+    if (fleet.root / "ledger.json").exists():
+        check_state_of_release_2(fleet)
 
     fleet.settings = json.loads(fleet.run_command("schedule", "show")["schedule"]["spec"]["learner_settings"])
     assert fleet.settings["policy_widths"] == [16] and fleet.settings.items() <= RELEASED_SETTINGS.items()
@@ -92,7 +134,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     fleet.run_command("audit")
     fleet.run_command("audit", "--config", "site.toml", machine="north")
 
-    for version in [9, 5]:
+    for version in [9, 5, 2] if (fleet.root / "version-2.onnx").exists() else [9, 5]:
         assert fleet.run_command("releases", "rollback")["release"]["version"] == version
         wait_for_release(fleet, version)
         fleet.run_command("versions", "export", version, "exported.onnx")

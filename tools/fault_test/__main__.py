@@ -10,9 +10,13 @@ from pathlib import Path
 
 from .campaign import COMMAND_FAULT_NAMES, HISTORY_NAME, SCENARIOS, Campaign, draw_faults, run_campaign
 from .checker import Verdict, check_history
+from .exclusion import EXCLUSION_DELAY_SECONDS, EXCLUSION_SCENARIOS
 from .history import read_history
 from .remote import record_remote_runs
 from .task import write_task
+
+GROWTH_FAULT_NAME = "restore_sole_replica"
+FAULT_NAMES = [name for name in SCENARIOS if name != GROWTH_FAULT_NAME]
 
 
 def parse_path(text: str) -> Path:
@@ -26,10 +30,13 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--campaigns", type=int, default=20, help="even seeds have 3 replicas, and odd seeds 5")
     run.add_argument("--faults", type=int, default=50, help="faults in each campaign")
     run.add_argument("--jobs", type=int, default=4, help="concurrent campaigns; each needs about 1.5 cores")
-    run.add_argument("--only", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), metavar="FAULT")
+    run.add_argument("--only", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES, metavar="FAULT")
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
     run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
     run.add_argument("--upgrade-from", type=parse_path, metavar="BINARY", help="upgrade from it between the faults")
+    run.add_argument("--power-loss", type=float, default=0.5, metavar="PROBABILITY", help="for each kill of a replica")
+    run.add_argument("--default-delay", action="store_true", help="do not shorten exclusion_delay_seconds")
+    run.add_argument("--grow", action="store_true", help="grow from 1 replica to 3, and restore its first directory")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
     load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
     load.add_argument("--seconds", type=float, default=0, help="start further runs until this time has passed")
@@ -58,19 +65,24 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
     names = [name for name in arguments.only if not (arguments.fleet_check and name in COMMAND_FAULT_NAMES)]
     if not names:
         sys.exit("error: every fault in --only needs a reference command, which --fleet-check replaces")
+    if arguments.default_delay and not (names := [name for name in names if name not in EXCLUSION_SCENARIOS]):
+        sys.exit("error: every fault in --only needs an exclusion, which --default-delay postpones")
+    first_names = [GROWTH_FAULT_NAME] if arguments.grow else []
     campaigns = [
         Campaign(
             binary=arguments.binary,
             directory=arguments.directory / f"seed-{seed}",
             seed=seed,
-            replica_count=5 if seed % 2 else 3,
+            replica_count=1 if arguments.grow else 5 if seed % 2 else 3,
             score_sign=-1 if seed // 2 % 2 else 1,
             site_count=arguments.sites,
-            fault_names=draw_faults(seed, names, arguments.faults),
+            fault_names=first_names + draw_faults(seed, names, arguments.faults),
             critic_width=arguments.critic_width,
             certificate_lifetime_seconds=arguments.certificate_lifetime,
             has_fleet_check=arguments.fleet_check,
             old_binary=arguments.upgrade_from,
+            power_loss_probability=arguments.power_loss,
+            exclusion_delay_seconds=None if arguments.default_delay else EXCLUSION_DELAY_SECONDS,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
     ]

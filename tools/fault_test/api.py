@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import re
 import ssl
 import time
 from collections.abc import AsyncIterator
@@ -16,6 +17,9 @@ from .history import Json, Recorder
 
 SERVER_NAME = "node.pessimist.invalid"
 REQUEST_TIMEOUT_SECONDS = 5.0
+# The settings that a later request overwrites. Runs and releases are identified by their bodies.
+SETTING_PATH = re.compile(r"/v1/(release-hold|schedule|sites/.+/status)")
+UPLOAD_PATH = re.compile(r"/v1/sites/.+/uploads/\d+")
 
 
 def compute_hash(data: bytes) -> str:
@@ -47,13 +51,29 @@ class Client:
         self.tls_context = tls_context
         self._recorder = recorder
         self._random = random.Random(name)
+        # The nodes at which this client's latest request timed out, and the repeated requests that they still get.
+        self._hung_nodes: set[str] = set()
+        self._probes: dict[tuple[str, str], asyncio.Task[Reply]] = {}
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
 
     async def close_session(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
+        await asyncio.gather(*self._probes.values(), return_exceptions=True)
         await self._session.close()
 
     def choose_node(self) -> str:
-        return self._random.choice(sorted(self.addresses))
+        """Fails over from hung nodes, as the real client does."""
+        return self._random.choice(sorted(self.addresses.keys() - self._hung_nodes) or sorted(self.addresses))
+
+    def _probe_hung_nodes(
+        self, method: str, path: str, query: Json | None, request: Json | None, data: bytes | None
+    ) -> None:
+        """Keeps a read and an upload pending at each hung node, to record its first answers after a pause."""
+        for node in self._hung_nodes:
+            key = (node, "upload" if method == "PUT" else "read")
+            if key not in self._probes or self._probes[key].done():
+                self._probes[key] = asyncio.create_task(self.call_node(node, method, path, query, request, data))
 
     async def call_node(
         self,
@@ -64,6 +84,7 @@ class Client:
         request: Json | None = None,
         data: bytes | AsyncIterator[bytes] | None = None,
         timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        headers: dict[str, str] | None = None,
     ) -> Reply:
         """Sends one request. A transport failure or a timeout returns a reply with status 0."""
         reply = Reply()
@@ -80,13 +101,17 @@ class Client:
                     params=query,
                     json=request,
                     data=data,
+                    headers=headers,
                     server_hostname=SERVER_NAME,
                 ) as response,
             ):
                 content = await response.read()
                 is_json = response.content_type == "application/json"
                 reply = Reply(response.status, parse_json(content) if is_json else None, content)
+            self._hung_nodes.discard(node)
         except (aiohttp.ClientError, OSError) as exception:
+            if isinstance(exception, TimeoutError) and timeout_seconds >= REQUEST_TIMEOUT_SECONDS:
+                self._hung_nodes.add(node)
             error = repr(exception)[:200]
         finally:
             self._recorder.record_event(
@@ -110,7 +135,16 @@ class Client:
         self, method: str, path: str, query: Json | None = None, request: Json | None = None, data: bytes | None = None
     ) -> Reply:
         """Repeats a request on random nodes until the reply is final."""
-        while not (reply := await self.call_node(self.choose_node(), method, path, query, request, data)).is_final:
+        if method == "GET" or path == "/v1/poll" or (method == "PUT" and UPLOAD_PATH.fullmatch(path)):
+            self._probe_hung_nodes(method, path, query, request, data)
+        headers = {}
+        if SETTING_PATH.fullmatch(path) and (
+            revision := (await self.call_cluster("GET", "/v1/status")).body.get("revision")
+        ):
+            headers["Pessimist-Revision"] = revision
+        while not (
+            reply := await self.call_node(self.choose_node(), method, path, query, request, data, headers=headers)
+        ).is_final:
             await asyncio.sleep(self._random.uniform(0.05, 0.4))
         return reply
 

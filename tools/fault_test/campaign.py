@@ -12,14 +12,18 @@ from .checker import Verdict, check_history
 from .clocks import CLOCK_SCENARIOS
 from .deployment import Deployment, enrol_sites
 from .disasters import DISASTER_SCENARIOS, restore_after_withdrawal
-from .exclusion import EXCLUSION_SCENARIOS
+from .duplicates import DUPLICATE_SCENARIOS
+from .exclusion import EXCLUSION_DELAY_SECONDS, EXCLUSION_SCENARIOS, SILENCE_SCENARIOS
 from .health import HEALTH_SCENARIOS
 from .history import Recorder, read_history
+from .impaired_leader import IMPAIRMENT_SCENARIOS
 from .injector import Injector, UnmetExpectation
 from .membership import MEMBERSHIP_SCENARIOS, revoke_operator_key
+from .mistakes import MISTAKE_SCENARIOS
 from .operations import OPERATION_SCENARIOS, count_upload_copies
 from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
+from .runtime_record import RECORD_SCENARIOS
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
 from .upgrade import upgrade_cluster
@@ -34,6 +38,11 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     MEMBERSHIP_SCENARIOS | DISASTER_SCENARIOS | {"count_upload_copies": count_upload_copies},
     HEALTH_SCENARIOS | CLOCK_SCENARIOS | EXCLUSION_SCENARIOS | PLANT_SCENARIOS,
     {scenario.__name__: scenario for scenario in (restore_after_withdrawal, revoke_operator_key)},
+    SILENCE_SCENARIOS,
+    RECORD_SCENARIOS,
+    DUPLICATE_SCENARIOS,
+    IMPAIRMENT_SCENARIOS,
+    MISTAKE_SCENARIOS,
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 COMMAND_FAULT_NAMES = {
@@ -58,6 +67,10 @@ class Campaign:
     has_fleet_check: bool = False
     # The cluster starts with this build, and is upgraded to `binary` between the faults.
     old_binary: Path | None = None
+    # The other kills are crashes of a process, which keep its runtime record.
+    power_loss_probability: float = 1.0
+    # `None` keeps the replicas' default, which outlasts the silence in `EXCLUSION_SCENARIOS`.
+    exclusion_delay_seconds: int | None = EXCLUSION_DELAY_SECONDS
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -86,6 +99,10 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         binary = campaign.old_binary or campaign.binary
         deployment = Deployment(binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
         stack.callback(deployment.stop_processes)
+        deployment.power_loss_probability = campaign.power_loss_probability
+        deployment.power_loss_seed = campaign.seed
+        # An earlier build has this delay, but refuses the setting.
+        deployment.exclusion_delay_seconds = None if campaign.old_binary else campaign.exclusion_delay_seconds
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign, campaign.has_fleet_check)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)

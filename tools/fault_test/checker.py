@@ -16,7 +16,7 @@ from .history import FORMAT_VERSION, Json
 from .operator_checker import OperatorChecker
 from .plant_checker import find_advice_errors, find_installation_errors
 from .release_checker import RELEASE_PATHS, ReleaseChecker, is_trained
-from .restore_checker import RestoreChecker
+from .restore_checker import RestoreChecker, find_unlisted_upload_errors
 from .task import UNSHARED_OBSERVATION, compute_default_score
 from .uploads import DEFECTS
 
@@ -67,6 +67,7 @@ class Checker:
         self._files: dict[str, Json] = {}
         self._acknowledgement_times: dict[UploadKey, float] = {}
         self._resolution_times: dict[UploadKey, float] = {}
+        self._merged_versions: dict[UploadKey, int] = {}
         self._advice_events: list[Json] = []
         self._unshared_runs: set[int] = set()
         # By version. It is empty unless the check is the fleet's.
@@ -141,7 +142,6 @@ class Checker:
                 self._report_errors("plant", find_advice_errors(event))
             case "upgrade":
                 self._operator_checker.upgrade_count += 1
-                self._releases.process_upgrade()
                 self._runs_before_upgrade = set(self._facts["upload layout"])
             case "agents_upgraded":
                 self._last_old_agent_round = event["round"]
@@ -190,7 +190,11 @@ class Checker:
             self._require(False, "api", "the reply is not valid JSON")
         elif path == "/v1/poll":
             self._restores.observe_view(body["epoch"], body["is_restoring"], body)
-            self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
+            if body["is_restoring"] and not (call["request"] or {}).get("highest_seen"):
+                version = body["latest_version"]
+                self._require(version is None, "P4", f"got version {version} of the restored state")
+            else:
+                self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
             if record := body.get("round"):
                 self._require_constant("restore", "opening time of round", record["round"], record["opened_at_ms"])
             self._last_active_times[body["active_run"]] = call["started"]
@@ -322,6 +326,12 @@ class Checker:
             was_resolved = self._resolution_times.get(key, math.inf) < self._event["started"]
             self._require(not was_resolved, "P3", f"resolved upload {key} is pending again")
         else:
+            if upload["status"] == "merged":
+                self._merged_versions.setdefault(key, upload["version"])
+            # A restore may lose an outcome, but must not state another.
+            if key in self._merged_versions and upload.get("reason") != "bytes_lost":
+                is_same = upload.get("version") == self._merged_versions[key]
+                self._require(is_same, "P3", f"merged upload {key} has become {upload}")
             self._resolution_times.setdefault(key, self._event["time"])
             self._require_constant(
                 "P3", "outcome", key, (upload["status"], upload.get("version"), upload.get("reason"))
@@ -374,7 +384,7 @@ class Checker:
         tolerance = FLEET_TOLERANCE if self._actions else 0
         self._check_gate(manifests, scores, tolerance)
         self._report_errors("plant", find_installation_errors(self._advice_events, ledger["releases"]))
-        self._operator_checker.check_runs(ledger)
+        self._operator_checker.check_runs(ledger, manifests)
         self._releases.check_final_state(ledger, manifests, lost_versions=set(manifests) - set(scores))
         self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))
@@ -432,7 +442,14 @@ class Checker:
                         entry["base_version"],
                     )
                     self._require(is_sent, "P2", f"version {version} lists {identity}, which no site sent")
-        recorded = {identify_upload(item): item["version"] for item in ledger["uploads"] if item["status"] == "merged"}
+        recorded, unlisted = {}, defaultdict(list)
+        for upload in (upload for upload in ledger["uploads"] if upload["status"] == "merged"):
+            if upload["version"] in manifests and self._was_lost("upload list", upload["version"]):
+                unlisted[upload["version"]].append(upload)
+            else:
+                recorded[identify_upload(upload)] = upload["version"]
+        for version, uploads in unlisted.items():
+            self._report_errors("P2", find_unlisted_upload_errors(manifests[version], uploads))
         differences = recorded.items() ^ merged_versions.items()
         self._require(not differences, "P2", f"the outcomes and the upload lists differ in {differences!s:.300}")
 
@@ -455,7 +472,11 @@ class Checker:
                 lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
                 is_justified = self._operator_checker.can_have_status(key[0], reason.removeprefix("site_"), *lifetime)
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
-            elif reason == "malformed" and (has_changed_layout or self._has_old_layout(upload)):
+            elif reason == "bytes_lost" and self._restores.may_have_merged(upload["base_version"]):
+                self._require("a restore lost" in (upload["detail"] or ""), "P3", f"upload {key} lost its bytes")
+            elif reason == "wrong_learner_version" and upload["site"] in self._setup["agents"]:
+                self._require(upload["round"] <= self._last_old_agent_round, "P3", f"upload {key} got {reason}")
+            elif reason == "malformed" and has_changed_layout:
                 self.verdict.counts["uploads with the layout of another build"] += 1
             elif reason == "wrong_task" and self._operator_checker.was_task_replaced(run):
                 self.verdict.counts["uploads that arrived after a change of the task"] += 1
@@ -464,19 +485,17 @@ class Checker:
             elif reason:
                 self._require(reason in VALID_UPLOAD_REASONS, "P3", f"valid upload {key} was rejected as {reason}")
 
-    def _has_old_layout(self, upload: Json) -> bool:
-        if file := self._files.get(upload["hash"]):
-            return not file["has_evaluator"] and "upgrade the site" in upload["detail"]
-        return self._operator_checker.upgrade_count > 0 and upload["round"] <= self._last_old_agent_round
-
     def _compute_true_scores(self, manifests: dict[int, Json], overridden_scores: dict[str, str]) -> dict[int, float]:
         """Returns the score of the policy that each version serves, not the score that its manifest claims."""
-        scores = {}
+        scores: dict[int, float] = {}
         for version, manifest in manifests.items():
             if version in self._actions:
-                scores[version] = compute_fleet_score(self._actions[version]) if is_trained(manifest) else -1.0
+                score = compute_fleet_score(self._actions[version])
+                is_inherited = math.isclose(score, scores.get(manifest["parent_version"], math.nan), abs_tol=1e-6)
+                scores[version] = score if is_trained(manifest) or is_inherited else -1.0
             elif digest := self._facts["policy digest"].get(version):
-                text = overridden_scores.get(digest, compute_default_score(digest, self._setup["score_sign"]))
+                default_score = compute_default_score(digest, self._setup["score_sign"])
+                text = overridden_scores.get(digest, default_score)
                 scores[version] = math.nan if text == "hang" else float(text)
         return scores
 
@@ -489,17 +508,22 @@ class Checker:
             # `_check_chain` reports a version that has no policy although no restore can have lost it.
             if (score := scores.get(version)) is None:
                 continue
-            is_accurate = abs(score - manifest["score"]) <= tolerance
-            self._require(is_accurate, "P5", f"version {version} scores {score}, not {manifest['score']}")
+            # The fleet has no evaluators for a task's first version, even if that holds the previous policy.
+            expected_score = -1.0 if version in self._actions and not is_trained(manifest) else score
+            is_accurate = abs(expected_score - manifest["score"]) <= tolerance
+            self._require(is_accurate, "P5", f"version {version} scores {expected_score}, not {manifest['score']}")
             if manifest["round"] and manifest["parent_version"] in scores:
                 error = manifest["score"] - manifest["parent_score"] - score + scores[manifest["parent_version"]]
                 self._require(abs(error) <= tolerance, "P5", f"version {version} was compared with an error of {error}")
-            # The best score is at least the previous one, so its threshold implies the previous version's.
+                parent_score = scores[manifest["parent_version"]]
+                message = f"version {version} scores {score} after the previous {parent_score}"
+                self._require(passes_gate(score, parent_score), "P5", message)
+            # False evaluators can keep a better version from becoming the best one.
             best = score if manifest["kind"] == "initial" else best
             message = f"version {version} scores {score} after the best {best}"
             self._require(passes_gate(score + tolerance, best), "P5", message)
             best = best_scores[version] = max(best, score)
-        # A round that was open in a backup is refused, even if the sites hand back the version that it published.
+        # A round that was open in a backup is refused, even if the sites return the version that it published.
         publishing_rounds = {
             manifest.get("round"): version
             for version, manifest in manifests.items()

@@ -56,6 +56,9 @@ class Deployment:
         self.directory = directory
         self.control_directory = directory / "control"
         self.certificate_lifetime_seconds = certificate_lifetime_seconds
+        self.exclusion_delay_seconds: int | None = None
+        self.power_loss_probability = 1.0
+        self.power_loss_seed = 0
         self.replicas: dict[str, Replica] = {}
         # Nodes that run, but that the operator has not added or has removed.
         self.excluded_nodes: dict[str, Replica] = {}
@@ -93,7 +96,7 @@ class Deployment:
         seconds = self.certificate_lifetime_seconds
         return ["--task", "task", *(["--certificate-lifetime", f"{seconds}s"] if seconds else [])]
 
-    async def _record_command(self, command: Awaitable[object], changes: Json) -> None:
+    async def record_command(self, command: Awaitable[object], changes: Json) -> None:
         started, is_acknowledged = time.monotonic(), False
         try:
             await command
@@ -116,7 +119,7 @@ class Deployment:
     async def admit_node(self, name: str, *options: str) -> None:
         self.replicas[name] = self.excluded_nodes.pop(name)
         command = self.run_operator_command("nodes", "add", f"{name}={self._hosts[name]}:{RELAY_PORT}", *options)
-        await self._record_command(command, {f"/v1/nodes/{name}": "worker" if options else "voter"})
+        await self.record_command(command, {f"/v1/nodes/{name}": "worker" if options else "voter"})
         self.announce_node(name)
 
     async def add_node(self, *options: str) -> Replica:
@@ -126,7 +129,7 @@ class Deployment:
         return node
 
     async def remove_node(self, name: str, keeps_running: bool = False) -> None:
-        await self._record_command(self.run_operator_command("nodes", "remove", name), {f"/v1/nodes/{name}": None})
+        await self.record_command(self.run_operator_command("nodes", "remove", name), {f"/v1/nodes/{name}": None})
         self.excluded_nodes[name] = self.replicas.pop(name)
         if not keeps_running:
             self.discard_node(name)
@@ -149,12 +152,12 @@ class Deployment:
     async def enrol_again(self, name: str) -> None:
         self.key_indices[name] += 1
         changes = {f"/v1/sites/{name}/key": self.key_indices[name], f"/v1/sites/{name}/status": "active"}
-        await self._record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
+        await self.record_command(enrol_with_new_token(self.binary, self.directory, name), changes)
 
     async def revoke_operator(self, name: str) -> None:
         command = self.run_operator_command("keys", "revoke", "operator", name)
         # The checker treats the key of every client but the first operator like a site's.
-        await self._record_command(command, {f"/v1/sites/{name}/key": None})
+        await self.record_command(command, {f"/v1/sites/{name}/key": None})
 
     def _install_replica(self, name: str, host: str) -> Replica:
         self.cluster.copy_node_directory(name)
@@ -168,10 +171,12 @@ class Deployment:
             config = re.sub(f"(?m)^{key} = .*$", f'{key} = "{value}"', config)
         config += f"\n[storage]\nupload_retention_bytes = {UPLOAD_RETENTION_BYTES}\n"
         (directory / "coordinator.toml").write_text(config)
+        if self.exclusion_delay_seconds is not None:
+            self.cluster.set_exclusion_delay(name, self.exclusion_delay_seconds)
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
         self._hosts[name] = host
-        return Replica(self.cluster, name)
+        return Replica(self.cluster, name, self.power_loss_probability, self.power_loss_seed)
 
     def start_agent(self, name: str) -> None:
         self.agents[name] = Process(self.cluster, f"sites/{name}", "site", "--config", "site.toml")

@@ -75,7 +75,7 @@ async def complete_restore(injector: Injector) -> None:
             lambda status: not status["state"]["restore"] or time.monotonic() > deadline
         )
         if status["state"]["restore"]:
-            message = f"the sites handed back everything, but the restore did not end: {status['state']}"
+            message = f"the sites returned everything, but the restore did not end: {status['state']}"
             injector.require_condition(not is_recoverable(injector, status), "restore", message)
             await force_end(injector)
 

@@ -1,4 +1,4 @@
-"""Scenarios in which the largest minority stays silent until the others have excluded it."""
+"""Scenarios in which the largest minority is silent, with or without its exclusion."""
 
 import asyncio
 import signal
@@ -9,10 +9,13 @@ from .processes import Replica
 from .relay import list_all_flows
 from .scenarios import Scenario, kill_processes, list_names, lose_recent_data, start_processes
 
+EXCLUSION_DELAY_SECONDS = 20
 SILENCE_SECONDS = 30
 
 
-async def silence_minority(injector: Injector, state: str) -> tuple[list[Replica], list[Replica]]:
+async def silence_minority(
+    injector: Injector, state: str, seconds: float = SILENCE_SECONDS
+) -> tuple[list[Replica], list[Replica]]:
     """Returns the silent replicas and the others. `state` is `dead`, `paused` or `cut off`."""
     await injector.wait_for_repair()
     shuffled = injector.random.sample(injector.replicas, len(injector.replicas))
@@ -22,11 +25,9 @@ async def silence_minority(injector: Injector, state: str) -> tuple[list[Replica
     elif state == "paused":
         for replica in silent:
             replica.send_signal(signal.SIGSTOP)
-            # The recording clients never fail over, so their timeouts would outlast the quorum's.
-            del injector.deployment.addresses[replica.name]
     else:
         kill_processes(silent)
-    await asyncio.sleep(SILENCE_SECONDS)
+    await asyncio.sleep(seconds)
     return silent, others
 
 
@@ -39,10 +40,13 @@ async def restart_beside_silent_replica(injector: Injector) -> None:
         kill_processes(restarted)
         start_processes(restarted)
         await expect_new_round_published(injector, f"after a restart of {list_names(restarted)} beside {state} ones")
+    end_silence(injector, silent, state)
+
+
+def end_silence(injector: Injector, silent: list[Replica], state: str) -> None:
     injector.deployment.network.heal_partition(drops_held_bytes=injector.random.random() < 0.5)
     start_processes(silent if state == "dead" else [])
     for replica in silent:
-        injector.deployment.announce_node(replica.name)
         replica.send_signal(signal.SIGCONT)
 
 
@@ -60,6 +64,38 @@ async def roll_back_to_ended_exclusion(injector: Injector) -> None:
     )
 
 
+async def crash_beside_silent_replica(injector: Injector) -> None:
+    """Without an exclusion, one of the other processes crashes, and then all of them. Rounds must resume each time."""
+    state = injector.random.choice(["dead", "paused", "cut off"])
+    silent, others = await silence_minority(injector, state, seconds=0)
+    await injector.begin_fault(list_names(others))
+    for crashed in (others[:1], others):
+        for replica in crashed:
+            replica.crash_process()
+        start_processes(crashed)
+        await expect_new_round_published(injector, f"after a crash of {list_names(crashed)} beside {state} ones")
+    end_silence(injector, silent, state)
+
+
+async def kill_after_readmission(injector: Injector) -> None:
+    """A minority returns just as its exclusion begins. Once it is ready, another one dies."""
+    state = injector.random.choice(["dead", "paused", "cut off"])
+    silent, others = await silence_minority(injector, state, EXCLUSION_DELAY_SECONDS + injector.random.uniform(-0.5, 1))
+    end_silence(injector, silent, state)
+    async with injector.expect_completion("liveness", "the readmission"):
+        await injector.workload.wait_until_ready()
+    killed = others[: injector.minority_size]
+    injector.workload.recorder.record_event(
+        "fault", name=injector.fault_name, phase="collecting", targets=list_names(killed)
+    )
+    kill_processes(killed)
+    await expect_new_round_published(injector, f"with the ready replicas {list_names(silent)}")
+    start_processes(killed)
+
+
+SILENCE_SCENARIOS: dict[str, Scenario] = {
+    scenario.__name__: scenario for scenario in (crash_beside_silent_replica, kill_after_readmission)
+}
 EXCLUSION_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario for scenario in (restart_beside_silent_replica, roll_back_to_ended_exclusion)
 }

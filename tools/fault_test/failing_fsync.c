@@ -1,12 +1,30 @@
-// A preloaded library: fsync and fdatasync fail while the working directory has a file named `fsync-fails`.
+// A preloaded library that three files in the working directory control:
+// - While `fsync-fails` exists, fsync and fdatasync fail.
+// - While `fsync-stalls` exists, they do not return.
+// - Each sync of the Raft log removes one byte of `crash-countdown`. The one that removes the last kills the process.
 #include <errno.h>
+#include <signal.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static void count_log_sync(int descriptor) {
+    struct stat countdown, log, file;
+    if (stat("crash-countdown", &countdown) != 0 || countdown.st_size == 0) return;
+    if (stat("disk/data/consensus/log.redb", &log) != 0 || fstat(descriptor, &file) != 0) return;
+    if (file.st_ino != log.st_ino || truncate("crash-countdown", countdown.st_size - 1) != 0) return;
+    if (countdown.st_size == 1) raise(SIGKILL);
+}
+
 static int sync_or_fail(long system_call, int descriptor) {
-    if (access("fsync-fails", F_OK) != 0) return syscall(system_call, descriptor);
-    errno = EIO;
-    return -1;
+    while (access("fsync-stalls", F_OK) == 0) usleep(50000);
+    if (access("fsync-fails", F_OK) == 0) {
+        errno = EIO;
+        return -1;
+    }
+    if (syscall(system_call, descriptor) != 0) return -1;
+    count_log_sync(descriptor);
+    return 0;
 }
 
 int fsync(int descriptor) { return sync_or_fail(SYS_fsync, descriptor); }

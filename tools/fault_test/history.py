@@ -5,7 +5,7 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 | Type | Fields |
 |---|---|
 | `setup` | `format_version`, `site_count`, `agents`, `score_sign`, `replicas` (absent on other machines) |
-| `file` | `site`, `round`, `hash`, `base_version`, `defect`, `has_evaluator`: a file that a site is about to send |
+| `file` | `site`, `round`, `hash`, `base_version`, `defect`: a file that a site is about to send |
 | `call` | `client`, `key_index`, `node`, `method`, `path`, `query`, `request`, `started`, `status`, `body`, ... |
 | `command` | `changes`, `started`, `is_acknowledged`: a command of the CLI, and the value that it gives each setting |
 | `copies` | `hash`, `count`, `replica_count`: the intact files of an upload, at a time when it was pending |

@@ -84,8 +84,6 @@ async def revoke_during_faults(injector: Injector, name: str) -> None:
         await operator.call_cluster("PUT", f"{path}/status", request={"status": "revoked"})
         await operator.call_cluster("GET", f"{path}/uploads")
         await faults
-        # A replica that was paused must not take an attempt of the revocation as a new request after the enrolment.
-        await injector.workload.wait_until_ready()
     await expect_new_round_published(injector, f"while {name} is revoked")
 
 

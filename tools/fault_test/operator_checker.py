@@ -34,6 +34,8 @@ class OperatorChecker:
         self._started_runs: list[Access] = []
         self._cancelled_runs: set[int] = set()
         self._runs: dict[int, Json] = {}
+        # The number and the start time of each run that a reply showed as completed. A restore can reuse a number.
+        self._completed_runs: set[tuple[int, int]] = set()
         # The earliest time at which each request's run may reach its finish-by time.
         self._deadlines: dict[str, float] = {}
         self.upgrade_count = 0
@@ -96,11 +98,13 @@ class OperatorChecker:
                 self._reads[f"/v1/sites/{match[1]}/status"].append(Access(call["started"], call["time"], "active"))
         elif path == "/v1/runs":
             self._runs |= {run["run"]: run for run in body}
+            self._observe_runs(body)
         elif path == "/v1/poll":
             self._observe_view(call, {f"/v1/sites/{call['client']}/status": body["site_status"]})
         elif path == "/v1/status":
             roles = {f"/v1/nodes/{node['name']}": node["role"] for node in body["nodes"]}
             self._memberships.append(Access(call["started"], call["time"], roles))
+            self._observe_runs([body["run"]] if body["run"] else [])
             start_time = (body.get("schedule") or {}).get("start_time")
             # Nothing is released during a restore, and its end starts the hold.
             is_held = body["state"]["release_held"] or bool(body["state"]["restore"])
@@ -109,6 +113,22 @@ class OperatorChecker:
                 deadline = self._deadlines.get(body["run"]["trigger"].get("manual", {}).get("request_id"), math.inf)
                 is_due = call["time"] + CLOCK_ERROR_SECONDS >= deadline
                 self._require(is_due, "clock", f"run {body['run']['run']} ended before its finish-by time")
+
+    def _observe_runs(self, runs: list[Json]) -> None:
+        for run in runs:
+            if run["status"] == "completed" and run["published_count"] + run["refused_count"] == run["round_count"]:
+                self._completed_runs.add((run["run"], run["started_at_ms"]))
+
+    def _was_released_before_restore(self, run: Json, release: Json, manifests: dict[int, Json]) -> bool:
+        """Returns true if `run` ended between the backup and the restore that cancelled it, and so made `release`."""
+        if run.get("detail") != "the cluster was restored" or release["released_at_ms"] >= run["finished_at_ms"]:
+            return False
+        last_round = (run["run"], run["first_round"] + run["round_count"] - 1)
+        return (
+            (run["run"], run["started_at_ms"]) in self._completed_runs
+            or any((manifest["run"], manifest["round"]) == last_round for manifest in manifests.values())
+            or (run["finish_by_ms"] is not None and release["released_at_ms"] >= run["finish_by_ms"])
+        )
 
     def _observe_view(self, call: Json, settings: Json) -> None:
         for path, value in settings.items():
@@ -151,7 +171,7 @@ class OperatorChecker:
                 message = f"{path} reads {read.value} at {read.started}, but the operator had set {values}"
                 self._require(read.value in values, "operator", message)
 
-    def check_runs(self, ledger: Json) -> None:
+    def check_runs(self, ledger: Json, manifests: dict[int, Json]) -> None:
         triggers = [str(run["trigger"]) for run in self._runs.values()]
         self._require(len(set(triggers)) == len(triggers), "operator", "one request or night started two runs")
         cancelled = set(self._cancelled_runs)
@@ -166,7 +186,10 @@ class OperatorChecker:
             round_count = sum(record["run"] == number for record in ledger["rounds"])
             is_complete = run["status"] == "completed" and round_count == run["round_count"]
             is_complete |= run["status"] == "deadline_reached" and run["finish_by_ms"] is not None
-            has_release = any(release["run"] == number for release in ledger["releases"])
+            has_release = any(
+                release["run"] == number and not self._was_released_before_restore(run, release, manifests)
+                for release in ledger["releases"]
+            )
             self._require(is_complete or not has_release, "operator", f"{run['status']} run {number} has a release")
             is_cancelled = run["status"] == "cancelled" and number in cancelled
             message = f"run {number} ended {run['status']} after {round_count} rounds: {run.get('detail')}"

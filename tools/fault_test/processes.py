@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -49,6 +51,16 @@ class Process:
         if self.child:
             self.child.send_signal(signal_number)
 
+    async def resume_after_data_loss(self) -> None:
+        """Acts as the engineer of an agent that rejoined with an empty disk, and that must therefore hold releases."""
+        status = json.loads(await run_command(self.binary, self.directory, "policy", "show", "--json"))
+        # Release 0.2.0, with which an upgrade campaign starts, has no such hold.
+        if "is_held_after_data_loss" not in status:
+            return
+        if not status["is_held_after_data_loss"] or status["has_policy"]:
+            raise RuntimeError(f"{self.name} lost its disk, but does not hold releases: {status}")
+        await run_command(self.binary, self.directory, "policy", "resume")
+
     def kill_process(self) -> None:
         if self.child:
             self._cluster.kill_process(self._machine)
@@ -74,8 +86,10 @@ class Process:
 
 
 class Replica(Process):
-    def __init__(self, cluster: Cluster, name: str) -> None:
+    def __init__(self, cluster: Cluster, name: str, power_loss_probability: float, seed: int) -> None:
+        """`power_loss_probability` is the share of the kills that also delete the runtime record."""
         super().__init__(cluster, name, "coordinator", "--config", "coordinator.toml")
+        self._power_loss_probability, self._random = power_loss_probability, random.Random(f"{seed}/{name}")
         directory = self.directory
         self.disk = directory / "disk"
         self.data_directory = self.disk / "data"
@@ -97,8 +111,19 @@ class Replica(Process):
     def _run_mount(self, *arguments: str) -> bool:
         return subprocess.run(["mount", *arguments, self.disk], capture_output=True).returncode == 0
 
+    def kill_process(self) -> None:
+        if self.child and self._random.random() < self._power_loss_probability:
+            self.lose_power()
+        self.crash_process()
+
+    def crash_process(self) -> None:
+        super().kill_process()
+
+    def lose_power(self) -> None:
+        self._cluster.lose_power(self._machine)
+
     def kill_and_unmount(self) -> None:
-        self.kill_process()
+        self.lose_power()
         if self.has_own_disk:
             subprocess.run(["umount", "--lazy", self.disk], check=True)
 

@@ -31,6 +31,8 @@ class Network(Proxy):
         self._routes: dict[Endpoint, tuple[str, int]] = {}
         self._sources: WeakKeyDictionary[Connection, str] = WeakKeyDictionary()
         self._blocked_flows: set[Flow] = set()
+        # If set, only connections to this public port are blocked.
+        self._blocked_port: int | None = None
         self._delay_seconds = 0.0
         self._healed = asyncio.Event()
         self._socket_owners: dict[str, str] = {}
@@ -52,14 +54,25 @@ class Network(Proxy):
             await self._healed.wait()
         return True
 
-    def block_flows(self, flows: list[Flow]) -> None:
-        """Holds the bytes of `flows` back, without closing any connection."""
+    def block_flows(self, flows: list[Flow], port: int | None = None) -> None:
+        """Holds the bytes of `flows` back, without closing any connection. `port` limits the whole partition."""
 
         async def block_in_loop() -> None:
             self._blocked_flows.update(flows)
+            self._blocked_port = port
             self._healed.clear()
 
         self.run_coroutine(block_in_loop())
+
+    def replace_blocked_flows(self, flows: list[Flow]) -> None:
+        """Changes the partition with no moment in which all links work."""
+
+        async def replace_in_loop() -> None:
+            self._blocked_flows, self._blocked_port = set(flows), None
+            self._healed.set()
+            self._healed.clear()
+
+        self.run_coroutine(replace_in_loop())
 
     def heal_partition(self, drops_held_bytes: bool) -> None:
         """Delivers the held bytes late, or closes their connections."""
@@ -79,7 +92,7 @@ class Network(Proxy):
         self._delay_seconds = delay_seconds
 
     def _is_blocked(self, connection: Connection, direction: str) -> bool:
-        if not self._blocked_flows:
+        if not self._blocked_flows or self._blocked_port not in (None, connection.endpoints[1][1]):
             return False
         if connection not in self._sources:
             self._sources[connection] = self._identify_source(connection)

@@ -22,7 +22,6 @@ class ReleaseChecker:
         self._require = require
         self._releases: dict[int, Json] = {}
         self._highest_site_release = 0
-        self._last_old_release = 0
         self._lost_releases: set[int] = set()
         # Element n is the time at which a reply first announced release n + 1 or a later one.
         self._release_times: list[float] = []
@@ -39,10 +38,6 @@ class ReleaseChecker:
         self._empty_views = {view for view in self._empty_views if view[0] <= saved_count}
         del self._release_times[saved_count:]
         self._forget_releases(max(saved_count, self._highest_site_release))
-
-    def process_upgrade(self) -> None:
-        """Release 0.1.0 also releases untrained versions."""
-        self._last_old_release = len(self._release_times)
 
     def process_force(self) -> None:
         """A silent site's release numbers are unknown to the cluster."""
@@ -86,8 +81,6 @@ class ReleaseChecker:
             self._highest_site_release = max(self._highest_site_release, number)
 
     def _observe_release(self, call: Json, release: Json) -> None:
-        # Release 0.1.0 omits these fields.
-        release = {"is_withdrawal": False, "restored_release": None} | release
         first = self._releases.setdefault(release["release"], release)
         self._require(first == release, "P1", f"the release {first} changed to {release}")
         self._release_times += [call["time"]] * (release["release"] - len(self._release_times))
@@ -105,7 +98,7 @@ class ReleaseChecker:
             self._require(is_withdrawn, "P4", f"got release 0 after release {announced}")
         for number, release in releases.items():
             is_allowed = release["is_withdrawal"] or is_trained(manifests[release["version"]])
-            self._require(is_allowed or number <= self._last_old_release, "plant", f"release {number} is untrained")
+            self._require(is_allowed, "plant", f"release {number} is untrained")
         self._check_refusals(releases, manifests, self._check_rollbacks(releases, lost_versions))
 
     def _check_rollbacks(self, releases: dict[int, Json], lost_versions: set[int]) -> set[int]:
@@ -130,10 +123,7 @@ class ReleaseChecker:
             request = call["request"]
             if call["status"] == 400:
                 manifest = manifests.get(request.get("version"))
-                # Release 0.1.0 does not mark its first merge as untrained.
-                is_justified = manifest is not None and not is_trained(
-                    {"is_untrained": manifest["version"] == 1} | manifest
-                )
+                is_justified = manifest is not None and not is_trained(manifest)
             elif releases.get(request["release"], {}).get("run"):
                 is_justified = releases[request["release"]]["version"] != request.get("version")
             else:

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from .history import Json
@@ -18,6 +18,16 @@ class Restore:
     is_forced: bool = False
     # The latest version at the end of the restore.
     last_version: float = math.inf
+
+
+def find_unlisted_upload_errors(manifest: Json, uploads: list[Json]) -> Iterator[str]:
+    """Checks the `uploads` that are recorded as merged into a version whose upload list a restore has lost."""
+    version, site_count = manifest["version"], len({upload["site"] for upload in uploads})
+    if not site_count == len(uploads) <= manifest["upload_count"]:
+        yield f"version {version} has {len(uploads)} unlisted uploads of {site_count} sites"
+    for upload in uploads:
+        if not (0 <= version - 1 - upload["base_version"] <= 2 and upload["round"] <= (manifest["round"] or 0)):
+            yield f"version {version} cannot have merged {upload}"
 
 
 class RestoreChecker:
@@ -52,8 +62,12 @@ class RestoreChecker:
         """Returns true if a restore may have lost the version's model or upload list, or skipped its number."""
         return any(restore.first_unsaved_version <= version <= restore.last_version for restore in self._restores)
 
+    def may_have_merged(self, base_version: int) -> bool:
+        """Returns true if a version whose upload list was lost can have merged an upload with `base_version`."""
+        return any(map(self.may_be_incomplete, range(base_version + 1, base_version + 4)))
+
     def is_expected_error(self, call: Json) -> bool:
-        """A site may ask for a lost run, and hand back a version after a gap or after the restore's end."""
+        """A site may ask for a lost run, and return a version after a gap or after the restore's end."""
         is_affected = re.match(r"/v1/(restore/(manifests|models|revocations)|runs/\d+/description)", call["path"])
         return bool(self._restores and is_affected and call["status"] in (404, 409))
 

@@ -371,13 +371,16 @@ async def wait_for_merged_uploads(injector: Injector, names: list[str]) -> None:
 
 
 async def kill_agents(injector: Injector) -> None:
-    """Kills the real agents and wipes one. Each must then be merged again."""
+    """Kills the real agents and wipes one. Each must then be merged again, and the wiped one must hold releases."""
     agents = list(injector.deployment.agents.values())
     await injector.begin_fault(list_names(agents))
     kill_processes(agents)
-    shutil.rmtree(injector.random.choice(agents).directory / "data")
+    wiped_agent = injector.random.choice(agents)
+    shutil.rmtree(wiped_agent.directory / "data")
     start_processes(agents)
     await wait_for_merged_uploads(injector, list_names(agents))
+    async with injector.expect_completion("plant", f"a hold at {wiped_agent.name}"):
+        await wiped_agent.resume_after_data_loss()
 
 
 async def cancel_run(injector: Injector) -> None:

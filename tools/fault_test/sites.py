@@ -7,8 +7,8 @@ from collections import Counter
 from collections.abc import AsyncIterator
 
 from .api import Client, compute_hash
-from .hand_back import SiteHistory
 from .history import Json, Recorder
+from .site_history import SiteHistory
 from .uploads import DEFECTS, create_upload, get_upload_path
 
 
@@ -77,7 +77,7 @@ class Site:
             revision = view["revision"]
             self._history.record_view(view)
             if view["is_restoring"]:
-                await self._history.hand_back(self.client, view)
+                await self._history.return_history(self.client, view)
                 continue
             if view.get("latest_version") is not None:
                 self._highest_seen = {"epoch": view["epoch"], "version": view["latest_version"]}
@@ -100,9 +100,6 @@ class Site:
         is_late = self.is_slow or (not self._is_reliable and self._draw_fault("late_upload"))
         await asyncio.sleep(self._random.uniform(0, 6.0 if is_late else 0.3))
         defect = self._random.choice(DEFECTS) if not self._is_reliable and self._draw_fault("invalid_upload") else None
-        # The runs of release 0.1.0 have neither an evaluator nor a learner version.
-        if defect == "wrong_learner_version" and "evaluator" not in self._description["upload_layout"]:
-            defect = None
         self._outbox = self._create_file(round_record, defect)
         self._trained_round = round_record["round"]
         if self._draw_fault("conflicting_uploads"):
@@ -120,7 +117,6 @@ class Site:
             hash=compute_hash(data),
             base_version=round_record["base_version"],
             defect=defect,
-            has_evaluator="evaluator" in self._description["upload_layout"],
         )
         return round_record["round"], data
 

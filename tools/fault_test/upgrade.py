@@ -3,6 +3,7 @@
 import signal
 from pathlib import Path
 
+from .exclusion import EXCLUSION_DELAY_SECONDS
 from .injector import Injector
 from .operations import restart_cleanly
 from .plants import expect_release_installed, release_new_version
@@ -48,6 +49,7 @@ async def upgrade_cluster(injector: Injector, binary: Path, upgraded_count: int)
     for replica in first_replicas[:upgraded_count]:
         if replica.binary != binary:
             replica.binary = binary
+            deployment.cluster.set_exclusion_delay(replica.name, EXCLUSION_DELAY_SECONDS)
             await restart_cleanly(injector, replica)
             await injector.confirm_recovery()
     if upgraded_count <= len(first_replicas) or deployment.binary == binary:
@@ -55,6 +57,8 @@ async def upgrade_cluster(injector: Injector, binary: Path, upgraded_count: int)
     async with injector.expect_completion("liveness", "every policy from both builds", 120):
         await stop_last_old_replica(injector, last_replica)
     last_replica.binary = deployment.cluster.binary = binary
+    deployment.exclusion_delay_seconds = EXCLUSION_DELAY_SECONDS
+    deployment.cluster.set_exclusion_delay(last_replica.name, EXCLUSION_DELAY_SECONDS)
     last_replica.start_process()
     await injector.confirm_recovery()
     for agent in deployment.agents.values():

@@ -3,9 +3,8 @@
 import numpy as np
 import safetensors.numpy
 
-from .evaluators import create_evaluator
+from .evaluators import fill_evaluator
 from .history import Json
-from .task import count_observations
 
 # Each defect is named after the rejection reason that it must get.
 DEFECTS = ("malformed", "non_finite", "wrong_task", "wrong_learner_version")
@@ -44,10 +43,7 @@ def create_upload(
         tensors[name] = generator.normal(1.0 if is_scale else 0.0, 0.1 if is_scale else 0.3, shape).astype(np.float32)
     if direction:
         steer_policy(tensors, direction)
-    if "evaluator" in tensors:
-        tensors["evaluator"] = create_evaluator(
-            generator, tensors["evaluator"].size, count_observations(description), lie
-        )
+    fill_evaluator(generator, tensors, lie)
     metadata = {
         "format_version": "1",
         "site": site,

@@ -13,9 +13,9 @@ from pathlib import Path
 from tools.harness.https import create_tls_context
 
 from .api import Client, Reply
-from .hand_back import SiteHistory
 from .history import FORMAT_VERSION, Json, Recorder
 from .release_checker import is_trained
+from .site_history import SiteHistory
 from .sites import Site
 from .task import LEARNER_SETTINGS, ROUND_TIMING, compute_policy_digest, evaluate_policy
 

@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -15,17 +16,23 @@ from .https import TIMEOUT_SECONDS
 
 T = TypeVar("T")
 
+# A port stays unbound until its node starts, so a successful bind does not show that it is unassigned.
+_assigned_ports: set[int] = set()
+
 
 def find_free_address() -> str:
     """Returns a loopback address whose port and next port are free, below the ephemeral range."""
     while True:
         port = random.SystemRandom().randrange(10000, 32000, 2)
+        if port in _assigned_ports:
+            continue
         with socket.socket() as first, socket.socket() as second:
             try:
                 first.bind(("127.0.0.1", port))
                 second.bind(("127.0.0.1", port + 1))
             except OSError:
                 continue
+        _assigned_ports.add(port)
         return f"127.0.0.1:{port}"
 
 
@@ -88,12 +95,27 @@ class Cluster:
     def kill_processes(self) -> None:
         for machine in list(self.processes):
             self.kill_process(machine)
+        for path in self.root.glob("*/coordinator.toml"):
+            self.lose_power(path.parent.name)
+
+    def lose_power(self, name: str) -> None:
+        """Kills the node if it runs, and deletes what its machine keeps in memory."""
+        if name in self.processes:
+            self.kill_process(name)
+        config = tomllib.loads((self.root / name / "coordinator.toml").read_text())
+        for node in config["nodes"]:
+            if node["name"] == config["name"]:
+                Path(f"/dev/shm/pessimist-{os.geteuid()}", node["raft_address"]).unlink(missing_ok=True)
 
     def read_output(self, machine: str) -> str:
         return (self.root / f"{machine}.log").read_text()
 
     def copy_node_directory(self, name: str) -> None:
         shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
+
+    def set_exclusion_delay(self, name: str, seconds: int) -> None:
+        path = self.root / name / "coordinator.toml"
+        path.write_text(f"exclusion_delay_seconds = {seconds}\n{path.read_text()}")
 
     def start_node(self, name: str, *options: str, binary: Path | None = None) -> None:
         self.start_process(name, "coordinator", "--config", "coordinator.toml", *options, binary=binary)

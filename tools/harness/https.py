@@ -30,14 +30,22 @@ def create_tls_context(credentials_directory: Path, purpose: ssl.Purpose = ssl.P
     return context
 
 
-def send_request(address: str, credentials_directory: Path, method: str, path: str, body: object = None) -> Reply:
+def send_request(
+    address: str,
+    credentials_directory: Path,
+    method: str,
+    path: str,
+    body: object = None,
+    timeout_seconds: float = TIMEOUT_SECONDS,
+    headers: dict[str, str] | None = None,
+) -> Reply:
     """`body` is bytes or a JSON value."""
     context = create_tls_context(credentials_directory)
     encoded = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-    connection = http.client.HTTPSConnection(address, context=context, timeout=TIMEOUT_SECONDS)
+    connection = http.client.HTTPSConnection(address, context=context, timeout=timeout_seconds)
     with contextlib.closing(connection):
         connection.connect()
         started_at = time.monotonic()
-        connection.request(method, path, encoded, {"Content-Type": "application/json"})
+        connection.request(method, path, encoded, {"Content-Type": "application/json"} | (headers or {}))
         response = connection.getresponse()
         return Reply(response.status, response.read(), time.monotonic() - started_at)

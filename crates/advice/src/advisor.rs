@@ -1,51 +1,120 @@
-//! The decision for each row: the policy, the trial, the constraints and the limits, with no I/O.
+//! The decision for each row, with no I/O: the policy proposes, the trial randomizes, and the supervisor bounds.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pessimist_task::{PlantAction, Row, RowReader, Task};
+use anyhow::ensure;
+use pessimist_task::{Row, RowReader, SensorHistory, Task};
 
+use crate::decision::Fallback;
 use crate::policy::Proposal;
-use crate::trial::{Fallback, Trial};
-use crate::{AdvicePolicy, Decision, Status, TrialConfig, TrialState};
+use crate::setpoints::Setpoints;
+use crate::settings::Settings;
+use crate::state::RowOrder;
+use crate::step::CurrentStep;
+use crate::supervisor::Request;
+use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorState, TrialConfig, TrialState};
 
-/// Outside a trial, the plant's own controller keeps control for this many steps after a violated constraint.
-pub const HOLD_OFF_STEP_COUNT: usize = 12;
 const NO_POLICY_REASON: &str = "no policy is released";
 
 #[derive(Clone)]
 pub struct Advisor {
-    actions: Vec<PlantAction>,
+    setpoints: Setpoints,
     step_seconds: f64,
+    trial: Option<TrialConfig>,
+    /// The amplitudes of `trial`. Those in `settings` are 0 where the policy allows no exploration.
+    amplitudes: Vec<f64>,
+    settings: Settings,
+    /// Whether every block is the policy's, with no dither.
+    is_evaluation_mode: bool,
     policy: Result<Arc<AdvicePolicy>, Fallback>,
-    trial: Option<Trial>,
-    /// The time and the description of each series' latest violation.
-    violations: HashMap<String, (jiff::Timestamp, String)>,
+    trial_state: Option<TrialState>,
+    state: SupervisorState,
+    /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
+    event_count: usize,
+    step_count: usize,
 }
 
 impl Advisor {
     /// Returns an advisor with no policy, for the plant that `reader` describes.
     pub fn new(task: &Task, reader: &RowReader, trial: Option<&TrialConfig>) -> anyhow::Result<Self> {
+        let settings = Settings::new(task, reader, trial.unwrap_or(&TrialConfig::default()))?;
         Ok(Self {
-            actions: reader.get_actions().to_vec(),
+            setpoints: Setpoints::new(task, reader),
             step_seconds: task.step_seconds,
+            trial: trial.cloned(),
+            amplitudes: settings.amplitudes.clone(),
+            settings,
+            is_evaluation_mode: false,
             policy: Err(Fallback::Baseline(NO_POLICY_REASON.into())),
-            trial: trial.map(|config| Trial::new(config, task, reader)).transpose()?,
-            violations: HashMap::new(),
+            trial_state: None,
+            state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
+            event_count: 0,
+            step_count: 0,
         })
+    }
+
+    /// Continues from stored states. Call it before [`Self::set_policy`].
+    pub fn restore_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>) {
+        self.state.restore_from(state);
+        self.trial_state = trial_state;
+    }
+
+    /// Adds a state that another process has stored for the same plant.
+    pub(crate) fn merge_state(&mut self, stored: SupervisorState) {
+        self.state.merge_from(stored);
+    }
+
+    /// Forgets the blocks and the advice since `earlier`, a copy of this advisor, except for the row of each series at
+    /// `kept_microseconds`. Violations since then still count.
+    pub(crate) fn restore_records(&mut self, earlier: &Self, kept_microseconds: &BTreeMap<String, i64>) {
+        let advised_rows: Vec<_> =
+            kept_microseconds.iter().filter(|&(series, &time)| self.state.is_advised(series, time)).collect();
+        self.state.advised_periods.clone_from(&earlier.state.advised_periods);
+        advised_rows.into_iter().for_each(|(series, &time)| self.state.record_advice(&self.settings, series, time));
+        if let Some(state) = &mut self.trial_state {
+            state.restore_blocks(earlier.trial_state.as_ref(), kept_microseconds);
+        }
+        self.event_count += 1;
     }
 
     /// After an error, all rows are declined with its message.
     pub fn set_policy(&mut self, policy: anyhow::Result<AdvicePolicy>) {
-        let policy = policy.and_then(|policy| {
-            self.trial.as_mut().map(|trial| trial.change_policy(&policy)).transpose()?;
-            Ok(Arc::new(policy))
-        });
+        let policy = policy.and_then(|policy| self.start_trial(&policy).map(|()| Arc::new(policy)));
+        if let Ok(policy) = &policy {
+            let is_rollback = policy.origin.rolls_back(std::mem::replace(&mut self.state.policy_origin, policy.origin));
+            self.settings.amplitudes = policy.restrict_amplitudes(&self.amplitudes);
+            if is_rollback || policy.check_verdict(self.settings.has_exploration()).is_err() {
+                self.reset_regions();
+            }
+        }
         self.policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")));
     }
 
     pub fn remove_policy(&mut self) {
+        self.reset_regions();
         self.policy = Err(Fallback::Baseline(NO_POLICY_REASON.into()));
+    }
+
+    fn reset_regions(&mut self) {
+        self.state.series.values_mut().for_each(|series| series.supervisor.reset_region());
+        self.event_count += 1;
+    }
+
+    fn start_trial(&mut self, policy: &AdvicePolicy) -> anyhow::Result<()> {
+        let Some(config) = &self.trial else { return Ok(()) };
+        let (site_id, observations) = policy.describe_site()?;
+        let schedule = Schedule::new(config, site_id, self.step_seconds);
+        let state = self.trial_state.get_or_insert_with(|| TrialState::new(schedule.clone()));
+        ensure!(
+            state.schedule == schedule,
+            "the stored trial is for {}, not {schedule}; restore trial.block_hours and the site's policy, or move the \
+             .trial.json file beside the policy away to start a new trial",
+            state.schedule
+        );
+        state.task_hash = self.state.task_hash.clone();
+        (state.observations, state.step_microseconds) = (observations, self.settings.step_microseconds);
+        Ok(())
     }
 
     /// Returns why the policy that was last set cannot be used.
@@ -53,134 +122,162 @@ impl Advisor {
         if let Err(Fallback::Declined(reason)) = &self.policy { Some(reason) } else { None }
     }
 
-    /// Continues an earlier trial. Call it before [`Self::set_policy`].
-    pub fn restore_trial_state(&mut self, state: Option<TrialState>) {
-        if let Some(trial) = &mut self.trial {
-            trial.state = state;
-        }
-    }
-
     pub fn get_trial_state(&self) -> Option<&TrialState> {
-        self.trial.as_ref()?.state.as_ref()
+        self.trial_state.as_ref()
     }
 
-    pub(crate) fn count_trial_events(&self) -> usize {
-        self.trial.as_ref().map_or(0, |trial| trial.event_count)
+    pub fn get_supervisor_state(&self) -> &SupervisorState {
+        &self.state
     }
 
-    /// Returns a copy that always acts as in the policy's blocks, without the dither, so that a simulator can score it.
-    pub fn freeze_trial(&self) -> Self {
-        let mut copy = self.clone();
-        copy.trial.iter_mut().for_each(Trial::freeze_search);
+    pub(crate) fn set_sensor_history(&mut self, history: SensorHistory) {
+        self.state.sensor_history = history;
+    }
+
+    pub(crate) fn count_events(&self) -> usize {
+        self.event_count
+    }
+
+    pub(crate) fn has_ramp(&self) -> bool {
+        self.setpoints.has_ramp()
+    }
+
+    pub(crate) fn count_steps(&self) -> usize {
+        self.step_count
+    }
+
+    /// Returns a copy that acts as in the policy's blocks, without the dither, at any time, so that a simulator can
+    /// score it.
+    pub fn copy_for_evaluation(&self) -> Self {
+        let mut copy = Self { is_evaluation_mode: true, ..self.clone() };
+        copy.state.series.values_mut().for_each(|series| series.reset_clock());
         copy
     }
 
-    /// Decides a row whose advice the plant is meant to follow. Each series' rows must be in time order.
+    /// Decides a row whose advice the plant is meant to follow.
     pub fn decide_row(&mut self, row: &Row) -> Decision {
-        let (Some(trial), Ok(policy), Ok(())) = (&mut self.trial, &self.policy, check_row(row)) else {
-            self.trial.iter_mut().for_each(|trial| trial.report_violation(row));
-            return self.preview_rows(std::slice::from_ref(row)).remove(0);
-        };
-        let proposal = policy.propose_actions(&[&row.observation]).remove(0);
-        let mut is_limited = false;
-        let limit_action = |action: &[f32]| limit_action(&self.actions, row, &proposal, action, &mut is_limited);
-        match trial.decide_action(row, &proposal, limit_action) {
-            Ok(action) => self.recommend_action(row, &proposal, &action, is_limited),
-            Err(fallback) => self.return_control(row, fallback),
-        }
+        self.decide_timed_row(row, false)
     }
 
-    /// Decides rows as if there were no trial.
+    /// `is_current` is whether the system clock confirms the timestamp of `row`.
+    pub(crate) fn decide_timed_row(&mut self, row: &Row, is_current: bool) -> Decision {
+        let order = self.advance_clock(row, is_current);
+        let decision =
+            self.supervise_row(row, order).unwrap_or_else(|fallback| self.setpoints.return_control(row, fallback));
+        let series = self.state.get_series(&row.series);
+        let is_declined = decision.status == Status::Declined && (row.is_running || row.problem.is_some());
+        if order != RowOrder::SameStep || !is_declined {
+            series.record_decline(&self.settings, decision.reason.as_deref().filter(|_| is_declined));
+        }
+        self.event_count += usize::from(series.detect_event(&self.settings, row, decision.reason.is_none()));
+        decision
+    }
+
+    /// Updates the monitors with a row that gets no advice and is no part of a trial.
+    pub(crate) fn observe_timed_row(&mut self, row: &Row, is_current: bool) {
+        let order = self.advance_clock(row, is_current);
+        // The error only says why the row would get no advice.
+        self.observe_row(row, order).ok();
+        self.event_count += usize::from(self.state.get_series(&row.series).detect_event(&self.settings, row, false));
+    }
+
+    fn advance_clock(&mut self, row: &Row, is_current: bool) -> RowOrder {
+        let is_trusted = is_current || self.trial.is_none();
+        let order = self.state.get_series(&row.series).advance_clock(&self.settings, row, is_trusted);
+        self.step_count += usize::from(order == RowOrder::New);
+        order
+    }
+
+    /// Updates the monitors, and returns the policy with its proposal for `row`.
+    fn observe_row(&mut self, row: &Row, order: RowOrder) -> Result<(Arc<AdvicePolicy>, Proposal), Fallback> {
+        let (settings, supervisor) = (&self.settings, &mut self.state.get_series(&row.series).supervisor);
+        if order == RowOrder::Stale {
+            return Err(Fallback::Declined("the timestamp is more than a block before an earlier row's".into()));
+        }
+        row.earlier_violation.iter().for_each(|sample| supervisor.check_constraints(settings, sample));
+        supervisor.check_constraints(settings, row);
+        let policy = self.policy.clone()?;
+        let explored_ranges = if settings.has_exploration() { supervisor.get_explored_ranges() } else { &[] };
+        let proposal = policy.propose_action(&row.observation, explored_ranges);
+        let calibration = policy
+            .get_calibration()
+            .or_else(|refusal| check_row(row).and(proposal.check_support()).and(Err(refusal)))?;
+        if let Some(sample) = row.earlier_violation.as_ref().filter(|_| order != RowOrder::Repeated) {
+            supervisor.defer_violation(settings, sample);
+        }
+        match order {
+            RowOrder::New => supervisor.observe_row(settings, calibration, row, &proposal.baseline),
+            RowOrder::SameStep => supervisor.defer_violation(settings, row),
+            RowOrder::Repeated | RowOrder::Stale => {}
+        }
+        Ok((policy, proposal))
+    }
+
+    fn supervise_row(&mut self, row: &Row, order: RowOrder) -> Result<Decision, Fallback> {
+        let earlier_fallback_count = self.state.get_series(&row.series).supervisor.fallback_count;
+        let (policy, mut proposal) = self.observe_row(row, order)?;
+        let (settings, microseconds) = (&self.settings, row.timestamp.as_microsecond());
+        let (series, calibration) = (self.state.get_series(&row.series), policy.get_calibration()?);
+        let verdict = policy.check_verdict(settings.has_exploration());
+
+        let (mut is_policy_block, mut dither_levels) = (true, vec![0.0; proposal.baseline.len()]);
+        let is_randomized = verdict.is_ok() && !self.is_evaluation_mode;
+        if let (Some(config), Some(state), true) = (&self.trial, &mut self.trial_state, is_randomized) {
+            is_policy_block = state.record_row(
+                &row.series,
+                microseconds,
+                series.supervisor.fallback_count - earlier_fallback_count,
+                series.supervisor.has_clear_saving(),
+            );
+            let hold_index = microseconds.div_euclid((1e6 * config.get_hold_seconds(self.step_seconds)).round() as i64);
+            for (action, level) in dither_levels.iter_mut().enumerate() {
+                *level = state.schedule.draw_dither_level(&row.series, action, hold_index);
+            }
+        }
+        check_row(row).and(verdict)?;
+        series.supervisor.check_permission(settings, calibration, row)?;
+        proposal.check_support()?;
+        if !is_policy_block {
+            return Err(Fallback::Baseline("the trial assigns this block to the plant's own controller".into()));
+        }
+        series.supervisor.correct_baseline(settings, &mut proposal.baseline);
+        let request = Request { baseline: &proposal.baseline, offsets: proposal.list_offsets(settings), dither_levels };
+        let grants = series.supervisor.bound_request(settings, calibration, row, &request);
+        let (action, decision) = self.setpoints.recommend_grants(row, &proposal, &grants, &series.step)?;
+        series.step.record_advice(
+            &decision.setpoints,
+            self.setpoints.has_ramp(),
+            self.setpoints.list_ramp_origins(row),
+        );
+        series.supervisor.record_action(settings, &action, &grants, proposal.predict_gain(&action));
+        self.state.record_advice(settings, &row.series, microseconds);
+        Ok(decision)
+    }
+
+    /// Gives the site policy's cautious advice for rows that are not acted on.
     pub fn preview_rows(&mut self, rows: &[Row]) -> Vec<Decision> {
         let policy = match self.policy.clone() {
             Ok(policy) => policy,
-            Err(fallback) => return rows.iter().map(|row| self.return_control(row, fallback.clone())).collect(),
+            Err(fallback) => {
+                return rows.iter().map(|row| self.setpoints.return_control(row, fallback.clone())).collect();
+            }
         };
-        let proposals = policy.propose_actions(&rows.iter().map(|row| &row.observation[..]).collect::<Vec<_>>());
+        let proposals = policy.propose_actions(&rows.iter().map(|row| &row.observation[..]).collect::<Vec<_>>(), &[]);
         let preview_row = |(row, proposal): (&Row, Proposal)| {
-            self.apply_policy(row, &policy, &proposal).unwrap_or_else(|fallback| self.return_control(row, fallback))
+            self.preview_row(row, &policy, &proposal)
+                .unwrap_or_else(|fallback| self.setpoints.return_control(row, fallback))
         };
         rows.iter().zip(proposals).map(preview_row).collect()
     }
 
-    fn apply_policy(&mut self, row: &Row, policy: &AdvicePolicy, proposal: &Proposal) -> Result<Decision, Fallback> {
+    fn preview_row(&mut self, row: &Row, policy: &AdvicePolicy, proposal: &Proposal) -> Result<Decision, Fallback> {
+        let supervisor = &mut self.state.get_series(&row.series).supervisor;
+        supervisor.check_constraints(&self.settings, row);
         check_row(row)?;
-        if let Some(violation) = &row.violation {
-            self.violations.insert(row.series.clone(), (row.timestamp, violation.clone()));
-        }
-        if let Some((timestamp, violation)) = self.violations.get(&row.series) {
-            let step_count = row.timestamp.duration_since(*timestamp).as_secs_f64() / self.step_seconds;
-            if (0.0..HOLD_OFF_STEP_COUNT as f64).contains(&step_count) {
-                return Err(Fallback::Baseline(format!("fallback: {violation}")));
-            }
-        }
-        if let Some((_, reason)) = &proposal.unfamiliar {
-            return Err(Fallback::Declined(reason.clone()));
-        }
-        if let Some(reason) = policy.get_veto_reason() {
-            return Err(Fallback::Baseline(reason.into()));
-        }
-        let mut is_limited = false;
-        let action = limit_action(&self.actions, row, proposal, &proposal.action, &mut is_limited);
-        Ok(self.recommend_action(row, proposal, &action.map_err(Fallback::Declined)?, is_limited))
-    }
-
-    fn describe_row(&self, row: &Row, status: Status) -> Decision {
-        let previous_row = Row { action_bases: row.previous_action_bases.clone(), ..Row::default() };
-        let find_current = |(index, action): (usize, &PlantAction)| {
-            let candidates = [(&previous_row, row.previous_action[index]), (row, row.action[index])];
-            candidates
-                .into_iter()
-                .map(|(row, value)| action.convert_logged_value(row, value))
-                .find(|value| value.is_finite())
-        };
-        Decision {
-            timestamp: Some(row.timestamp),
-            series: row.series.clone(),
-            status,
-            current_setpoints: self.actions.iter().enumerate().map(find_current).collect(),
-            ..Decision::decline_row(self.actions.len(), None)
-        }
-    }
-
-    fn return_control(&self, row: &Row, fallback: Fallback) -> Decision {
-        let (status, reason) = match fallback {
-            Fallback::Baseline(reason) => (Status::Baseline, reason),
-            Fallback::Declined(reason) => (Status::Declined, reason),
-        };
-        Decision { reason: Some(reason), ..self.describe_row(row, status) }
-    }
-
-    fn recommend_action(&self, row: &Row, proposal: &Proposal, values: &[f32], is_limited: bool) -> Decision {
-        let mut decision = self.describe_row(row, if is_limited { Status::Limited } else { Status::Ok });
-        let mut reasons = Vec::new();
-        for (index, action) in self.actions.iter().enumerate().filter(|&(index, _)| !proposal.is_absent[index]) {
-            let convert_value = |value: f32| action.convert_to_plant_unit(row, value);
-            let find_bound = |value: f32| convert_value(action.limit_value(row, value).unwrap_or(values[index]));
-            let [first, second] = [f32::MIN, f32::MAX].map(find_bound);
-            let setpoint = convert_value(values[index]);
-            decision.setpoints[index] = Some(setpoint);
-            decision.allowed_ranges[index] = Some((first.min(second), first.max(second)));
-            let absolute = f64::from(row.action_bases[index] + values[index]);
-            decision.absolute_setpoints[index] = absolute.is_finite().then_some(absolute);
-            if let Some(guidance) = proposal.guidance.get(index) {
-                let gain = f64::from(guidance.unit_gain * (values[index] - proposal.baseline[index]));
-                *decision.expected_gain.get_or_insert(0.0) += gain;
-                reasons.push((
-                    gain,
-                    &action.name,
-                    setpoint - action.convert_logged_value(row, proposal.baseline[index]),
-                ));
-            }
-        }
-        reasons.retain(|&(_, _, difference)| difference != 0.0);
-        reasons.sort_by(|left, right| right.0.abs().total_cmp(&left.0.abs()));
-        let describe_reason = |&(gain, name, difference): &(f64, &String, f64)| {
-            let side = if difference < 0.0 { "below" } else { "above" };
-            format!("{name} {} {side} usual gains {}", round_for_display(difference.abs()), round_for_display(gain))
-        };
-        let phrases: Vec<_> = reasons.iter().map(describe_reason).collect();
-        Decision { explanation: (!phrases.is_empty()).then(|| phrases.join("; ")), ..decision }
+        supervisor.check_fallback(row)?;
+        proposal.check_support()?;
+        policy.check_verdict(false)?;
+        Ok(self.setpoints.recommend_action(row, proposal, &proposal.action, &[], &CurrentStep::default())?.1)
     }
 }
 
@@ -190,32 +287,4 @@ fn check_row(row: &Row) -> Result<(), Fallback> {
         None if !row.is_running => Err(Fallback::Declined("the plant is not running".into())),
         None => Ok(()),
     }
-}
-
-/// Applies the limits, ramps and steps, and sets `is_limited` if more than a step's rounding changed a value.
-fn limit_action(
-    actions: &[PlantAction],
-    row: &Row,
-    proposal: &Proposal,
-    values: &[f32],
-    is_limited: &mut bool,
-) -> Result<Vec<f32>, String> {
-    if !proposal.is_feasible {
-        return Err("the plant's limits exclude the setpoints that its log supports in this state".into());
-    }
-    let limit_value = |(index, action): (usize, &PlantAction)| {
-        if proposal.is_absent[index] {
-            return Ok(proposal.action[index]);
-        }
-        let value = action.limit_value(row, values[index])?;
-        *is_limited |= value != action.limits.round_to_step(values[index].into()) as f32;
-        Ok(value)
-    };
-    actions.iter().enumerate().map(limit_value).collect()
-}
-
-/// Rounds to two significant digits.
-fn round_for_display(value: f64) -> f32 {
-    let unit = 10f64.powf(value.abs().log10().floor() - 1.0);
-    if value == 0.0 { 0.0 } else { ((value / unit).round() * unit) as f32 }
 }

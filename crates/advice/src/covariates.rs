@@ -1,16 +1,27 @@
 //! Features that explain most of the reward's variance without taking credit for a lasting change of the actions:
-//! functions of the disturbances, and the changes of the controlled observations, which stand for stored energy.
+//! functions of the disturbances.
 
-use crate::regression::{compute_mean, compute_quantile};
+use std::sync::LazyLock;
+
+use pessimist_task::statistics::{compute_correlation, compute_quantile};
+use serde::{Deserialize, Serialize};
+
+use crate::regression::add_scaled;
 use crate::trial::{ObservationScale, partition_observations};
 
 /// Costs have kinks in the dominant disturbance, such as the load at which a peak boiler starts.
 /// These are the numbers of knots for it, for interactions with it, and for the other disturbances.
-const DETAILED_KNOT_COUNTS: [usize; 3] = [16, 4, 5];
-const COARSE_KNOT_COUNTS: [usize; 3] = [4, 1, 2];
+const KNOT_COUNTS: [usize; 3] = [16, 4, 5];
+const PROJECTION_COUNT: usize = 96;
+/// Pseudorandom weights, mostly small, for a constant and the first disturbances. Stored coefficients depend on them.
+static PROJECTIONS: LazyLock<[[f64; PROJECTION_COUNT]; 16]> = LazyLock::new(|| {
+    let mut bytes = [[0; PROJECTION_COUNT]; 16];
+    blake3::Hasher::new().finalize_xof().fill(bytes.as_flattened_mut());
+    bytes.map(|row| row.map(|byte| 4.0 * (f64::from(byte) / 127.5 - 1.0).powi(3)))
+});
 
 /// Triangular basis functions on the quantiles of one observation.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Spline {
     observation_index: usize,
     knots: Vec<f64>,
@@ -45,56 +56,64 @@ impl Spline {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Covariates {
     /// A fine and a coarse spline of the disturbance that is most correlated with the reward.
     dominant: Option<[Spline; 2]>,
     others: Vec<Spline>,
-    controlled_indices: Vec<usize>,
 }
 
 impl Covariates {
-    /// `rows` are observations with their rewards, and there must be at least one. `is_detailed` gives about five times
-    /// as many features.
-    pub fn new(rows: &[(&[f32], f64)], observations: &[ObservationScale], is_detailed: bool) -> Self {
-        let (disturbance_indices, controlled_indices) = partition_observations(observations);
-        let compute_correlation = |index: usize| {
-            let mean = compute_mean(rows.iter().map(|row| row.0[index].into()));
-            let pairs = rows.iter().map(|row| (f64::from(row.0[index]) - mean, row.1));
-            let variance = compute_mean(pairs.clone().map(|(value, _)| value * value));
-            compute_mean(pairs.map(|(value, reward)| value * reward)).abs() / variance.sqrt().max(f64::MIN_POSITIVE)
-        };
-        let correlations = disturbance_indices.iter().map(|&index| (index, compute_correlation(index)));
+    /// `rows` are observations with their rewards, and there must be at least one.
+    pub fn new(rows: &[(&[f32], f64)], observations: &[ObservationScale]) -> Self {
+        let disturbance_indices = partition_observations(observations).0;
+        let rewards: Vec<_> = rows.iter().map(|row| row.1).collect();
+        let correlations = disturbance_indices.iter().map(|&index| {
+            let values: Vec<_> = rows.iter().map(|row| f64::from(row.0[index])).collect();
+            (index, compute_correlation(&values, &rewards).abs())
+        });
         let dominant = correlations.max_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index);
-        let [dominant_count, interaction_count, other_count] =
-            if is_detailed { DETAILED_KNOT_COUNTS } else { COARSE_KNOT_COUNTS };
+        let [dominant_count, interaction_count, other_count] = KNOT_COUNTS;
         let others = disturbance_indices.iter().filter(|&&index| Some(index) != dominant);
         Self {
             dominant: dominant.map(|index| {
                 [dominant_count, interaction_count].map(|count| Spline::from_quantiles(rows, index, count))
             }),
             others: others.map(|&index| Spline::from_quantiles(rows, index, other_count)).collect(),
-            controlled_indices,
         }
     }
 
-    pub fn append_features(&self, observation: &[f32], next_observation: &[f32], features: &mut Vec<f64>) {
-        self.append_disturbance_features(observation, features);
-        for &index in &self.controlled_indices {
-            self.append_interactions(observation, (next_observation[index] - observation[index]).into(), features);
-        }
+    /// Returns the disturbance features, and sigmoids of fixed projections of all disturbances. Those describe
+    /// interactions, such as that of a tank's timer with the price.
+    pub fn list_extended_features(&self, observation: &[f32]) -> Vec<f64> {
+        let mut features = Vec::with_capacity(256);
+        self.append_disturbance_features(observation, &mut features);
+        let splines = self.dominant.iter().map(|[fine, _]| fine).chain(&self.others);
+        let values = std::iter::once(0.5).chain(splines.map(|spline| spline.normalize_value(observation)));
+        let mut sums = [0.0; PROJECTION_COUNT];
+        values.zip(PROJECTIONS.iter()).for_each(|(value, weights)| add_scaled(&mut sums, weights, value));
+        features.extend(sums.map(|sum| sum / (1.0 + sum * sum).sqrt()));
+        features
     }
 
     pub fn append_disturbance_features(&self, observation: &[f32], features: &mut Vec<f64>) {
         features.push(1.0);
-        if let Some([fine, _]) = &self.dominant {
-            fine.append_basis(observation, 1.0, features);
-        }
+        self.append_dominant_basis(observation, 1.0, features);
         for spline in self.others.iter().filter(|spline| spline.knots.len() > 1) {
             if spline.knots.len() > 2 {
                 spline.append_basis(observation, 1.0, features);
             }
             self.append_interactions(observation, spline.normalize_value(observation), features);
+        }
+    }
+
+    pub fn count_dominant_knots(&self) -> usize {
+        self.dominant.as_ref().map_or(0, |[fine, _]| fine.knots.len())
+    }
+
+    pub fn append_dominant_basis(&self, observation: &[f32], factor: f64, features: &mut Vec<f64>) {
+        if let Some([fine, _]) = &self.dominant {
+            fine.append_basis(observation, factor, features);
         }
     }
 

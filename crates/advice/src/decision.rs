@@ -25,6 +25,13 @@ impl Status {
     }
 }
 
+/// Why the plant's own controller acts.
+#[derive(Clone, Debug)]
+pub(crate) enum Fallback {
+    Baseline(String),
+    Declined(String),
+}
+
 /// Vectors have one entry for each of the task's actions.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Decision {

@@ -2,14 +2,15 @@
 
 use std::fmt;
 
+use pessimist_protocol::wire::GainInterval;
 use serde::{Deserialize, Serialize};
 
 /// The probability that the interval ever excludes the true value.
 const ERROR_PROBABILITY: f64 = 0.1;
 /// The precision of the mixture over standardised effects. This value gives narrow intervals for 6 to 100 blocks.
 const MIXTURE_PRECISION: f64 = 1.0;
-/// See `journal/trials.md`.
-const CARRY_OVER_FRACTION: f64 = 0.3;
+/// Above the largest mean understatement in `journal/measured-savings.md`.
+const CARRY_OVER_FRACTION: f64 = 0.15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
@@ -34,17 +35,38 @@ impl Interval {
         })
     }
 
+    /// Returns `None` unless the result is finite. `factor` is positive.
+    pub(crate) fn scale_bounds(self, factor: f64) -> Option<Self> {
+        let [mean, lower, upper] = [self.mean, self.lower, self.upper].map(|value| factor * value);
+        (upper - lower).is_finite().then_some(Self { mean, lower, upper })
+    }
+
+    /// Returns the number of decimals that show the width with two significant digits.
+    pub fn count_decimals(&self) -> usize {
+        (1.0 - (self.upper - self.lower).log10().floor()).clamp(0.0, 6.0) as usize
+    }
+
     /// Effects that outlast half a block make the baseline blocks resemble the policy's, and so understate a difference.
-    pub(crate) fn allow_carry_over(self) -> Self {
+    /// Stored energy can bias it either way, by up to `allowance`.
+    pub(crate) fn allow_carry_over(self, allowance: f64) -> Self {
         let bias = CARRY_OVER_FRACTION * self.mean;
-        Self { lower: self.lower + bias.min(0.0), upper: self.upper + bias.max(0.0), ..self }
+        Self { lower: self.lower + bias.min(-allowance), upper: self.upper + bias.max(allowance), ..self }
+    }
+}
+
+impl From<Interval> for GainInterval {
+    fn from(Interval { mean, lower, upper }: Interval) -> Self {
+        Self { mean, lower, upper }
     }
 }
 
 impl fmt::Display for Interval {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Self { mean, lower, upper } = self;
-        let digits = (1.0 - (upper - lower).log10().floor()).clamp(0.0, 6.0) as usize;
+        let digits = self.count_decimals();
+        // Adding 0 removes the sign of a value that rounds to 0.
+        let scale = 10f64.powi(digits as i32);
+        let [mean, lower, upper] =
+            [self.mean, self.lower, self.upper].map(|value| (value * scale).round() / scale + 0.0);
         write!(formatter, "{mean:.digits$} ({lower:.digits$} to {upper:.digits$})")
     }
 }
@@ -68,8 +90,16 @@ impl PercentEstimate {
         let effective_count = ((1.0 + variance * variance / spread).round() as usize).max(min_count);
         let (mean, standard_error_percent) =
             (sum_plants(|plant| plant.percent.mean) / plants.len() as f64, variance.sqrt() / plants.len() as f64);
+        let mut percent = Interval::from_mean(mean, standard_error_percent, effective_count)?;
+        // A plant's allowance for carry-over is a bias, which does not shrink with the number of plants.
+        for plant in plants {
+            let random =
+                Interval::from_mean(plant.percent.mean, plant.standard_error_percent, plant.baseline_block_count)?;
+            percent.lower += (plant.percent.lower - random.lower).min(0.0) / plants.len() as f64;
+            percent.upper += (plant.percent.upper - random.upper).max(0.0) / plants.len() as f64;
+        }
         Some(Self {
-            percent: Interval::from_mean(mean, standard_error_percent, effective_count)?.allow_carry_over(),
+            percent,
             standard_error_percent,
             baseline_block_count: sum_plants(|plant| plant.baseline_block_count as f64) as usize,
         })
@@ -101,16 +131,15 @@ mod tests {
     }
 
     #[test]
-    fn pooling_four_plants_halves_the_standard_error() {
+    fn pooling_four_plants_halves_the_standard_error_but_not_the_allowance() {
         let plants = [1.0, 2.0, 3.0, 6.0].map(|mean| PercentEstimate {
-            percent: Interval::from_mean(mean, 1.0, 11).unwrap(),
+            percent: Interval::from_mean(mean, 1.0, 11).unwrap().allow_carry_over(2.0),
             standard_error_percent: 1.0,
             baseline_block_count: 11,
         });
-        assert_eq!(
-            PercentEstimate::pool_plants(&plants).unwrap().percent,
-            Interval::from_mean(3.0, 0.5, 41).unwrap().allow_carry_over()
-        );
+        let expected = Interval::from_mean(3.0, 0.5, 41).unwrap().allow_carry_over(2.0);
+        let pooled = PercentEstimate::pool_plants(&plants).unwrap().percent;
+        assert!((pooled.lower - expected.lower).abs() + (pooled.upper - expected.upper).abs() < 1e-9, "{pooled}");
         assert_eq!(PercentEstimate::pool_plants(&[]), None);
     }
 }

@@ -1,22 +1,39 @@
 //! A plant's decisions, trials and measured savings.
 //!
-//! [`Advisor`] turns a row into a [`Decision`] and does no I/O. [`LiveAdvisor`] adds the policy file and the trial's
-//! state file. [`measure_savings`] compares a trial's randomised blocks in the plant's log.
+//! [`Advisor`] turns a row into a [`Decision`] and does no I/O. [`LiveAdvisor`] adds the policy file and the state
+//! files. [`SavingsEstimator`] compares a trial's randomized blocks in the plant's log.
 
 mod advisor;
+mod calibration;
 mod covariates;
 mod decision;
 mod interval;
 mod live;
+mod night;
 mod policy;
 mod regression;
 mod savings;
+mod sensors;
+mod setpoints;
+mod settings;
+mod state;
+mod state_file;
+mod step;
+mod supervisor;
 mod trial;
+mod warm_up;
 
-pub use advisor::{Advisor, HOLD_OFF_STEP_COUNT};
+pub use advisor::Advisor;
+pub use calibration::supplement_calibration;
 pub use decision::{Decision, Status};
 pub use interval::{Interval, PercentEstimate};
 pub use live::LiveAdvisor;
+pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;
-pub use savings::{MeasuredSavings, measure_savings};
-pub use trial::{OwnRows, Schedule, TrialConfig, TrialState, fit_trial_model};
+pub use savings::{
+    MeasuredSavings, MonthlySavings, RECENT_DAY_COUNT, SavingsEstimator, TrialAssignments, TrialSource,
+    ViolationChange, ViolationRates, is_violation_rise,
+};
+pub use state::{SupervisorState, read_live_problem, read_pause_reason};
+pub use supervisor::FALLBACK_STEP_COUNT;
+pub use trial::{OwnRows, Schedule, TrialConfig, TrialState};

@@ -1,14 +1,25 @@
-//! An advisor that follows the policy file and stores its trial's state.
+//! An advisor that follows the policy file, and stores its states beside it.
 
-use std::fs::{self, File};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use jiff::Timestamp;
 use pessimist_task::{Row, RowReader, Task};
 
-use crate::{AdvicePolicy, Advisor, Decision, TrialConfig, TrialState};
+use crate::calibration::get_supplement_path;
+use crate::warm_up::WarmUp;
+use crate::{AdvicePolicy, Advisor, Decision, SupervisorState, TrialConfig, TrialState};
+
+/// The states are also stored this often, so that repeated crashes cannot refill a budget.
+const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+/// A row is current if it is within this many steps of the system clock.
+const CURRENT_STEP_COUNT: f64 = 2.0;
 
 /// The inode, size and change time of a file, or why they are unknown.
 type FileVersion = Result<(u64, u64, i64, i64), ErrorKind>;
@@ -16,12 +27,21 @@ type FileVersion = Result<(u64, u64, i64, i64), ErrorKind>;
 pub struct LiveAdvisor {
     advisor: Advisor,
     task: Task,
+    reader: RowReader,
     policy_path: PathBuf,
-    policy_version: FileVersion,
-    /// The trial's number of blocks and fallbacks when its state was last stored.
+    /// Of the policy and of the calibration beside it. `None` before the first load.
+    policy_version: Option<[FileVersion; 2]>,
+    /// Of the supervisor's state, as this process last read or wrote it.
+    state_version: FileVersion,
     saved_event_count: usize,
-    /// Two processes would overwrite each other's blocks.
-    _trial_lock: Option<File>,
+    saved_step_count: usize,
+    saved_at: Instant,
+    warm_up: Option<WarmUp>,
+    /// False while the process has only observed the plant.
+    has_decided: bool,
+    /// The holder stores the states. Without a trial, further processes start from them, and store theirs whenever
+    /// the lock is free.
+    lock: Option<File>,
 }
 
 impl LiveAdvisor {
@@ -33,24 +53,30 @@ impl LiveAdvisor {
         policy_path: &Path,
     ) -> anyhow::Result<Self> {
         let mut advisor = Advisor::new(task, reader, trial)?;
-        let lock_path = policy_path.with_extension("trial.lock");
-        let lock_trial = |_| {
-            lock_path.parent().map(fs::create_dir_all).transpose()?;
-            let file = File::create(&lock_path)?;
-            file.try_lock().context("another process runs this trial")?;
-            anyhow::Ok(file)
-        };
-        let lock = trial.map(lock_trial).transpose().with_context(|| format!("cannot lock {}", lock_path.display()))?;
-        if lock.is_some() {
-            advisor.restore_trial_state(TrialState::load_file(policy_path)?);
-        }
+        let lock = lock_states(policy_path)?;
+        ensure!(
+            lock.is_some() || trial.is_none(),
+            "cannot lock {}: another process advises with this policy",
+            get_lock_path(policy_path).display()
+        );
+        let state_version = read_file_version(&SupervisorState::get_path(policy_path));
+        let trial_state = trial.map(|_| TrialState::load_file(policy_path)).transpose()?.flatten();
+        let state = SupervisorState::load_file(policy_path)?;
+        reader.set_sensor_history(state.sensor_history.clone());
+        advisor.restore_states(state, trial_state);
         let mut live = Self {
-            saved_event_count: advisor.count_trial_events(),
+            warm_up: Some(WarmUp::new(advisor.clone())),
             advisor,
             task: task.clone(),
+            reader: reader.clone(),
             policy_path: policy_path.into(),
-            policy_version: Err(ErrorKind::NotFound),
-            _trial_lock: lock,
+            policy_version: None,
+            state_version,
+            saved_event_count: 0,
+            saved_step_count: 0,
+            has_decided: false,
+            saved_at: Instant::now(),
+            lock,
         };
         live.reload_policy();
         Ok(live)
@@ -58,14 +84,16 @@ impl LiveAdvisor {
 
     /// Loads the policy file if it was replaced or removed, and returns whether it was.
     pub fn reload_policy(&mut self) -> bool {
-        let metadata = fs::metadata(&self.policy_path).map_err(|error| error.kind());
-        let version = metadata.map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec()));
-        if std::mem::replace(&mut self.policy_version, version) == version {
+        let version = [&self.policy_path, &get_supplement_path(&self.policy_path)].map(|path| read_file_version(path));
+        if self.policy_version.replace(version) == Some(version) {
             return false;
         }
-        match version {
+        match version[0] {
             Err(ErrorKind::NotFound) => self.advisor.remove_policy(),
-            _ => self.advisor.set_policy(AdvicePolicy::load_file(&self.policy_path, &self.task)),
+            _ => self.advisor.set_policy(
+                AdvicePolicy::load_file(&self.policy_path, &self.task)
+                    .inspect(|policy| self.reader.set_untrained_columns(policy.get_absent_columns())),
+            ),
         }
         true
     }
@@ -76,28 +104,114 @@ impl LiveAdvisor {
 
     /// Decides a row whose advice the plant is meant to follow.
     pub fn decide_row(&mut self, row: &Row) -> Decision {
+        self.decide_row_at(row, Timestamp::now())
+    }
+
+    /// Like [`Self::decide_row`], for a row that arrives at the system time `now`.
+    pub fn decide_row_at(&mut self, row: &Row, now: Timestamp) -> Decision {
+        let is_current = self.is_row_current(row, now);
+        if let Some(warm_up) = self.warm_up.take_if(|_| is_current).filter(|warm_up| !warm_up.is_followed()) {
+            self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
+        }
+        if let Some(warm_up) = &mut self.warm_up {
+            match warm_up.detect_live_feed(now, row.timestamp, self.task.step_seconds) {
+                Some(true) => self.warm_up = None,
+                Some(false) => warm_up.discard_history(&mut self.advisor),
+                None => {}
+            }
+        }
+        self.has_decided = true;
         self.reload_policy();
-        let decision = self.advisor.decide_row(row);
-        // A block that is not on record would later count as the plant's own operation.
-        match (self.advisor.count_trial_events() != self.saved_event_count).then(|| self.save_state()) {
-            Some(Err(error)) => Decision {
+        let decision = self.advisor.decide_timed_row(row, is_current);
+        self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_decision(&decision, row.timestamp, now));
+        // Advice that is not on record would later count as the plant's own operation.
+        match self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none()) {
+            Err(error) => Decision {
                 timestamp: decision.timestamp,
                 series: decision.series,
                 ..Decision::decline_row(decision.setpoints.len(), Some(format!("{error:#}")))
             },
-            _ => decision,
+            Ok(()) => decision,
         }
     }
 
-    /// Gives the site policy's advice for a row that is not acted on, and so is no part of the trial.
+    /// Shows the supervisor a step in which the plant takes no advice.
+    pub fn observe_row(&mut self, row: &Row) {
+        self.reload_policy();
+        self.advisor.observe_timed_row(row, self.is_row_current(row, Timestamp::now()));
+        // The save stays due after a failure, and the next decision is declined with its error.
+        self.save_state_if_due(false).ok();
+    }
+
+    fn is_row_current(&self, row: &Row, now: Timestamp) -> bool {
+        now.duration_since(row.timestamp).as_secs_f64().abs() <= CURRENT_STEP_COUNT * self.task.step_seconds
+    }
+
+    fn save_state_if_due(&mut self, has_moved_ramp: bool) -> anyhow::Result<()> {
+        // A ramp's move in a live feed is stored at once, so that a restart within the step cannot repeat it. Otherwise
+        // one save covers a step of all series, since each save writes them all.
+        let series_count = self.advisor.get_supervisor_state().series.len();
+        let min_step_count = if has_moved_ramp { 1 } else { series_count };
+        let is_new_step =
+            self.warm_up.is_none() && self.advisor.count_steps() >= self.saved_step_count + min_step_count;
+        let is_due = is_new_step
+            || self.advisor.count_events() != self.saved_event_count
+            || self.saved_at.elapsed() > SAVE_INTERVAL;
+        if is_due { self.save_state() } else { Ok(()) }
+    }
+
+    /// Gives the site policy's advice for a row that is not acted on, and so is no part of a trial.
     pub fn preview_row(&mut self, row: &Row) -> Decision {
         self.reload_policy();
         self.advisor.preview_rows(std::slice::from_ref(row)).remove(0)
     }
 
     pub fn save_state(&mut self) -> anyhow::Result<()> {
-        self.advisor.get_trial_state().map(|state| state.save_file(&self.policy_path)).transpose()?;
-        self.saved_event_count = self.advisor.count_trial_events();
+        // The lock is only borrowed, so that a restart of its holder gets it back.
+        let borrows_lock = self.lock.is_none() && self.has_decided;
+        let borrowed_lock = if borrows_lock { lock_states(&self.policy_path)? } else { None };
+        let state_path = SupervisorState::get_path(&self.policy_path);
+        if borrowed_lock.is_some() && read_file_version(&state_path) != self.state_version {
+            let stored = SupervisorState::load_file(&self.policy_path)?;
+            self.warm_up.iter_mut().for_each(|warm_up| warm_up.initial_advisor.merge_state(stored.clone()));
+            self.advisor.merge_state(stored);
+        }
+        if self.lock.is_some() || borrowed_lock.is_some() {
+            self.advisor.set_sensor_history(self.reader.get_sensor_history());
+            let mut advisor = Cow::Borrowed(&self.advisor);
+            if let Some(warm_up) = self.warm_up.as_ref().filter(|warm_up| !warm_up.is_followed()) {
+                warm_up.discard_history(advisor.to_mut());
+            }
+            advisor.get_supervisor_state().save_file(&self.policy_path)?;
+            advisor.get_trial_state().map(|state| state.save_file(&self.policy_path)).transpose()?;
+            self.state_version = read_file_version(&state_path);
+        }
+        (self.saved_event_count, self.saved_step_count) = (self.advisor.count_events(), self.advisor.count_steps());
+        self.saved_at = Instant::now();
         Ok(())
     }
+}
+
+fn read_file_version(path: &Path) -> FileVersion {
+    let metadata = fs::metadata(path).map_err(|error| error.kind());
+    metadata.map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+}
+
+/// Version 0.2.0 locks the same file.
+fn get_lock_path(policy_path: &Path) -> PathBuf {
+    policy_path.with_extension("trial.lock")
+}
+
+/// Returns `None` if another process holds the lock.
+fn lock_states(policy_path: &Path) -> anyhow::Result<Option<File>> {
+    let lock_path = get_lock_path(policy_path);
+    let try_lock = || -> anyhow::Result<_> {
+        lock_path.parent().map(fs::create_dir_all).transpose()?;
+        let file = File::create(&lock_path)?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Ok(None),
+            result => Ok(result.map(|()| Some(file))?),
+        }
+    };
+    try_lock().with_context(|| format!("cannot lock {}", lock_path.display()))
 }

@@ -1,18 +1,21 @@
 //! A reference check that the task supplies as an external command.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError, mpsc};
+use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
 use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::inputs::{FileRole, InputFiles};
+use crate::watchdog::Watchdog;
 
 /// How much of the end of each output stream is read.
 const OUTPUT_TAIL_BYTES: u64 = 1024;
@@ -27,7 +30,10 @@ pub(crate) struct ExternalCommand {
     arguments: Vec<String>,
     task_directory: PathBuf,
     timeout: Duration,
+    inputs: Mutex<InputFiles>,
     pub is_cancelled: AtomicBool,
+    /// Whether an input file has changed since the ID was computed.
+    pub is_outdated: AtomicBool,
 }
 
 impl ExternalCommand {
@@ -35,40 +41,68 @@ impl ExternalCommand {
         ensure!(!arguments.is_empty(), "reference.command must name a program");
         let task_directory = (task_directory.canonicalize())
             .with_context(|| format!("cannot open the task directory {}", task_directory.display()))?;
-        Ok(Self { arguments: arguments.to_vec(), task_directory, timeout, is_cancelled: false.into() })
+        let mut inputs = InputFiles::default();
+        inputs.add_new_files(arguments, &task_directory, FileRole::Neighbor);
+        Ok(Self::from_inputs(arguments.to_vec(), task_directory, timeout, inputs))
     }
 
-    /// Hashes the arguments and the files that they name by a relative path, so that an edited script gets a new ID.
-    pub fn compute_id(&self) -> Result<String> {
+    /// Returns the same command for the files as the last call found them.
+    pub fn reload_inputs(&self) -> Self {
+        Self::from_inputs(self.arguments.clone(), self.task_directory.clone(), self.timeout, self.lock_inputs().clone())
+    }
+
+    fn from_inputs(arguments: Vec<String>, task_directory: PathBuf, timeout: Duration, inputs: InputFiles) -> Self {
+        let (inputs, is_cancelled, is_outdated) = (inputs.into(), false.into(), false.into());
+        Self { arguments, task_directory, timeout, inputs, is_cancelled, is_outdated }
+    }
+
+    fn lock_inputs(&self) -> MutexGuard<'_, InputFiles> {
+        self.inputs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Hashes the arguments and the input files, so that an edited script gets a new ID.
+    pub fn compute_id(&self) -> String {
         let mut hasher = blake3::Hasher::new();
         for argument in &self.arguments {
             hasher.update(blake3::hash(argument.as_bytes()).as_bytes());
-            let path = self.task_directory.join(argument);
-            if Path::new(argument).is_relative() && path.is_file() {
-                File::open(&path)
-                    .and_then(|file| hasher.update_reader(file))
-                    .with_context(|| format!("cannot read {}, which reference.command names", path.display()))?;
-            }
         }
-        Ok(format!("command-{}", &hasher.finalize().to_hex()[..16]))
+        self.lock_inputs().update_hasher(&mut hasher, &self.task_directory);
+        format!("command-{}", &hasher.finalize().to_hex()[..16])
+    }
+
+    pub fn list_file_digests(&self) -> BTreeMap<String, String> {
+        self.lock_inputs().list_digests(&self.task_directory)
     }
 
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
+        let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        // A copy, so that `compute_id` does not wait for the call.
+        let mut inputs = self.lock_inputs().clone();
+        let (score, has_changed) =
+            inputs.watch_call(&self.arguments, &self.task_directory, || self.run_command(policy));
+        *self.lock_inputs() = inputs;
+        self.is_outdated.fetch_or(has_changed, Ordering::Relaxed);
+        score
+    }
+
+    fn run_command(&self, policy: &Policy) -> Result<f64> {
         // Files, unlike pipes, need no reader while the command runs, and a background child cannot keep them open.
         let scratch_directory = tempfile::tempdir().context("cannot create a directory for the reference command")?;
         let [policy_path, stdout_path, stderr_path] =
             ["policy.onnx", "stdout", "stderr"].map(|name| scratch_directory.path().join(name));
         fs::write(&policy_path, policy.to_onnx()).with_context(|| format!("cannot write {}", policy_path.display()))?;
         let description = format!("the reference command {:?}", self.arguments);
-        let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
         ensure!(!is_cancelled(), "{description} was cancelled");
+        let watchdog = Watchdog::spawn_process().context("cannot start /bin/sh for the reference command")?;
         let child = self
-            .spawn_process(&policy_path, &stdout_path, &stderr_path)
+            .spawn_process(&watchdog, &policy_path, &stdout_path, &stderr_path)
             .with_context(|| format!("cannot start {description}"))?;
         let Some(status) = wait_with_timeout(child, self.timeout, is_cancelled)? else {
             ensure!(!is_cancelled(), "{description} was cancelled");
-            bail!("{description} did not finish within reference.timeout_seconds = {}", self.timeout.as_secs_f64());
+            let seconds = self.timeout.as_secs_f64();
+            let message = format!("{description} did not finish within reference.timeout_seconds = {seconds}");
+            bail!(io::Error::new(io::ErrorKind::TimedOut, message));
         };
         ensure!(status.success(), "{description} failed with {status}: {}", read_tail(&stderr_path)?);
         let output = read_tail(&stdout_path)?;
@@ -76,7 +110,13 @@ impl ExternalCommand {
         last_line.parse().with_context(|| format!("{description} printed {last_line:?} on its last line, not a score"))
     }
 
-    fn spawn_process(&self, policy_path: &Path, stdout_path: &Path, stderr_path: &Path) -> io::Result<Child> {
+    fn spawn_process(
+        &self,
+        watchdog: &Watchdog,
+        policy_path: &Path,
+        stdout_path: &Path,
+        stderr_path: &Path,
+    ) -> io::Result<Child> {
         let program = &self.arguments[0];
         // `current_dir` leaves it to the platform whether a relative program path is resolved before or after it.
         let mut command =
@@ -88,14 +128,8 @@ impl ExternalCommand {
             .env("PESSIMIST_CHECK_SEED", "0")
             .stdin(Stdio::null())
             .stdout(File::create(stdout_path)?)
-            .stderr(File::create(stderr_path)?)
-            .process_group(0);
-        // SAFETY: the closure makes one system call and does not allocate, so it is safe between fork and exec.
-        #[cfg(target_os = "linux")]
-        unsafe {
-            // Outside our process group, the command would otherwise outlive a killed replica.
-            command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
-        }
+            .stderr(File::create(stderr_path)?);
+        watchdog.watch_command(&mut command)?;
         command.spawn()
     }
 }

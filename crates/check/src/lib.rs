@@ -1,7 +1,10 @@
 //! Reference checks: the shared score by which candidate policies are gated and ranked.
 
 mod command;
+mod inputs;
+mod watchdog;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,7 +18,7 @@ use crate::command::ExternalCommand;
 
 const FLEET_NAME: &str = "fleet";
 /// Changes with the meaning of the fleet check's scores.
-const FLEET_VERSION: u32 = 1;
+const FLEET_VERSION: u32 = 2;
 /// Version 0.1.0 had a check of this name, so its stored schedules may name it. They get the fleet check.
 const REMOVED_LOG_NAME: &str = "log";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,8 +48,7 @@ impl ReferenceCheck {
             (None, Some(arguments)) => {
                 let timeout =
                     task.reference.timeout_seconds.map_or(Ok(DEFAULT_TIMEOUT), Duration::try_from_secs_f64)?;
-                let command = ExternalCommand::new(arguments, task_directory, timeout)?;
-                Ok(Self { id: command.compute_id()?, scorer: Scorer::Command(command) })
+                Ok(Self::from_command(ExternalCommand::new(arguments, task_directory, timeout)?))
             }
             (Some(name), None) => {
                 bail!("reference.builtin is {name:?}, but the built-in checks are {FLEET_NAME:?} and {BUILTIN_NAME:?}")
@@ -55,14 +57,39 @@ impl ReferenceCheck {
         }
     }
 
+    fn from_command(command: ExternalCommand) -> Self {
+        Self { id: command.compute_id(), scorer: Scorer::Command(command) }
+    }
+
     /// Returns an ID that changes with the check, and is the same on every machine that has the same check.
     pub fn get_id(&self) -> &str {
         &self.id
     }
 
+    /// Returns the digests of a command's input files, by their paths in the task directory.
+    pub fn list_file_digests(&self) -> BTreeMap<String, String> {
+        match &self.scorer {
+            Scorer::Command(command) => command.list_file_digests(),
+            _ => BTreeMap::new(),
+        }
+    }
+
     /// Returns whether policies are scored from the sites' evaluators, and not by [`Self::score_policy`].
     pub fn is_fleet(&self) -> bool {
         matches!(self.scorer, Scorer::Fleet)
+    }
+
+    /// Returns whether a call has found the command's files changed. Its scores then belong to no single check.
+    pub fn is_outdated(&self) -> bool {
+        matches!(&self.scorer, Scorer::Command(command) if command.is_outdated.load(Ordering::Relaxed))
+    }
+
+    /// Returns the check that replaces this one, if it is outdated.
+    pub fn reload_if_outdated(&self) -> Option<Self> {
+        match &self.scorer {
+            Scorer::Command(command) if self.is_outdated() => Some(Self::from_command(command.reload_inputs())),
+            _ => None,
+        }
     }
 
     /// Ends a running command and refuses later ones, so that a finished run does not delay the next.
@@ -73,6 +100,7 @@ impl ReferenceCheck {
     }
 
     /// Returns a finite score; higher is better. Commands run one at a time, each for at most `reference.timeout_seconds`.
+    /// The error of a timeout is an `io::Error` of the kind `TimedOut`.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let score = match &self.scorer {
             Scorer::Heating(simulator) => simulator.score_policy(policy)?,

@@ -62,7 +62,8 @@ impl History {
             let (model, check_id) = (self.write_model(0), CHECK_ID.into());
             self.commit_command(Command::PublishInitialVersion { run, model, check_id, score: SCORE, now_ms }).await;
         }
-        let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: SCORE, best_score: SCORE };
+        let baselines =
+            Baselines { check_id: CHECK_ID.into(), previous_score: SCORE, best_score: SCORE, ..Baselines::default() };
         self.commit_command(Command::RecordBaselines { run, version: (run - 1) * ROUNDS_PER_RUN, baselines }).await;
         for round in (run - 1) * ROUNDS_PER_RUN + 1..=run * ROUNDS_PER_RUN {
             self.commit_round(run, round, now_ms).await;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use pessimist_protocol::pki::Credentials;
@@ -32,6 +33,8 @@ pub enum Role {
 pub struct Config {
     /// The Raft log and the ledger are in its subdirectory `consensus`.
     pub data_directory: PathBuf,
+    /// A directory on a tmpfs, for the record that proves `data_directory` current after a restart of the process.
+    pub runtime_directory: PathBuf,
     /// Local socket of the Raft transport.
     pub listen_address: SocketAddr,
     pub node: Peer,
@@ -40,6 +43,13 @@ pub struct Config {
     pub peers: Vec<Peer>,
     /// Create a cluster if every node in `peers` reports that it has never been in one.
     pub bootstrap: bool,
+    /// The operator confirms that no other replica has joined since the disk was written.
+    pub is_sole_replica: bool,
+    /// One supervisor runs all replicas, and never two under one name. A name then proves what otherwise only an
+    /// address does: that the process and the disk of an earlier node with that name are gone.
+    pub has_unique_names: bool,
+    /// How long a minority must be silent before the others exclude it.
+    pub exclusion_delay: Duration,
     pub credentials: Credentials,
 }
 

@@ -10,24 +10,32 @@ use pessimist_ledger::NodeId;
 use crate::node::Node;
 use crate::poll::{Poll, poll_nodes};
 use crate::rules::ExclusionStage;
+use crate::types::Cluster;
 use crate::{Consensus, Error, Member, Phase};
 
 const CONTACT_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter silence, such as a restart, is not reported.
 const REPORTED_SILENCE: Duration = Duration::from_secs(3);
+/// A voter that has answered a poll starts no exclusion of the caller for `Config::exclusion_delay`, which is longer.
+const ADMISSION_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A node's current view of the other voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contact {
     /// False after a few seconds in which this node heard no leader, or its leader no majority.
     pub has_quorum: bool,
+    /// Whether a recent poll showed that no voter excludes this node, so that it counts in every quorum.
+    pub is_admitted: bool,
     pub silent_names: Vec<String>,
-    /// The silent voters that a restart does not wait for.
+    /// The silent voters that a recovery does not wait for.
     pub excluded_names: Vec<String>,
     /// The silent voters without which this node cannot safely take its full part.
     pub awaited_names: Vec<String>,
-    /// Whether a majority of the voters answers with its Raft state, which [`Consensus::waive_voter`] needs.
+    /// Whether a majority of the voters answers with its Raft state, and no entry is known to be missing from it.
+    /// [`Consensus::waive_voter`] needs this.
     pub has_intact_majority: bool,
+    /// Why the leader refuses to register this node.
+    pub registration_refusal: Option<String>,
 }
 
 #[derive(Default)]
@@ -37,7 +45,14 @@ pub struct ContactTable(Mutex<Table>);
 struct Table {
     /// For each voter of the last poll, when the first of its consecutive unanswered polls began.
     silent_since: HashMap<NodeId, Option<Instant>>,
+    last_calls: HashMap<NodeId, Instant>,
+    /// When the last poll began, if it showed that no voter excludes this node.
+    admitted_at: Option<Instant>,
+    /// No other voter answered the last poll.
+    is_cut_off: bool,
     has_intact_majority: bool,
+    rolled_back_name: Option<String>,
+    registration_refusal: Option<String>,
     isolated_leader_ids: BTreeSet<NodeId>,
     waived_names: BTreeSet<String>,
 }
@@ -47,8 +62,7 @@ impl ContactTable {
         self.0.lock().expect("no holder panics")
     }
 
-    pub fn record_poll(&self, poll: &Poll, start: Instant) {
-        let Some(cluster) = poll.find_newest_cluster() else { return };
+    pub fn record_poll(&self, poll: &Poll, cluster: Cluster, start: Instant, own_id: Option<NodeId>) {
         let (voters, mut table) = (poll.get_voters(cluster), self.lock_table());
         let find_silence = |voter: &Member| {
             poll.find_report(voter)
@@ -56,9 +70,15 @@ impl ContactTable {
                 .then(|| table.silent_since.get(&voter.id).copied().flatten().unwrap_or(start))
         };
         table.silent_since = voters.iter().map(|voter| (voter.id, find_silence(voter))).collect();
-        let intact_count =
-            poll.list_reports(cluster).filter(|report| voters.iter().any(|voter| voter.id == report.node_id)).count();
-        table.has_intact_majority = 2 * intact_count > voters.len();
+        table.rolled_back_name = poll.find_unrepaired_rollback().map(|report| report.peer.name.clone());
+        table.has_intact_majority = poll.has_majority(cluster, |_| true) && table.rolled_back_name.is_none();
+        let is_complete = table.silent_since.values().all(Option::is_none);
+        let is_cut_off = poll.list_voter_reports(cluster).all(|report| Some(report.node_id) == own_id);
+        // A poll during which a partition ends can miss a voter that runs.
+        let was_cut_off = std::mem::replace(&mut table.is_cut_off, is_cut_off);
+        let is_blocked = |id| poll.list_voter_reports(cluster).any(|report| report.exclusion.blocks_node(id));
+        table.admitted_at =
+            ((is_complete || !is_cut_off && !was_cut_off) && !own_id.is_some_and(is_blocked)).then_some(start);
         table.isolated_leader_ids = poll
             .list_reports(cluster)
             .filter(|report| report.is_leader && report.is_isolated)
@@ -67,7 +87,28 @@ impl ContactTable {
         table.waived_names.retain(|name| poll.reports.iter().all(|report| report.peer.name != *name));
     }
 
-    pub fn measure_silence(&self, id: NodeId) -> Option<Duration> {
+    pub fn record_refusal(&self, cause: String) {
+        let cause = format!("`worker` in the configuration contradicts the membership: {cause}");
+        if self.lock_table().registration_refusal.replace(cause.clone()).is_none() {
+            tracing::error!(cause, "the leader refuses to register this node");
+        }
+    }
+
+    pub fn clear_refusal(&self) {
+        self.lock_table().registration_refusal = None;
+    }
+
+    pub fn record_call(&self, id: NodeId) {
+        self.lock_table().last_calls.insert(id, Instant::now());
+    }
+
+    /// Whether the voter has neither answered nor called for `duration`.
+    pub fn is_absent(&self, id: NodeId, duration: Duration) -> bool {
+        self.measure_silence(id) >= Some(duration)
+            && self.lock_table().last_calls.get(&id).is_none_or(|called_at| called_at.elapsed() >= duration)
+    }
+
+    fn measure_silence(&self, id: NodeId) -> Option<Duration> {
         self.lock_table().silent_since.get(&id)?.map(|start| start.elapsed())
     }
 
@@ -103,9 +144,13 @@ impl Consensus {
         // A leader without a majority still sends heartbeats to the followers that it reaches.
         let is_leader_isolated =
             status.leader.is_some_and(|id| node.contact.lock_table().isolated_leader_ids.contains(&id));
+        let admitted_at = node.contact.lock_table().admitted_at;
+        let registration_refusal = node.contact.lock_table().registration_refusal.clone();
         Contact {
+            registration_refusal,
             has_quorum: !is_leader_isolated
                 && node.get_current_session().is_ok_and(|session| !session.is_isolated(node)),
+            is_admitted: admitted_at.is_some_and(|start| start.elapsed() < self.scale_timeout(ADMISSION_LIFETIME)),
             silent_names: list_names(&|_| true),
             excluded_names: list_names(&|id| has_stage(ExclusionStage::Stored) && exclusion.excluded_ids.contains(id)),
             awaited_names: match status.phase {
@@ -116,13 +161,29 @@ impl Consensus {
         }
     }
 
+    /// Returns an error once this node has no quorum, so that its clients need not wait for a timeout.
+    pub async fn wait_for_quorum_loss(&self) -> Error {
+        loop {
+            tokio::time::sleep(CONTACT_INTERVAL).await;
+            if !self.get_contact().has_quorum {
+                return Error::from_isolation();
+            }
+        }
+    }
+
     /// Stops waiting for the silent voter `name`, as if it had answered with an empty disk, until it answers again.
     ///
-    /// This can lose committed entries only if one of the running voters has an old disk.
+    /// This can lose committed entries only if another voter has, or later gets, an old disk without a runtime record.
     pub fn waive_voter(&self, name: &str) -> Result<(), Error> {
         let contact = self.get_contact();
         if !contact.awaited_names.iter().any(|awaited| awaited == name) {
             return Ok(());
+        }
+        if let Some(rolled_back_name) = &self.node.contact.lock_table().rolled_back_name {
+            return Err(Error::InvalidRequest(format!(
+                "the disk of {rolled_back_name} is an old copy, and only a silent replica can have what it lacks; \
+                 start {name}, or run `pessimist override-quorum` if it is lost for good"
+            )));
         }
         if !contact.has_intact_majority {
             return Err(Error::InvalidRequest(format!(

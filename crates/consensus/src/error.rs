@@ -19,6 +19,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn from_isolation() -> Self {
+        Self::from_unavailable("this node has no contact with a quorum of replicas")
+    }
+
     pub(crate) fn from_unavailable(cause: impl ToString) -> Self {
         Self::Unavailable(cause.to_string())
     }

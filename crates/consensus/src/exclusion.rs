@@ -1,4 +1,4 @@
-//! Excludes a minority that stays silent, so that the remaining voters can restart without it.
+//! Excludes a minority that stays silent, so that the remaining voters can recover from a power loss without it.
 //!
 //! [`rules::ExclusionStage`] has the conditions for safety. This module decides when, which affects only progress.
 
@@ -17,12 +17,10 @@ use crate::node::Node;
 use crate::rules::{self, ExclusionStage, Fence};
 use crate::storage::{Storage, StorageResult};
 
-/// Ending an exclusion takes every remaining voter, so a restart or a brief partition should not start one.
-pub const EXCLUSION_DELAY: Duration = Duration::from_secs(20);
+/// An excluded voter counts again only when a majority of the others runs, so a reboot or a passing partition should
+/// not start an exclusion. See `journal/runtime-record.md` for other values.
+pub const DEFAULT_EXCLUSION_DELAY: Duration = Duration::from_secs(300);
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Lets the partners read this node's stage before the returning voters become ready. A partner that has not read it
-/// would keep blocking them if this node then stopped.
-const READMISSION_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exclusion {
@@ -35,6 +33,10 @@ pub struct Exclusion {
 impl Exclusion {
     pub fn blocks_node(&self, id: NodeId) -> bool {
         self.stage != ExclusionStage::Inactive && self.excluded_ids.contains(&id)
+    }
+
+    pub fn binds_node(&self, id: NodeId) -> bool {
+        self.stage.binds_partners() && self.remaining_ids.contains(&id)
     }
 
     pub fn has_voters<'a>(&self, voters: impl IntoIterator<Item = &'a Member>) -> bool {
@@ -51,12 +53,15 @@ impl Exclusion {
 /// Changes the stage, after making the disk agree with it.
 pub async fn set_stage(node: &Node, storage: &Storage, stage: ExclusionStage) -> StorageResult<()> {
     let exclusion = Exclusion { stage, ..node.get_exclusion() };
-    storage.log.write_exclusion((stage == ExclusionStage::Stored).then_some(&exclusion)).await?;
+    // No call may be answered between the last check of the silence and the start of the blocking.
+    if stage != ExclusionStage::Blocking {
+        storage.log.write_exclusion((stage == ExclusionStage::Stored).then_some(&exclusion)).await?;
+    }
     let members = node.status.borrow().members.clone().into_iter();
     let excluded = members.filter(|member| exclusion.excluded_ids.contains(&member.id));
     let names: Vec<_> = excluded.map(|member| member.peer.name).collect();
     match stage {
-        ExclusionStage::Stored => tracing::warn!(?names, "excluded silent replicas; restarts no longer wait for them"),
+        ExclusionStage::Stored => tracing::warn!(?names, "excluded silent replicas; reboots no longer wait for them"),
         ExclusionStage::Inactive => tracing::info!(?names, "ended the exclusion of replicas"),
         _ => {}
     }
@@ -65,28 +70,42 @@ pub async fn set_stage(node: &Node, storage: &Storage, stage: ExclusionStage) ->
 }
 
 pub async fn maintain_exclusion(node: &Node, storage: &Storage) -> StorageResult<Infallible> {
+    let mut released_ids = BTreeSet::new();
     loop {
         sleep(STEP_INTERVAL).await;
         let voters = node.status.borrow().get_voters();
         if !voters.is_empty()
-            && let Some(stage) = find_next_stage(node, storage.identity.node_id, &voters).await
+            && let Some(stage) = find_next_stage(node, storage.identity.node_id, &voters, &mut released_ids).await
         {
+            released_ids.clear();
             set_stage(node, storage, stage).await?;
         }
     }
 }
 
-/// Proposes nothing while the others could commit a barrier for one more restarting voter.
+/// Proposes one voter or the largest minority, which are the cases that [`rules::may_accept_barrier`] covers.
 fn create_proposal(node: &Node, own_id: NodeId, voters: &[Member]) -> Exclusion {
-    let is_overdue = |id: &NodeId| node.contact.measure_silence(*id) >= Some(node.get_exclusion_delay());
+    let is_overdue = |id: &NodeId| {
+        let delay = node.config.exclusion_delay;
+        #[cfg(test)]
+        let delay = node.transport.faults.exclusion_delays.borrow().get(id).copied().unwrap_or(delay);
+        node.contact.is_absent(*id, delay)
+    };
     let (excluded_ids, remaining_ids): (BTreeSet<_>, _) = voters.iter().map(|voter| voter.id).partition(is_overdue);
-    if excluded_ids.is_empty() || remaining_ids.len() != voters.len() / 2 + 1 || !remaining_ids.contains(&own_id) {
+    let minority_size = (voters.len() - 1) / 2;
+    if minority_size == 0 || ![1, minority_size].contains(&excluded_ids.len()) || !remaining_ids.contains(&own_id) {
         return Exclusion::default();
     }
     Exclusion { stage: ExclusionStage::Inactive, excluded_ids, remaining_ids }
 }
 
-async fn find_next_stage(node: &Node, own_id: NodeId, voters: &[Member]) -> Option<ExclusionStage> {
+/// `released_ids` collects the partners that have released this node during the stage `Ending`.
+async fn find_next_stage(
+    node: &Node,
+    own_id: NodeId,
+    voters: &[Member],
+    released_ids: &mut BTreeSet<NodeId>,
+) -> Option<ExclusionStage> {
     use ExclusionStage::*;
 
     if node.get_exclusion().stage == Inactive {
@@ -104,12 +123,15 @@ async fn find_next_stage(node: &Node, own_id: NodeId, voters: &[Member]) -> Opti
     .await;
     let check_all =
         |check: &dyn Fn(&NodeReport) -> bool| reports.iter().all(|report| report.as_ref().is_some_and(check));
+    let proposal = create_proposal(node, own_id, voters);
     match exclusion.stage {
         Inactive => {
-            check_all(&|report| matches!(exclusion.find_stage(report), Some(Inactive | Blocking))).then_some(Blocking)
+            let is_agreed = check_all(&|report| matches!(exclusion.find_stage(report), Some(Inactive | Blocking)));
+            (is_agreed && proposal == exclusion).then_some(Blocking)
         }
         Blocking | Stored
             if !exclusion.has_voters(voters)
+                || !proposal.excluded_ids.is_subset(&exclusion.excluded_ids)
                 || exclusion.excluded_ids.iter().any(|id| node.contact.is_answering(*id))
                 || reports
                     .iter()
@@ -131,15 +153,16 @@ async fn find_next_stage(node: &Node, own_id: NodeId, voters: &[Member]) -> Opti
         }
         Stored => None,
         Ending => {
-            let has_released = |(partner, report): (&&Member, &Option<NodeReport>)| match report {
+            let has_released = |(partner, report): &(&&Member, &Option<NodeReport>)| match report {
                 Some(report) => !exclusion.find_stage(report).unwrap_or_default().binds_partners(),
                 None => node.contact.is_waived(&partner.peer.name),
             };
-            if !partners.iter().zip(&reports).all(has_released) {
-                return None;
-            }
-            sleep(READMISSION_DELAY).await;
-            Some(Inactive)
+            released_ids.extend(partners.iter().zip(&reports).filter(has_released).map(|(partner, _)| partner.id));
+            // A partner that is no longer a voter cannot take part in a fence.
+            let removed_count = exclusion.remaining_ids.len() - 1 - partners.len();
+            released_ids.retain(|id| partners.iter().any(|partner| partner.id == *id));
+            let voter_count = exclusion.excluded_ids.len() + exclusion.remaining_ids.len();
+            rules::may_readmit(voter_count, released_ids.len() + removed_count).then_some(Inactive)
         }
     }
 }

@@ -12,8 +12,8 @@ use crate::network::{Call, MembershipChange, serve_connections};
 use crate::node::Node;
 use crate::session::Session;
 use crate::supervisor::supervise_node;
-use crate::types::Proposal;
-use crate::{BlobHook, Config, Error, LedgerView, Peer, Phase, Role, Status};
+use crate::types::{Proposal, list_members};
+use crate::{BlobHook, Config, Error, LedgerView, Member, Peer, Phase, Role, Status};
 
 /// A running node. Clones share it, and it runs until [`Consensus::stop_node`].
 #[derive(Clone)]
@@ -73,6 +73,17 @@ impl Consensus {
         self.node.status.subscribe()
     }
 
+    /// Returns the last membership on this node's disk, even during a recovery, with its epoch, term and log index.
+    pub fn read_stored_membership(&self) -> Option<(Vec<Member>, [u64; 3])> {
+        let storage = self.node.find_storage()?;
+        let membership = storage.get_log_position().ok()?.1;
+        let log_id = (*membership.log_id())?;
+        Some((
+            list_members(membership.membership()),
+            [storage.identity.cluster.epoch, log_id.leader_id.term, log_id.index],
+        ))
+    }
+
     /// Lengthens a timeout of a call to another node while the links are slow.
     pub fn scale_timeout(&self, duration: Duration) -> Duration {
         self.node.transport.scale_timeout(duration)
@@ -101,6 +112,12 @@ impl Consensus {
 
     /// Allows a node with a new name or address to join. It then replaces any node with the same name.
     pub async fn admit_node(&self, peer: Peer, role: Role) -> Result<(), Error> {
+        if self.node.config.is_sole_replica && role == Role::Voter {
+            let name = &self.node.config.node.name;
+            return Err(Error::InvalidRequest(format!(
+                "restart {name} without --sole-replica before you add a replica"
+            )));
+        }
         self.wait_for_read_barrier().await?;
         self.change_membership(MembershipChange::Admit { peer, role }, self.get_status().applied_index).await
     }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::network::Call;
-use crate::poll::{POLL_INTERVAL, poll_nodes};
-use crate::recovery::{check_epoch, refresh_fence, request_barrier};
+use crate::poll::{POLL_INTERVAL, poll_until};
+use crate::recovery::{refresh_fence, request_barrier};
 use crate::session::Session;
-use crate::supervisor::Restart;
+use crate::succession::{check_epoch, copy_origin};
+use crate::supervisor::{RETRY_DELAY, Restart};
 use crate::{Consensus, Error, Member, Phase, Role};
 
 const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -18,16 +19,35 @@ const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> Result<(), Restart> {
     let node = &consensus.node;
     let identity = session.storage.identity;
+    let mut status = node.status.subscribe();
     loop {
-        let poll = poll_nodes(node).await;
-        check_epoch(&poll, identity.cluster)?;
+        let leader = status.borrow().leader;
+        let poll = tokio::select! {
+            poll = poll_until(node, |poll| poll.has_leader(identity.cluster, leader)) => poll,
+            // A poll that began before the election would wait for every silent node.
+            _ = status.wait_for(|status| status.leader.is_some() && status.leader != leader) => continue,
+        };
+        check_epoch(node, &poll, &session.storage)?;
+        copy_origin(&poll, &session.storage).await?;
         // Registration adds an unknown ID as a learner. An ID that has a log may have been removed, and must not return.
         let is_new_or_member = session.storage.log.get_last_log_id().is_none()
             || poll.get_voters(identity.cluster).iter().any(|voter| voter.id == identity.node_id)
             || request_barrier(node, &poll, identity).await?.is_some();
         let call = Call::Register { id: identity.node_id, record: node.get_record() };
-        if is_new_or_member && let Ok(is_member) = poll.call_leader(node, identity.cluster, call).await {
-            return if is_member { Ok(()) } else { Err(Restart::Removed(identity)) };
+        if is_new_or_member {
+            match poll.call_leader(node, identity.cluster, call).await {
+                Ok(true) => {
+                    node.contact.clear_refusal();
+                    return Ok(());
+                }
+                Ok(false) => return Err(Restart::Removed(identity)),
+                // Raft keeps running, so that a voter with a wrong configuration does not endanger the quorum.
+                Err(Error::InvalidRequest(cause)) => {
+                    node.contact.record_refusal(cause);
+                    sleep(RETRY_DELAY).await;
+                }
+                Err(_) => {}
+            }
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(identity.cluster) });
         refresh_fence(node, &poll, identity).await;
@@ -35,7 +55,7 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
     }
 }
 
-pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) {
+pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) -> Result<(), Restart> {
     let node = &consensus.node;
     node.set_phase(Phase::Joining);
     // The read index alone is not sufficient: the leader can still count a forgotten acknowledgement above it.
@@ -44,13 +64,18 @@ pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) {
     {
         sleep(POLL_INTERVAL).await;
     }
-    node.set_fence(None);
+    if node.check_fence(None).is_err() {
+        // The next process has no fence, so the entries that reach it must be on the disk.
+        session.storage.log.flush_writes().await?;
+        node.lower_fence(None);
+    }
     session.has_caught_up.store(true, Ordering::Release);
     while let Err(error) = request_promotion(consensus, session).await {
         tracing::warn!(%error, "cannot become a voter yet");
         sleep(PROMOTION_RETRY_DELAY).await;
     }
     node.set_phase(Phase::Ready);
+    Ok(())
 }
 
 async fn request_promotion(consensus: &Consensus, session: &Session) -> Result<(), Error> {

@@ -44,7 +44,11 @@ async fn wait_for_round_trips(node: &Arc<Node>, probe_count: u32, condition: imp
 
 async fn measure_majority_round_trip(node: &Arc<Node>) -> Option<Duration> {
     let voters = node.create_report().ok()?.replicas.into_iter().filter(|replica| replica.is_voter);
-    let addresses: Vec<_> = voters.map(|voter| node.transport.get_address(voter.id, &voter.peer)).collect();
+    let mut addresses: Vec<_> = voters.map(|voter| node.transport.get_address(voter.id, &voter.peer)).collect();
+    // A node without a membership needs the longer timeouts in order to get one.
+    if addresses.is_empty() {
+        addresses.extend(node.config.peers.iter().map(|peer| peer.consensus_address.clone()));
+    }
     let (start, majority_index) = (Instant::now(), addresses.len() / 2);
     // The probes are separate tasks, because cancelling those of the slowest nodes would close their connections.
     let spawn_probe = |address: String| {

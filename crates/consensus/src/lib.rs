@@ -4,10 +4,10 @@
 //! transport and the life cycle of the node, so that load on the HTTP API cannot delay a heartbeat:
 //!
 //! 1. `startup` opens the storage, and finds or creates the cluster.
-//! 2. `recovery` obtains the fence that [`rules`] defines, because the disk may have been rolled back.
+//! 2. `recovery` obtains the fence that [`rules`] defines, unless the runtime record proves that the disk is current.
 //! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
-//! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch.
-//! 5. `exclusion` prepares for restarts while a minority stays silent.
+//! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch, about which `succession` decides.
+//! 5. `exclusion` prepares for power losses while a minority stays silent.
 //!
 //! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
 
@@ -19,6 +19,7 @@ mod contact;
 mod epoch;
 mod error;
 mod exclusion;
+mod failure_detector;
 mod handle;
 mod joining;
 mod latency;
@@ -29,10 +30,12 @@ mod node;
 mod poll;
 mod recovery;
 pub mod rules;
+mod service_history;
 mod session;
 mod startup;
 mod status;
 mod storage;
+mod succession;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -42,6 +45,7 @@ pub use config::{BlobHook, Config, Peer, Role};
 pub use contact::Contact;
 pub use epoch::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
 pub use error::Error;
+pub use exclusion::DEFAULT_EXCLUSION_DELAY;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};
-pub use storage::LedgerView;
+pub use storage::{LedgerView, apply_archived_log, get_runtime_directory, get_runtime_record_path};

@@ -1,7 +1,7 @@
 //! The leader's side of membership changes. Every function is idempotent, because callers retry.
 //!
 //! A node may join if the membership has one with its name, role and Raft address. That is either its own earlier
-//! ID, or the placeholder of an operator's admission.
+//! ID, or the placeholder of an operator's admission. With `Config::has_unique_names`, the address may differ.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,19 +13,22 @@ use tokio::sync::MutexGuard;
 use crate::network::{BarrierReply, MembershipChange};
 use crate::rules::Barrier;
 use crate::session::Session;
-use crate::types::{LogId, Membership, NodeRecord, generate_id};
-use crate::{Error, Peer, Role};
+use crate::types::{LogId, Membership, NodeRecord, generate_id, list_members};
+use crate::{Config, Error, Peer, Role};
 
-pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(1);
-
-fn is_admitted(membership: &Membership, record: &NodeRecord) -> bool {
-    membership.nodes().any(|(_, other)| {
+fn is_admitted(membership: &Membership, record: &NodeRecord, has_unique_names: bool) -> bool {
+    list_members(membership).iter().any(|other| {
         (&other.peer.name, other.role) == (&record.peer.name, record.role)
-            && other.peer.consensus_address == record.peer.consensus_address
+            && (has_unique_names || other.peer.consensus_address == record.peer.consensus_address)
     })
 }
 
-pub async fn commit_barrier(session: &Session, id: NodeId, record: &NodeRecord) -> Result<BarrierReply, Error> {
+pub async fn commit_barrier(
+    config: &Config,
+    session: &Session,
+    id: NodeId,
+    record: &NodeRecord,
+) -> Result<BarrierReply, Error> {
     session.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
     let memberships = session.raft.with_raft_state(|state| state.membership_state.clone()).await;
     let memberships = memberships.map_err(Error::from_unavailable)?;
@@ -35,7 +38,7 @@ pub async fn commit_barrier(session: &Session, id: NodeId, record: &NodeRecord) 
     }
     let membership = memberships.effective().membership();
     if membership.get_node(&id).is_none() {
-        return Ok(BarrierReply::NotMember { is_admitted: is_admitted(membership, record) });
+        return Ok(BarrierReply::NotMember { is_admitted: is_admitted(membership, record, config.has_unique_names) });
     }
     let log_id = session.raft.write_blank().await.map_err(Error::from_unavailable)?.log_id;
     let metrics = session.get_metrics();
@@ -71,6 +74,18 @@ impl<'a> MembershipEditor<'a> {
         &self.find_ids(name) - &self.membership.voter_ids().collect()
     }
 
+    /// Only a removal ends a role, since it also changes the voters and moves the copies of blobs.
+    fn check_role_unchanged(&self, name: &str, role: Role) -> Result<(), Error> {
+        let has_joined = |id: &NodeId| self.membership.get_node(id).is_some_and(|record| !record.is_placeholder);
+        let mut members = list_members(&self.membership).into_iter();
+        if members.any(|other| other.peer.name == name && other.role != role && has_joined(&other.id)) {
+            let current_role = if role == Role::Worker { "replica" } else { "worker" };
+            let message = format!("node {name:?} is a {current_role}; remove it before you add it in another role");
+            return Err(Error::InvalidRequest(message));
+        }
+        Ok(())
+    }
+
     /// In a joint configuration, returns the set that it leads to.
     fn get_voter_ids(&self) -> BTreeSet<NodeId> {
         self.membership.get_joint_config().last().cloned().unwrap_or_default()
@@ -100,19 +115,24 @@ impl<'a> MembershipEditor<'a> {
     fn list_live_ids(&self, ids: &BTreeSet<NodeId>) -> Vec<NodeId> {
         let metrics = self.session.get_metrics();
         let heartbeats = metrics.heartbeat.unwrap_or_default();
-        let has_replied =
-            |id| heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT);
+        // The age of a heartbeat includes its round trip, so the limit is the lease, which grows on slow links.
+        let lease = Duration::from_millis(self.session.raft.config().election_timeout_max);
+        let has_replied = |id| heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < lease);
         ids.iter().filter(|&id| *id == metrics.id || has_replied(id)).copied().collect()
     }
 }
 
 /// Returns whether the node is a member afterwards.
-pub async fn register_node(session: &Session, id: NodeId, record: NodeRecord) -> Result<bool, Error> {
+pub async fn register_node(config: &Config, session: &Session, id: NodeId, record: NodeRecord) -> Result<bool, Error> {
     let editor = MembershipEditor::new(session).await?;
+    editor.check_role_unchanged(&record.peer.name, record.role)?;
     match editor.membership.get_node(&id) {
         Some(stored) if *stored == record => {}
+        Some(stored) if stored.peer.name != record.peer.name => return Ok(false),
         Some(_) => editor.commit_changes(vec![ChangeMembers::SetNodes(BTreeMap::from([(id, record)]))]).await?,
-        None if is_admitted(&editor.membership, &record) => editor.add_learner(id, record).await?,
+        None if is_admitted(&editor.membership, &record, config.has_unique_names) => {
+            editor.add_learner(id, record).await?
+        }
         None => return Ok(false),
     }
     Ok(true)
@@ -142,16 +162,16 @@ pub async fn change_membership(session: &Session, change: MembershipChange, orig
 }
 
 async fn admit_node(editor: MembershipEditor<'_>, peer: Peer, role: Role) -> Result<(), Error> {
-    let has_other_role =
-        |other: &NodeRecord| other.peer.name == peer.name && other.role != role && !other.is_placeholder;
-    if editor.membership.nodes().any(|(_, other)| has_other_role(other)) {
-        let current_role = if role == Role::Worker { "replica" } else { "worker" };
-        let message = format!("node {:?} is a {current_role}; remove it before you add it in another role", peer.name);
-        return Err(Error::InvalidRequest(message));
-    }
+    editor.check_role_unchanged(&peer.name, role)?;
     let record = NodeRecord { peer, role, is_placeholder: true };
-    if is_admitted(&editor.membership, &record) {
-        return Ok(());
+    if is_admitted(&editor.membership, &record, false) {
+        let mut replaced_ids = editor.find_learner_ids(&record.peer.name);
+        replaced_ids.retain(|id| {
+            let other = editor.membership.get_node(id).expect("the ID is a member");
+            other.is_placeholder && other.peer.consensus_address != record.peer.consensus_address
+        });
+        // Even an entry that changes nothing outdates a removal that is still on its way.
+        return editor.commit_changes(vec![ChangeMembers::RemoveNodes(replaced_ids)]).await;
     }
     editor.add_learner(generate_id(), record).await
 }

@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::NodeId;
+use pessimist_protocol::runtime::get_system_time_ms;
 use tokio::sync::watch;
 
 use crate::contact::ContactTable;
-use crate::exclusion::{EXCLUSION_DELAY, Exclusion};
+use crate::exclusion::Exclusion;
 use crate::network::{NodeReport, Transport};
+use crate::service_history::ServiceHistory;
 use crate::session::Session;
 use crate::storage::{DataDirectory, Storage};
 use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
@@ -26,7 +28,7 @@ const CALLER_LIFETIME: Duration = Duration::from_secs(5);
 pub enum State {
     /// The storage is being opened, or has failed.
     Closed,
-    /// There is no Raft state. `node_id` exists only in memory, so no earlier process can have used it.
+    /// There is no Raft state. `node_id` is the ID under which a first membership may list the node.
     Empty {
         node_id: NodeId,
         has_history: bool,
@@ -41,26 +43,28 @@ pub struct Node {
     pub transport: Transport,
     pub status: watch::Sender<Status>,
     pub contact: ContactTable,
-    exclusion: Mutex<Exclusion>,
+    /// The last ID of this node whose committed entries a leader contradicted.
+    pub diverged_id: watch::Sender<Option<NodeId>>,
+    service_history: Mutex<ServiceHistory>,
     /// The state, and an incarnation that changes whenever the storage is closed.
     state: Mutex<(State, u64)>,
-    /// `rules::Fence::last_log_id`, until the node has caught up.
-    fence_log_id: Mutex<Option<LogId>>,
     /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.
     callers: Mutex<HashMap<String, Instant>>,
 }
 
 impl Node {
     pub fn new(config: Config) -> Result<Self, Error> {
+        let directory = DataDirectory::from_config(&config)?;
+        let sender = (config.node.consensus_address.clone(), directory.runtime_record.clone());
         Ok(Self {
-            directory: DataDirectory::acquire_lock(&config.data_directory)?,
-            transport: Transport::new(&config.credentials, Some(config.node.consensus_address.clone())),
+            directory,
+            transport: Transport::new(&config.credentials, Some(sender)),
             callers: Mutex::default(),
             contact: ContactTable::default(),
-            exclusion: Mutex::default(),
+            diverged_id: watch::Sender::default(),
+            service_history: ServiceHistory::read_file(&config.data_directory).unwrap_or_default().into(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),
             state: Mutex::new((State::Closed, generate_id())),
-            fence_log_id: Mutex::default(),
             config,
         })
     }
@@ -71,6 +75,10 @@ impl Node {
 
     fn lock_state(&self) -> MutexGuard<'_, (State, u64)> {
         self.state.lock().expect("no holder panics")
+    }
+
+    pub fn lock_service_history(&self) -> MutexGuard<'_, ServiceHistory> {
+        self.service_history.lock().expect("no holder panics")
     }
 
     /// Returns the previous state.
@@ -107,40 +115,28 @@ impl Node {
     }
 
     pub fn get_exclusion(&self) -> Exclusion {
-        self.exclusion.lock().expect("no holder panics").clone()
+        self.directory.runtime_record.read_state(|state| state.exclusion.clone())
     }
 
     pub fn set_exclusion(&self, exclusion: Exclusion) {
-        *self.exclusion.lock().expect("no holder panics") = exclusion;
-    }
-
-    pub fn get_exclusion_delay(&self) -> Duration {
-        #[cfg(test)]
-        if let Some(delay) = self.transport.faults.exclusion_delay.get() {
-            return *delay;
-        }
-        EXCLUSION_DELAY
+        self.directory.runtime_record.update_state(|state| state.exclusion = exclusion);
     }
 
     pub fn check_not_excluded(&self, id: NodeId) -> Result<(), Error> {
-        if self.exclusion.lock().expect("no holder panics").blocks_node(id) {
-            return Err(Error::Unavailable(format!("node {id} is excluded until all other voters readmit it")));
+        if self.directory.runtime_record.read_state(|state| state.exclusion.blocks_node(id)) {
+            return Err(Error::Unavailable(format!("node {id} is excluded until the other voters readmit it")));
         }
         Ok(())
     }
 
-    pub fn set_fence(&self, log_id: Option<LogId>) {
-        *self.fence_log_id.lock().expect("no holder panics") = log_id;
-    }
-
-    /// Two fences of the same start are both sufficient, so the lower one applies.
+    /// Two fences of the same recovery are both sufficient, so the lower one applies.
     pub fn lower_fence(&self, log_id: Option<LogId>) {
-        let mut fence_log_id = self.fence_log_id.lock().expect("no holder panics");
-        *fence_log_id = log_id.min(*fence_log_id);
+        self.directory.runtime_record.update_state(|state| state.fence_log_id = log_id.min(state.fence_log_id));
     }
 
     pub fn check_fence(&self, candidate_last_log_id: Option<LogId>) -> Result<(), Error> {
-        if rules::may_vote_for(candidate_last_log_id, *self.fence_log_id.lock().expect("no holder panics")) {
+        let fence_log_id = self.directory.runtime_record.read_state(|state| state.fence_log_id);
+        if rules::may_vote_for(candidate_last_log_id, fence_log_id) {
             return Ok(());
         }
         Err(Error::from_unavailable("the candidate's log is shorter than one that was reported after the restart"))
@@ -167,13 +163,28 @@ impl Node {
         if session.has_caught_up.load(Ordering::Acquire) { Ok(session) } else { Err(self.get_phase_error()) }
     }
 
+    pub fn is_superseded(&self) -> bool {
+        self.directory.runtime_record.read_state(|state| state.is_superseded())
+    }
+
     pub fn get_addressed_session(&self, target: Identity) -> Result<Arc<Session>, Error> {
         let session = self.get_session()?;
         let identity = session.storage.identity;
         if identity != target {
             return Err(Error::Unavailable(format!("the call is for {target:?}, but this node is {identity:?}")));
         }
+        if self.is_superseded() {
+            return Err(Error::from_unavailable("a copy of this node has started on another machine"));
+        }
         Ok(session)
+    }
+
+    pub fn find_storage(&self) -> Option<Storage> {
+        match &self.lock_state().0 {
+            State::Recovering(storage) => Some(storage.clone()),
+            State::Running(session) => Some(session.storage.clone()),
+            State::Closed | State::Empty { .. } => None,
+        }
     }
 
     pub fn create_report(&self) -> Result<NodeReport, Error> {
@@ -181,7 +192,16 @@ impl Node {
         let (peer, has_bootstrap_flag) = (self.config.node.clone(), self.config.bootstrap);
         // This precedes the vote and the log, which must cover all that happened before the exclusion.
         let exclusion = self.get_exclusion();
-        let mut report = NodeReport { peer, incarnation, has_bootstrap_flag, ..NodeReport::default() };
+        let (generation, known_generations) =
+            self.directory.runtime_record.read_state(|state| (Some(state.generation), state.known_generations.clone()));
+        let mut report = NodeReport {
+            peer,
+            incarnation,
+            has_bootstrap_flag,
+            generation,
+            known_generations,
+            ..NodeReport::default()
+        };
         let storage = match &state {
             State::Closed => return Err(self.get_phase_error()),
             &State::Empty { node_id, has_history } => return Ok(NodeReport { node_id, has_history, ..report }),
@@ -195,15 +215,27 @@ impl Node {
             }
         };
         let (last_log_id, membership) = storage.get_log_position()?;
-        let mut replicas = list_members(membership.membership());
-        replicas.retain(|member| member.role == Role::Voter);
+        let (replicas, workers) =
+            list_members(membership.membership()).into_iter().partition(|member| member.role == Role::Voter);
+        let change_age_ms = self.lock_service_history().get_change_age_ms();
+        let service_intervals = self.lock_service_history().list_intervals(storage.identity.cluster, Instant::now());
         Ok(NodeReport {
+            service_intervals,
+            change_age_ms,
+            possible_voters: storage.list_possible_voters()?,
             node_id: storage.identity.node_id,
             cluster: Some(storage.identity.cluster),
             has_history: true,
             vote: storage.log.get_vote().map(|vote| *vote.leader_id()),
             last_log_id,
+            forgotten_log_id: self
+                .directory
+                .runtime_record
+                .read_state(|state| state.find_forgotten_log_id(last_log_id)),
             replicas,
+            workers,
+            origin: storage.log.get_origin(),
+            system_time_ms: get_system_time_ms(),
             exclusion,
             ..report
         })

@@ -1,19 +1,24 @@
 //! Asks the other nodes for their reports.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pessimist_ledger::NodeId;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout_at;
 
 use crate::exclusion::Exclusion;
-use crate::network::{Call, NodeReport};
+use crate::network::{Call, NodeReport, is_closed_reply};
 use crate::node::Node;
 use crate::types::Cluster;
 use crate::{Error, Member, rules};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a sufficient poll waits for further reports, one of which could name a newer epoch.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The reports of the nodes that answered, this node included.
@@ -21,33 +26,74 @@ pub struct Poll {
     pub reports: Vec<NodeReport>,
     /// The replicas in this node's configuration.
     configured_names: Vec<String>,
+    has_unique_names: bool,
     waived_names: BTreeSet<String>,
-    /// This node's, when the poll ended.
+    /// The nodes that answered, but whose storage is closed.
+    closed_addresses: BTreeSet<String>,
+    /// This node's, when the last report arrived.
     exclusion: Exclusion,
 }
 
 /// Asks the configured peers, recent callers and this node's replicas, and then the replicas that their reports name.
 pub async fn poll_nodes(node: &Node) -> Poll {
+    poll_until(node, |_| false).await
+}
+
+/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds.
+pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> Poll {
     let start = Instant::now();
-    let mut reports = Vec::from_iter(node.create_report().ok());
+    let mut poll = Poll {
+        reports: Vec::from_iter(node.create_report().ok()),
+        configured_names: node.config.peers.iter().map(|peer| peer.name.clone()).collect(),
+        has_unique_names: node.config.has_unique_names,
+        waived_names: BTreeSet::new(),
+        closed_addresses: BTreeSet::new(),
+        exclusion: Exclusion::default(),
+    };
     let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
+    let (mut requests, mut deadline) = (FuturesUnordered::new(), None);
     loop {
-        let replicas = reports.iter().flat_map(|report| &report.replicas);
+        (poll.waived_names, poll.exclusion) = (node.contact.list_waived_names(), node.get_exclusion());
+        if poll.find_unrepaired_rollback().is_some() {
+            poll.waived_names.clear();
+        }
+        let replicas = poll.reports.iter().flat_map(|report| &report.replicas);
         let addresses: Vec<_> = replicas
             .map(|replica| node.transport.get_address(replica.id, &replica.peer))
             .chain(node.config.peers.iter().map(|peer| peer.consensus_address.clone()))
             .chain(node.list_recent_callers())
             .filter(|address| polled_addresses.insert(address.clone()))
             .collect();
-        if addresses.is_empty() {
-            let configured_names = node.config.peers.iter().map(|peer| peer.name.clone()).collect();
-            let (waived_names, exclusion) = (node.contact.list_waived_names(), node.get_exclusion());
-            let poll = Poll { reports, configured_names, waived_names, exclusion };
-            node.contact.record_poll(&poll, start);
-            return poll;
+        for address in addresses {
+            requests.push(async move { node.transport.fetch_report(&address).await.map_err(|error| (address, error)) });
         }
-        let results = join_all(addresses.iter().map(|address| node.transport.fetch_report(address))).await;
-        reports.extend(results.into_iter().flatten());
+        if deadline.is_none() && is_sufficient(&poll) {
+            deadline = Some(Instant::now() + node.transport.scale_timeout(STRAGGLER_TIMEOUT));
+        }
+        let result = match deadline {
+            Some(deadline) => timeout_at(deadline.into(), requests.next()).await,
+            None => Ok(requests.next().await),
+        };
+        match result {
+            Ok(Some(Ok(report))) => {
+                let generations = report.known_generations.clone();
+                node.directory.runtime_record.update_state(|state| state.merge_generations(generations));
+                poll.reports.push(report);
+            }
+            Ok(Some(Err((address, error)))) => {
+                if is_closed_reply(&error) {
+                    poll.closed_addresses.insert(address);
+                }
+            }
+            Ok(None) => {
+                let identity = node.find_storage().map(|storage| storage.identity);
+                if let Some(cluster) = identity.map(|own| own.cluster).or_else(|| poll.select_cluster(node)) {
+                    node.contact.record_poll(&poll, cluster, start, identity.map(|own| own.node_id));
+                }
+                return poll;
+            }
+            Err(_) => return poll,
+        }
     }
 }
 
@@ -56,18 +102,13 @@ impl Poll {
         self.reports.iter().filter(move |report| report.cluster == Some(cluster))
     }
 
-    pub fn find_newest_cluster(&self) -> Option<Cluster> {
-        self.reports.iter().filter_map(|report| report.cluster).max_by_key(|cluster| cluster.epoch)
+    /// Returns the report with the most recent log, since an old disk also has an old membership.
+    pub fn find_latest_report(&self, cluster: Cluster) -> Option<&NodeReport> {
+        self.list_reports(cluster).max_by_key(|report| (report.last_log_id, Reverse(report.possible_voters.len())))
     }
 
-    /// The cluster ID is ignored, so that a restore also replaces a cluster that wiped replicas bootstrapped meanwhile.
-    pub fn has_newer_epoch(&self, cluster: Cluster) -> bool {
-        self.reports.iter().filter_map(|report| report.cluster).any(|other| other.epoch > cluster.epoch)
-    }
-
-    /// Takes the replicas from the most recent log, since an old disk also has an old membership.
-    fn get_replicas(&self, cluster: Cluster) -> &[Member] {
-        self.list_reports(cluster).max_by_key(|report| report.last_log_id).map_or(&[], |report| &report.replicas)
+    pub fn get_replicas(&self, cluster: Cluster) -> &[Member] {
+        self.find_latest_report(cluster).map_or(&[], |report| &report.replicas)
     }
 
     pub fn get_voters(&self, cluster: Cluster) -> Vec<&Member> {
@@ -76,46 +117,110 @@ impl Poll {
 
     /// A node with another ID at the voter's address proves that the voter's process and disk are gone.
     pub fn find_report(&self, voter: &Member) -> Option<&NodeReport> {
-        let by_address = || self.reports.iter().find(|report| report.peer == voter.peer);
-        self.reports.iter().find(|report| report.node_id == voter.id).or_else(by_address)
+        let is_successor = |report: &&NodeReport| {
+            report.peer == voter.peer || self.has_unique_names && report.peer.name == voter.peer.name
+        };
+        self.reports.iter().find(|report| report.node_id == voter.id).or_else(|| self.reports.iter().find(is_successor))
     }
 
-    /// Whether this node and all its partners have stored the exclusion of the other voters.
+    /// Whether there are several replicas, including those that have not joined yet, and all of them answered.
+    pub fn has_all_admitted_replicas(&self, cluster: Cluster) -> bool {
+        let replicas = self.get_replicas(cluster);
+        replicas.len() > 1 && replicas.iter().all(|replica| self.find_report(replica).is_some())
+    }
+
+    /// Whether a leader answered that is in contact with a majority, or is the one that this node follows.
+    pub fn has_leader(&self, cluster: Cluster, followed_id: Option<NodeId>) -> bool {
+        self.list_reports(cluster)
+            .any(|report| report.is_leader && (!report.is_leaderless || Some(report.node_id) == followed_id))
+    }
+
+    /// Returns the reports of the voters themselves, without those of other nodes at their addresses.
+    pub fn list_voter_reports(&self, cluster: Cluster) -> impl Iterator<Item = &NodeReport> {
+        let voters = self.get_voters(cluster);
+        self.list_reports(cluster).filter(move |report| voters.iter().any(|voter| voter.id == report.node_id))
+    }
+
+    /// Whether the reports of a majority of the voters satisfy `predicate`.
+    pub fn has_majority(&self, cluster: Cluster, predicate: impl Fn(&NodeReport) -> bool) -> bool {
+        2 * self.list_voter_reports(cluster).filter(|report| predicate(report)).count() > self.get_voters(cluster).len()
+    }
+
+    /// Returns the report of a voter whose old disk lacks an entry that no answering voter's log reaches.
+    pub fn find_unrepaired_rollback(&self) -> Option<&NodeReport> {
+        self.reports.iter().filter(|report| report.forgotten_log_id.is_some()).find(|report| {
+            let voters: Vec<_> = report.cluster.iter().flat_map(|&cluster| self.list_voter_reports(cluster)).collect();
+            voters.iter().any(|voter| voter.node_id == report.node_id)
+                && voters.iter().all(|voter| voter.last_log_id < report.forgotten_log_id)
+        })
+    }
+
+    /// Whether this node and all its partners have stored the exclusion of the other voters, and no report refutes it.
+    ///
+    /// After a waiver or a removal, every one of these disks can hold an exclusion that has ended.
     pub fn has_stored_exclusion(&self, cluster: Cluster) -> bool {
         let get_stage = |id: &NodeId| {
             let report = self.list_reports(cluster).find(|report| report.node_id == *id);
             report.and_then(|report| self.exclusion.find_stage(report)).unwrap_or_default()
         };
+        let is_remaining = |report: &&NodeReport| self.exclusion.remaining_ids.contains(&report.node_id);
+        let last_log_id = self.list_reports(cluster).filter(is_remaining).map(|report| report.last_log_id).max();
+        let is_refutation = |report: &NodeReport| {
+            self.exclusion.excluded_ids.contains(&report.node_id) && Some(report.last_log_id) > last_log_id
+        };
         !self.exclusion.remaining_ids.is_empty()
+            && !self.list_reports(cluster).any(is_refutation)
             && self.exclusion.has_voters(self.get_voters(cluster))
             && rules::may_omit_minority(self.exclusion.remaining_ids.iter().map(get_stage))
     }
 
-    /// Returns the voters whose reports make a fence.
-    pub fn list_required_voters(&self, cluster: Cluster) -> Vec<&Member> {
-        let (mut voters, has_exclusion) = (self.get_voters(cluster), self.has_stored_exclusion(cluster));
-        voters.retain(|voter| {
-            let is_waived = self.waived_names.contains(&voter.peer.name) && self.find_report(voter).is_none();
-            !(is_waived || has_exclusion && self.exclusion.excluded_ids.contains(&voter.id))
-        });
-        voters
+    /// Returns the replicas whose reports make a fence. This node may have voted for any that is a voter in some log.
+    pub fn list_required_replicas(&self, cluster: Cluster) -> Vec<&Member> {
+        let Some(latest) = self.find_latest_report(cluster) else { return Vec::new() };
+        let has_exclusion = self.has_stored_exclusion(cluster);
+        let is_required = |replica: &&Member| {
+            let is_waived = self.waived_names.contains(&replica.peer.name) && self.find_report(replica).is_none();
+            let is_excluded = has_exclusion && self.exclusion.excluded_ids.contains(&replica.id);
+            !is_waived && !is_excluded
+        };
+        self.get_voters(cluster).into_iter().chain(&latest.possible_voters).filter(is_required).collect()
     }
 
-    /// Returns the names of the silent replicas that a fence needs.
+    /// Returns the names of the replicas that a fence waits for.
     ///
-    /// These are required voters. But a disk with one voter may predate the promotion of other replicas, and no other voter
-    /// can report it. At least half of the admitted replicas, and half of the configured ones, must then answer.
+    /// These are the silent required replicas. A single voter, as after a restore, also waits until half of the admitted
+    /// replicas, and half of the configured ones, have left any older epoch, which no majority can then continue.
+    /// A pending override also waits for each answering replica that has, or may have, a more recent log.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
-        let (replicas, has_one_voter) = (self.get_replicas(cluster), self.get_voters(cluster).len() <= 1);
-        let mut silent: Vec<_> = replicas.iter().filter(|replica| self.find_report(replica).is_none()).collect();
-        if !has_one_voter || 2 * silent.len() <= replicas.len() {
-            let required_voters = self.list_required_voters(cluster);
-            silent.retain(|replica| required_voters.contains(replica));
-        }
-        let mut names: BTreeSet<_> = silent.into_iter().map(|replica| replica.peer.name.clone()).collect();
-        let silent_names = self.list_silent_names();
-        if has_one_voter && 2 * silent_names.len() > self.configured_names.len() {
-            names.extend(silent_names);
+        let silent =
+            self.list_required_replicas(cluster).into_iter().filter(|replica| self.find_report(replica).is_none());
+        let mut names: BTreeSet<_> = silent.map(|replica| replica.peer.name.clone()).collect();
+        if self.get_voters(cluster).len() <= 1 {
+            let has_left = |name: &String| {
+                self.reports
+                    .iter()
+                    .any(|report| report.peer.name == *name && report.cluster.is_none_or(|other| other == cluster))
+            };
+            let admitted_names: Vec<_> =
+                self.get_replicas(cluster).iter().map(|replica| replica.peer.name.clone()).collect();
+            for group in [&admitted_names, &self.configured_names] {
+                let missing: Vec<_> = group.iter().filter(|name| !has_left(name)).cloned().collect();
+                if 2 * missing.len() > group.len() {
+                    names.extend(missing);
+                }
+            }
+            if let Some(origin) = self.find_origin(cluster).filter(|_| !self.is_established(cluster)) {
+                let is_ahead = |report: &&NodeReport| {
+                    admitted_names.contains(&report.peer.name)
+                        && report.find_position().is_some_and(|position| origin.omits_entries(&position))
+                };
+                names.extend(self.reports.iter().filter(is_ahead).map(|report| report.peer.name.clone()));
+                let is_closed = |member: &&Member| {
+                    origin.is_override() && self.closed_addresses.contains(&member.peer.consensus_address)
+                };
+                names
+                    .extend(self.get_replicas(cluster).iter().filter(is_closed).map(|member| member.peer.name.clone()));
+            }
         }
         names.difference(&self.waived_names).cloned().collect()
     }

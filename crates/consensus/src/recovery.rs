@@ -1,31 +1,128 @@
 //! Collects the inputs of [`rules`] after a start.
 
+use std::convert::Infallible;
+
+use pessimist_protocol::runtime::get_system_time_ms;
 use tokio::time::sleep;
 
-use crate::Phase;
 use crate::exclusion::{Exclusion, set_stage};
 use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
-use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
+use crate::poll::{POLL_INTERVAL, Poll, poll_until};
 use crate::rules::{self, BarrierDecision, ExclusionStage, Fence, Report};
 use crate::startup::SOLE_PEER_DELAY;
-use crate::storage::Storage;
-use crate::supervisor::Restart;
-use crate::types::{Cluster, Identity, LeaderId, LogId, Vote};
+use crate::storage::{Fault, Storage, StorageResult};
+use crate::succession::{Origin, check_epoch};
+use crate::supervisor::{RETRY_DELAY, Restart};
+use crate::types::{Identity, LeaderId, LogId, Vote};
+use crate::{Member, Phase};
+
+/// A new epoch begins without a replica only after this many timeouts, since a slow one may hold a more recent log.
+const PENDING_EPOCH_POLL_COUNT: usize = 5;
 
 type NodeFence = Fence<Option<LeaderId>, Option<LogId>>;
 
+/// Takes the exclusion from the disk, unless the runtime record has a later state.
+pub async fn load_exclusion(node: &Node, storage: &Storage) -> StorageResult<()> {
+    let state = node.directory.runtime_record.read_state(Clone::clone);
+    if state.is_recovered {
+        return Ok(());
+    }
+    let mut exclusion = storage.log.get_exclusion_at_open();
+    let is_rolled_back = state.find_forgotten_log_id(storage.get_log_position()?.0).is_some();
+    if is_rolled_back && exclusion.stage == ExclusionStage::Stored && exclusion != state.exclusion {
+        // A waived or removed partner never deletes its copy, so the two disks would revive the exclusion.
+        tracing::warn!("the disk is an old copy, with an exclusion that has ended");
+        storage.log.write_exclusion(None).await?;
+        exclusion = Exclusion::default();
+    }
+    node.set_exclusion(exclusion);
+    Ok(())
+}
+
 /// Returns when the node may handle Raft messages under its stored ID.
 pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
+    loop {
+        match verify_disk(node, storage).await {
+            Err(Restart::Replaced) => node.set_phase(Phase::Removed),
+            result => break result?,
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    if let Some(origin) = storage.log.get_origin().filter(|origin| origin.established_at_ms.is_none()) {
+        let established_at_ms = Some(get_system_time_ms().max(origin.created_at_ms));
+        storage.log.write_origin(Origin { established_at_ms, ..origin }).await?;
+    }
+    Ok(())
+}
+
+async fn verify_disk(node: &Node, storage: &Storage) -> Result<(), Restart> {
+    let runtime_record = &node.directory.runtime_record;
+    if runtime_record.read_state(|state| state.is_recovered) {
+        return confirm_runtime_record(node, storage).await;
+    }
+    let fence = obtain_fence(node, storage).await?;
+    if let Some(leader_id) = fence.vote.filter(|&vote| Some(vote) > storage.log.get_vote().map(|own| *own.leader_id()))
+    {
+        // An uncommitted vote is only a promise. It cannot make this node a leader again.
+        storage.log.write_vote(Vote::new(leader_id.term, leader_id.node_id)).await?;
+    }
+    // No copy of the disk that predates this recovery may match the runtime record.
+    storage.log.flush_writes().await?;
+    runtime_record.update_state(|state| state.mark_recovered(fence.last_log_id));
+    Ok(())
+}
+
+/// The runtime record covers only this machine. A majority knows of a newer epoch, or of a recovery on another machine.
+async fn confirm_runtime_record(node: &Node, storage: &Storage) -> Result<(), Restart> {
+    let cluster = storage.identity.cluster;
+    let is_sufficient = |poll: &Poll| {
+        let is_restoring = poll.get_voters(cluster).len() == 1 && !poll.list_awaited_names(cluster).is_empty();
+        poll.has_leader(cluster, None) || poll.has_majority(cluster, |_| true) && !is_restoring
+    };
+    let is_pending = storage.log.get_origin().is_some_and(|origin| origin.established_at_ms.is_none());
+    let is_complete = |poll: &Poll| is_sufficient(poll) && (!is_pending || poll.has_all_admitted_replicas(cluster));
+    let mut sufficient_poll_count = 0;
+    loop {
+        let poll = poll_until(node, is_complete).await;
+        check_not_duplicate(node, &poll, storage.identity)?;
+        check_epoch(node, &poll, storage)?;
+        check_not_superseded(node)?;
+        sufficient_poll_count = if is_sufficient(&poll) { sufficient_poll_count + 1 } else { 0 };
+        if is_complete(&poll) || sufficient_poll_count == PENDING_EPOCH_POLL_COUNT {
+            return Ok(());
+        }
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(cluster) });
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn check_not_superseded(node: &Node) -> Result<(), Restart> {
+    if node.is_superseded() {
+        tracing::warn!("this node has started on another machine since it recovered here; its disk may be old");
+        return Err(Restart::Superseded);
+    }
+    Ok(())
+}
+
+/// A copy of the directory can start while this process is paused or cut off.
+pub async fn watch_generation(node: &Node) -> Result<Infallible, Restart> {
+    loop {
+        check_not_superseded(node)?;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn obtain_fence(node: &Node, storage: &Storage) -> Result<NodeFence, Restart> {
     let cluster = storage.identity.cluster;
     let (last_log_id, membership) = storage.get_log_position()?;
     if membership.nodes().count() == 1 && node.config.peers.len() <= 1 {
         sleep(SOLE_PEER_DELAY).await;
     }
-    let fence = loop {
-        let poll = poll_nodes(node).await;
-        check_epoch(&poll, cluster)?;
-        // With an exclusion, no leader can commit without this node.
+    loop {
+        let poll = poll_until(node, |poll| poll.has_stored_exclusion(cluster)).await;
+        check_not_duplicate(node, &poll, storage.identity)?;
+        check_epoch(node, &poll, storage)?;
         if !poll.has_stored_exclusion(cluster) {
             let barrier = request_barrier(node, &poll, storage.identity).await?;
             let has_other_source = barrier.is_some() || poll.list_awaited_names(cluster).is_empty();
@@ -35,31 +132,52 @@ pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart>
                 continue;
             }
             match barrier.map(|barrier| rules::decide_after_barrier(last_log_id, barrier)) {
-                Some(BarrierDecision::Resume(fence)) => break fence,
+                Some(BarrierDecision::Resume(fence)) if may_accept_barrier(&poll, storage.identity) => {
+                    return Ok(fence);
+                }
                 Some(BarrierDecision::Rejoin) => return Err(Restart::Discard("its log was rolled back".into())),
-                None => {}
+                _ => {}
             }
         }
         if let Some(fence) = repeat_poll(node, &poll, storage.identity).await {
-            break fence;
+            return Ok(fence);
         }
-        node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(cluster) });
+        let waiting_for = poll.list_awaited_names(cluster);
+        let is_unconfirmed = waiting_for.is_empty() && !may_trust_reports(node, &poll, storage.identity);
+        node.set_phase(if is_unconfirmed { Phase::Unconfirmed } else { Phase::Recovering { waiting_for } });
         sleep(POLL_INTERVAL).await;
-    };
-    if let Some(leader_id) = fence.vote.filter(|&vote| Some(vote) > storage.log.get_vote().map(|own| *own.leader_id()))
-    {
-        // An uncommitted vote is only a promise. It cannot make this node a leader again.
-        storage.log.write_vote(Vote::new(leader_id.term, leader_id.node_id)).await?;
     }
-    node.set_fence(fence.last_log_id);
-    Ok(())
 }
 
-pub fn check_epoch(poll: &Poll, cluster: Cluster) -> Result<(), Restart> {
-    if poll.has_newer_epoch(cluster) {
-        return Err(Restart::Discard("a restore or an override started a newer epoch".into()));
-    }
-    Ok(())
+fn may_accept_barrier(poll: &Poll, Identity { cluster, node_id }: Identity) -> bool {
+    let voters = poll.get_voters(cluster);
+    let is_release = |report: &&NodeReport| report.node_id != node_id && !report.exclusion.binds_node(node_id);
+    voters.iter().all(|voter| voter.id != node_id)
+        || rules::may_accept_barrier(voters.len(), poll.list_voter_reports(cluster).filter(is_release).count())
+}
+
+fn may_trust_reports(node: &Node, poll: &Poll, identity: Identity) -> bool {
+    // Earlier releases kept no runtime record, so the first start after an upgrade could never prove its disk current.
+    let is_upgrade =
+        node.directory.runtime_record.read_state(|state| state.transaction_id.is_none() && state.generation == 0);
+    let is_confirmed = node.config.is_sole_replica || !node.contact.list_waived_names().is_empty() || is_upgrade;
+    // A restore admits the other replicas itself. If all of them answer and none has a newer log, none has joined.
+    let is_restoring = identity.cluster.epoch > 0 && poll.has_all_admitted_replicas(identity.cluster);
+    let voter_ids = poll.get_voters(identity.cluster).into_iter().map(|voter| voter.id);
+    is_confirmed || is_restoring || !rules::is_sole_voter(identity.node_id, voter_ids)
+}
+
+/// A copy of a running node's directory would otherwise take over its vote, or be told that its own log is too short.
+fn check_not_duplicate(node: &Node, poll: &Poll, identity: Identity) -> StorageResult<()> {
+    let is_original = |report: &&NodeReport| {
+        report.node_id == identity.node_id
+            && report.peer.consensus_address != node.config.node.consensus_address
+            && report.lists_member(&report.peer)
+    };
+    poll.list_reports(identity.cluster).find(is_original).map_or(Ok(()), |original| {
+        let (path, address) = (node.config.data_directory.display(), &original.peer.consensus_address);
+        Err(Fault::Other(format!("{path} is a copy of the data directory of the node that runs at {address}")))
+    })
 }
 
 /// Returns `None` if no leader can commit, and an error if the leader's membership lacks this node's ID.
@@ -84,27 +202,30 @@ pub async fn refresh_fence(node: &Node, poll: &Poll, identity: Identity) {
 
 async fn repeat_poll(node: &Node, first_poll: &Poll, identity: Identity) -> Option<NodeFence> {
     let cluster = identity.cluster;
-    if !first_poll.list_awaited_names(cluster).is_empty() {
+    // Either poll can be the first that a replica answers, and only `first_poll` has passed `check_epoch`.
+    let is_complete =
+        |poll: &Poll| poll.list_awaited_names(cluster).is_empty() && may_trust_reports(node, poll, identity);
+    if !is_complete(first_poll) {
         return None;
     }
-    let second_poll = &poll_nodes(node).await;
-    let binds_this_node = |NodeReport { exclusion, .. }: &NodeReport| {
-        exclusion.stage.binds_partners() && exclusion.remaining_ids.contains(&identity.node_id)
-    };
-    if !second_poll.has_stored_exclusion(cluster) && second_poll.reports.iter().any(binds_this_node) {
+    let second_poll = &poll_until(node, |poll| poll.has_stored_exclusion(cluster)).await;
+    let is_bound = second_poll.reports.iter().any(|report| report.exclusion.binds_node(identity.node_id));
+    if is_bound && !second_poll.has_stored_exclusion(cluster) || !is_complete(second_poll) {
         return None;
     }
-    let voters = second_poll.list_required_voters(cluster);
+    let replicas = second_poll.list_required_replicas(cluster);
     let list_reports = |poll: &Poll| -> Vec<_> {
-        let convert_report = |report: &NodeReport| {
+        let find_report = |replica: &&Member| {
+            let report = poll.find_report(replica)?;
             let is_same_history = report.cluster == Some(cluster);
-            Report {
+            Some(Report {
                 incarnation: report.incarnation,
                 vote: report.vote.filter(|_| is_same_history),
-                last_log_id: report.last_log_id.filter(|_| is_same_history),
-            }
+                // No candidate could reach an entry that no voter holds.
+                last_log_id: report.last_log_id.filter(|_| is_same_history && replica.is_voter),
+            })
         };
-        voters.iter().map(|voter| poll.find_report(voter).map(convert_report)).collect()
+        replicas.iter().map(find_report).collect()
     };
     rules::decide_from_reports(&list_reports(first_poll), &list_reports(second_poll))
 }

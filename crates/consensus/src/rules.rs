@@ -1,12 +1,12 @@
 //! The decision rules of restart recovery, as pure functions that the model checker also calls.
 //!
-//! A node cannot tell whether its disk was rolled back, so after every start it may have forgotten votes and
-//! acknowledgements that a candidate or a leader still counts. It ignores Raft messages until it has a [`Fence`]
-//! that is at least as strict as everything it could have forgotten. There are two sources for one:
+//! Without its runtime record, as after a boot, a node cannot tell whether its disk was rolled back. It may then have
+//! forgotten votes and acknowledgements that a candidate or a leader still counts. It ignores Raft messages until it has
+//! a [`Fence`] that is at least as strict as everything it could have forgotten. There are two sources for one:
 //!
 //! - A *barrier*: the leader commits a blank entry that was proposed after this start, and thus without this node.
 //!   See [`decide_after_barrier`].
-//! - *Reports* from all voters, when no leader can commit. See [`decide_from_reports`].
+//! - *Reports* from all voters, also those that are joining or leaving, when no leader can commit. See [`decide_from_reports`].
 //!
 //! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/restart-recovery.md`.
@@ -55,6 +55,13 @@ pub fn decide_from_reports<V: Ord + Copy, L: Ord + Copy>(
     })
 }
 
+/// Whether [`decide_from_reports`] would ask only the node itself, given the voters of the most recent reported log.
+///
+/// Such a disk can predate any number of other voters, none of which it names, so only an operator can confirm it.
+pub fn is_sole_voter<I: PartialEq>(own_id: I, voter_ids: impl IntoIterator<Item = I>) -> bool {
+    voter_ids.into_iter().eq([own_id])
+}
+
 /// The leader's reply after it has committed a barrier entry for a restarted node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Barrier<V, L> {
@@ -95,7 +102,7 @@ pub enum ExclusionStage {
     Inactive,
     /// From here until it is `Inactive` again, the node exchanges no Raft messages with the minority.
     Blocking,
-    /// The only stage that survives a restart.
+    /// The only stage that survives a power loss.
     Stored,
     Ending,
 }
@@ -103,8 +110,8 @@ pub enum ExclusionStage {
 impl ExclusionStage {
     /// Whether a node in this stage relies, or may be about to rely, on its partners to block the minority.
     ///
-    /// While a partner does, a node must neither become `Inactive` nor take a fence from the reports of all voters,
-    /// which would make it forget that it was blocking.
+    /// While a partner does, a node must not take a fence from the reports of all voters, which would make it forget that
+    /// it was blocking. A partner in any other stage has *released* the node.
     pub fn binds_partners(self) -> bool {
         matches!(self, Self::Blocking | Self::Stored)
     }
@@ -114,6 +121,21 @@ impl ExclusionStage {
 /// and the report must have been requested in this stage.
 pub fn may_store_exclusion<V: Ord, L: Ord>(own: Fence<V, L>, partner: Fence<V, L>, stage: ExclusionStage) -> bool {
     stage.binds_partners() && own.vote >= partner.vote && own.last_log_id >= partner.last_log_id
+}
+
+/// Whether an `Ending` node may become `Inactive`, after `release_count` partners have released it during this stage.
+///
+/// With the node itself, a majority of the disks then lacks the exclusion, and not all of those can be rolled back.
+pub fn may_readmit(voter_count: usize, release_count: usize) -> bool {
+    2 * (release_count + 1) > voter_count
+}
+
+/// Whether a voter may take its fence from a barrier, after `release_count` other voters have released it since its start.
+///
+/// It may have forgotten that it was blocking. With five or more voters, its partners can commit without it and without
+/// one excluded voter, which may be among those counted.
+pub fn may_accept_barrier(voter_count: usize, release_count: usize) -> bool {
+    voter_count < 5 || may_readmit(voter_count, release_count.saturating_sub(1))
 }
 
 /// Whether [`decide_from_reports`] may omit the minority, given the stages of all remaining voters.

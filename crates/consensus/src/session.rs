@@ -20,7 +20,7 @@ use crate::{Error, Member};
 /// Covers a few elections.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node without a leader for this long is cut off, and fails calls quickly so that its clients try another node.
-const ISOLATION_TIMEOUT: Duration = Duration::from_secs(4);
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each batch in flight needs a connection. With one per proposal, the TLS handshakes of a burst starved the leader
 /// of an overloaded machine; see `journal/leader-failover.md`.
@@ -62,7 +62,7 @@ impl Session {
     }
 
     /// Returns when a follower last heard from a leader, or a leader from a quorum.
-    fn get_last_contact(&self) -> Option<TokioInstant> {
+    pub fn get_last_contact(&self) -> Option<TokioInstant> {
         let receiver = self.raft.metrics();
         let metrics = receiver.borrow_watched();
         if !metrics.state.is_leader() {
@@ -87,7 +87,7 @@ impl Session {
         self.update_last_contact() > node.transport.scale_timeout(ISOLATION_TIMEOUT)
     }
 
-    async fn wait_for_isolation(&self, node: &Node) {
+    pub async fn wait_for_isolation(&self, node: &Node) {
         loop {
             sleep(ISOLATION_CHECK_INTERVAL).await;
             if self.is_isolated(node) {
@@ -112,6 +112,8 @@ impl Session {
                     if let Some(leader) = &leader {
                         match self.call_member(node, leader, call.clone()).await {
                             result @ (Ok(_) | Err(Error::InvalidRequest(_))) => return Some(result),
+                            // A leader without a majority still sends heartbeats to the followers that it reaches.
+                            Err(error) if error == Error::from_isolation() => return Some(Err(error)),
                             Err(error @ Error::Unavailable(_)) => last_error = error,
                             Err(error) => last_error = Error::Unavailable(format!("{}: {error}", leader.peer.name)),
                         }
@@ -135,15 +137,16 @@ impl Session {
             }
         };
         tokio::select! {
-            result = timeout(CALL_TIMEOUT, attempts) => result.unwrap_or(Err(last_error)),
-            () = self.wait_for_isolation(node) => Err(Error::from_unavailable("this node has no contact with a quorum of replicas")),
+            result = timeout(node.transport.scale_timeout(CALL_TIMEOUT), attempts) => result.unwrap_or(Err(last_error)),
+            () = self.wait_for_isolation(node) => Err(Error::from_isolation()),
         }
     }
 
     async fn call_member<T: DeserializeOwned>(&self, node: &Node, member: &Member, call: Call) -> Result<T, Error> {
         let target = Identity { node_id: member.id, ..self.storage.identity };
         if target == self.storage.identity {
-            return handle_call(node, target, call).await;
+            // Boxing keeps the handler out of the layout of every caller's future.
+            return Box::pin(handle_call(node, target, call)).await;
         }
         let address = node.transport.get_address(member.id, &member.peer);
         node.transport.send_call(&address, target, call, CALL_TIMEOUT / 3).await

@@ -19,15 +19,27 @@ use crate::{Config, Peer, Phase, Role};
 pub const SOLE_PEER_DELAY: Duration = Duration::from_secs(1);
 
 /// Polls until it finds a cluster or may create one, and then creates the Raft state under a new node ID.
+///
+/// Another node can put the reported ID into a first membership at any time, so that ID must survive a restart.
 pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
-    let node_id = generate_id();
-    node.replace_state(State::Empty { node_id, has_history: node.directory.has_history()? });
+    let has_history = node.directory.has_history()?;
+    let (mut node_id, mut is_reused) = (generate_id(), false);
+    if !has_history && node.config.role == Role::Voter {
+        let node = node.clone();
+        let reserved_id = run_blocking(move || node.directory.reserve_id(&node.config.node.name, node_id)).await?;
+        (node_id, is_reused) = (reserved_id, reserved_id != node_id);
+    }
+    node.replace_state(State::Empty { node_id, has_history });
     if node.config.bootstrap && node.config.peers.len() <= 1 {
         sleep(SOLE_PEER_DELAY).await;
     }
     let (cluster, membership) = loop {
         let poll = poll_nodes(node).await;
-        if let Some(cluster) = poll.find_newest_cluster() {
+        if let Some(cluster) = poll.select_cluster(node) {
+            let voters = poll.get_voters(cluster);
+            if is_reused && !voters.is_empty() && voters.iter().all(|voter| voter.id != node_id) {
+                (node_id, is_reused) = (generate_id(), false);
+            }
             break (cluster, None);
         }
         if let Some(membership) = decide_bootstrap(&node.config, &poll) {
@@ -39,7 +51,12 @@ pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
     };
     let node = node.clone();
     run_blocking(move || {
-        node.directory.create_storage(Identity { cluster, node_id }, None, |state_machine| match membership {
+        let identity = Identity { cluster, node_id };
+        if is_reused && membership.is_none() {
+            // The disk may be an old copy of one that went on to vote under this ID, so the node recovers as such.
+            return node.directory.write_storage(identity, None, |_| Ok(())).map(drop);
+        }
+        node.directory.create_storage(identity, None, |state_machine| match membership {
             Some(membership) => apply_initial_entries(state_machine, [EntryPayload::Membership(membership)]),
             None => Ok(()),
         })

@@ -1,6 +1,6 @@
 //! The observable state of a node.
 
-use pessimist_ledger::NodeId;
+use pessimist_ledger::{Node, NodeId, NodeRole};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Peer, Role};
@@ -12,6 +12,8 @@ pub enum Phase {
     Recovering {
         waiting_for: Vec<String>,
     },
+    /// The disk names this node as the only voter, and nothing proves that it predates no other replica.
+    Unconfirmed,
     /// The node is catching up with the leader, or copying blobs before its promotion.
     Joining,
     Ready,
@@ -34,6 +36,17 @@ pub struct Member {
     pub is_voter: bool,
     /// Whether a blob on this node counts as a copy: true for a voter, and for a worker that has joined.
     pub is_holder: bool,
+}
+
+impl From<Member> for Node {
+    fn from(member: Member) -> Self {
+        let role = match member.role {
+            _ if !member.is_holder => NodeRole::Learner,
+            Role::Worker => NodeRole::Worker,
+            Role::Voter => NodeRole::Voter,
+        };
+        Self { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,11 +84,15 @@ impl Status {
 }
 
 impl Phase {
+    pub const UNCONFIRMED_MESSAGE: &str = "this disk names no other voter, and may be an old copy (if the cluster has \
+        other replicas, connect them; if no other has joined, start this one with --sole-replica)";
+
     /// Explains why a node in this phase has no current ledger.
     pub(crate) fn to_error(&self) -> Error {
         match self {
             Self::Recovering { waiting_for } => Error::Recovering { waiting_for: waiting_for.clone() },
             Self::Joining | Self::Ready => Error::Recovering { waiting_for: Vec::new() },
+            Self::Unconfirmed => Error::from_unavailable(Self::UNCONFIRMED_MESSAGE),
             Self::Stopped => Error::Unavailable("the node has stopped".into()),
             Self::DiskFull => Error::DiskFull,
             Self::Failed { cause } => Error::Storage(cause.clone()),

@@ -9,18 +9,21 @@ use openraft::SnapshotPolicy;
 use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
-use crate::exclusion::Exclusion;
 use crate::network::RaftClientFactory;
 use crate::node::{HEARTBEAT_INTERVAL, LEADER_LEASE, Node, State};
 use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
+use crate::succession::PendingOverride;
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, contact, exclusion, joining, latency, monitor, recovery, startup};
+use crate::{
+    Consensus, Phase, Status, contact, epoch, exclusion, joining, latency, monitor, recovery, service_history, startup,
+};
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
 const MIN_AVAILABLE_BYTES: u64 = 4 << 20;
+const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that misses more entries than this, which is about four nights, receives a snapshot.
 pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
 pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
@@ -31,10 +34,18 @@ pub enum Restart {
     Fault(Fault),
     /// The Raft state is unusable for the given reason. The node joins under a new ID.
     Discard(String),
+    /// The Raft state belongs to another history or another node. It is archived, and the node joins under a new ID.
+    Leave,
+    /// This node's log is more recent than the one from which an override continues.
+    Override(Box<PendingOverride>),
+    /// An epoch that does not admit this node has replaced its own. It keeps its state, and waits.
+    Replaced,
     /// The node is neither a member nor admitted. It keeps its state, and asks again.
     Removed(Identity),
     /// openraft reads its timeouts only when it starts.
     TimeoutsChanged,
+    /// A copy of the data directory has run on another machine since the runtime record was written.
+    Superseded,
 }
 
 impl From<Fault> for Restart {
@@ -69,11 +80,15 @@ fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
 pub async fn supervise_node(consensus: &Consensus) {
     let node = &consensus.node;
     let run_forever = async {
-        let mut has_fence = false;
         loop {
-            let Err(restart) = run_node(consensus, &mut has_fence).await;
+            let Err(restart) = run_node(consensus).await;
             // These leave the disk with all that it acknowledged, which excludes a write that failed for lack of space.
-            has_fence &= matches!(restart, Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged);
+            if !matches!(
+                restart,
+                Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged | Restart::Replaced
+            ) {
+                node.directory.require_recovery();
+            }
             prepare_restart(node, restart).await;
         }
     };
@@ -84,7 +99,7 @@ pub async fn supervise_node(consensus: &Consensus) {
     close_node(node, Phase::Stopped).await;
 }
 
-async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infallible, Restart> {
+async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
     let node = &consensus.node;
     let storage = loop {
         let directory_owner = node.clone();
@@ -92,44 +107,51 @@ async fn run_node(consensus: &Consensus, has_fence: &mut bool) -> Result<Infalli
             break storage;
         }
         startup::create_identity(node).await?;
-        // A new ID has made no promises.
-        node.set_fence(None);
-        node.set_exclusion(Exclusion::default());
-        *has_fence = true;
     };
     let identity = storage.identity;
-    if !*has_fence {
-        node.set_exclusion(storage.log.get_exclusion_at_open());
+    if let Some(owner) = storage.find_owner_name()?.filter(|owner| *owner != node.config.node.name) {
+        tracing::warn!(owner, "the data directory holds the Raft state of another node");
+        return Err(Restart::Leave);
     }
+    recovery::load_exclusion(node, &storage).await?;
     node.replace_state(State::Recovering(storage.clone()));
     node.status.send_modify(|status| {
         (status.cluster_id, status.epoch) = (Some(identity.cluster.id), identity.cluster.epoch);
         status.node_id = Some(identity.node_id);
     });
-    if !*has_fence {
-        recovery::recover_node(node, &storage).await?;
-        *has_fence = true;
-    }
+    recovery::recover_node(node, &storage).await?;
     let mut timeout_factor = node.transport.timeout_factor.subscribe();
     let session = Arc::new(Session::new(storage.clone(), start_raft(node, &storage).await?));
     node.replace_state(State::Running(session.clone()));
     let take_part = async {
         joining::register_with_leader(consensus, &session).await?;
-        let become_ready = async {
-            joining::catch_up_and_promote(consensus, &session).await;
-            Ok(())
-        };
+        let become_ready = joining::catch_up_and_promote(consensus, &session);
         tokio::try_join!(become_ready, monitor::watch_membership(node, &session)).map(|((), never)| never)
     };
+    let mut diverged_id = node.diverged_id.subscribe();
     tokio::select! {
         biased;
+        _ = diverged_id.wait_for(|id| *id == Some(identity.node_id)) => Err(Restart::Leave),
         fault = storage.faults.wait_for_fault() => Err(fault.into()),
         restart = monitor::publish_status(node, &session) => Err(restart),
         _ = timeout_factor.changed() => Err(Restart::TimeoutsChanged),
+        result = recovery::watch_generation(node) => result,
         result = take_part => result,
         result = exclusion::maintain_exclusion(node, &storage) => Ok(result?),
+        never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
+        never = service_history::record_service(consensus, &session) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
+    }
+}
+
+async fn maintain_reserve_file(node: &Arc<Node>) -> Infallible {
+    loop {
+        let directory_owner = node.clone();
+        if let Err(fault) = run_blocking(move || directory_owner.directory.create_reserve_file()).await {
+            tracing::warn!(%fault, "cannot create the reserve file");
+        }
+        sleep(RESERVE_CHECK_INTERVAL).await;
     }
 }
 
@@ -144,6 +166,7 @@ async fn start_raft(node: &Arc<Node>, storage: &Storage) -> StorageResult<Raft> 
 
 async fn close_node(node: &Node, phase: Phase) {
     let state = node.replace_state(State::Closed);
+    node.contact.clear_refusal();
     node.set_phase(phase.clone());
     node.status.send_replace(Status::from_phase(phase));
     if let State::Running(session) = &state {
@@ -153,22 +176,39 @@ async fn close_node(node: &Node, phase: Phase) {
 
 async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
     match restart {
-        Restart::TimeoutsChanged => close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await,
+        Restart::TimeoutsChanged | Restart::Superseded => {
+            close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await
+        }
+        Restart::Replaced => close_node(node, Phase::Removed).await,
+        Restart::Leave => {
+            // A state without a log holds nothing, and must not fill the disk with archives.
+            let is_empty =
+                node.find_storage().is_some_and(|storage| matches!(storage.get_log_position(), Ok((None, _))));
+            replace_storage(node, move |node| match is_empty {
+                true => node.directory.delete_storage(),
+                false => node.directory.archive_storage(),
+            })
+            .await
+        }
+        Restart::Override(pending) => {
+            tracing::warn!("repeating the override from this replica's log, which is more recent");
+            replace_storage(node, move |node| epoch::repeat_override(node, &pending)).await
+        }
         Restart::Removed(identity) => {
             close_node(node, Phase::Removed).await;
             wait_for_admission(node, identity).await;
         }
         Restart::Discard(cause) | Restart::Fault(Fault::Corrupt(cause)) => {
             tracing::warn!(cause, "discarding the Raft state; the node joins again under a new ID");
-            close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await;
-            let directory_owner = node.clone();
-            if let Err(fault) = run_blocking(move || directory_owner.directory.discard_storage()).await {
-                Box::pin(prepare_restart(node, Fault::Other(fault.to_string()).into())).await;
-            }
+            replace_storage(node, |node| node.directory.discard_storage()).await
         }
         Restart::Fault(Fault::InUse) => sleep(POLL_INTERVAL).await,
         Restart::Fault(Fault::DiskFull) => {
             close_node(node, Phase::DiskFull).await;
+            let directory_owner = node.clone();
+            if let Err(fault) = run_blocking(move || directory_owner.directory.delete_reserve_file()).await {
+                tracing::warn!(%fault, "cannot delete the reserve file");
+            }
             sleep(RETRY_DELAY).await;
             while node.directory.get_available_bytes().is_ok_and(|byte_count| byte_count < MIN_AVAILABLE_BYTES) {
                 sleep(RETRY_DELAY).await;
@@ -181,12 +221,22 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
     }
 }
 
+async fn replace_storage(node: &Arc<Node>, replace: impl FnOnce(&Node) -> StorageResult<()> + Send + 'static) {
+    close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await;
+    let directory_owner = node.clone();
+    match run_blocking(move || replace(&directory_owner)).await {
+        Ok(()) => {}
+        Err(Fault::Corrupt(cause)) => Box::pin(prepare_restart(node, Fault::Other(cause).into())).await,
+        Err(fault) => Box::pin(prepare_restart(node, fault.into())).await,
+    }
+}
+
 async fn wait_for_admission(node: &Node, identity: Identity) {
     loop {
         sleep(RETRY_DELAY).await;
         let poll = poll_nodes(node).await;
         let reply = recovery::request_barrier(node, &poll, identity).await;
-        if poll.has_newer_epoch(identity.cluster) || !matches!(reply, Ok(None) | Err(Restart::Removed(_))) {
+        if poll.has_other_admission(node, identity.cluster) || !matches!(reply, Ok(None) | Err(Restart::Removed(_))) {
             return;
         }
     }

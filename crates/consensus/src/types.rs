@@ -1,5 +1,6 @@
 //! The types that openraft is instantiated with.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use openraft::alias;
@@ -59,6 +60,18 @@ pub struct Cluster {
     pub epoch: u64,
 }
 
+impl Ord for Cluster {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.epoch, self.id).cmp(&(other.epoch, other.id))
+    }
+}
+
+impl PartialOrd for Cluster {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 /// Whom a data directory belongs to, and the addressee of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -77,8 +90,10 @@ pub fn list_members(membership: &Membership) -> Vec<Member> {
         .nodes()
         .map(|(&id, record)| {
             let is_voter = membership.voter_ids().any(|voter| voter == id);
-            let is_holder = is_voter || record.role == Role::Worker && !record.is_placeholder;
-            Member { id, peer: record.peer.clone(), role: record.role, is_voter, is_holder }
+            // Release 0.2.0 let a voter store the role of a worker.
+            let role = if is_voter { Role::Voter } else { record.role };
+            let is_holder = is_voter || role == Role::Worker && !record.is_placeholder;
+            Member { id, peer: record.peer.clone(), role, is_voter, is_holder }
         })
         .collect();
     members.sort_by(|left, right| left.peer.name.cmp(&right.peer.name));

@@ -1,13 +1,16 @@
 //! The `[control]` table of site.toml.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pessimist_task::RowReader;
+use pessimist_task::{PlantConfig, RowReader};
 use serde::Deserialize;
 
 use crate::ControlInputs;
 use crate::connection::Connection;
+
+const DEFAULT_MAX_AGE_STEP_COUNT: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -25,8 +28,32 @@ pub struct Outputs<Point> {
     pub heartbeat: Point,
     /// 1 while `setpoints` are valid.
     pub active: Point,
-    /// Keyed by the name that `advise` gives the setpoint.
+    /// Keyed by the task's name for the setpoint. The file may also use the log's.
     pub setpoints: BTreeMap<String, Point>,
+}
+
+impl<Point> Outputs<Point> {
+    /// Returns each point with its key.
+    fn list_points(&self) -> impl Iterator<Item = (String, &Point)> {
+        let setpoints = self.setpoints.iter().map(|(name, point)| (format!("setpoints.{name}"), point));
+        setpoints.chain([("heartbeat".into(), &self.heartbeat), ("active".into(), &self.active)])
+    }
+}
+
+/// Replaces each key that is not the first name of one of the `name_pairs`, but the second, with the first.
+fn replace_aliases<Point>(
+    points: &mut BTreeMap<String, Point>,
+    name_pairs: &[(&String, &String)],
+) -> anyhow::Result<()> {
+    for &(name, alias) in name_pairs {
+        if name_pairs.iter().all(|&(other, _)| other != alias)
+            && let Some(point) = points.remove(alias)
+        {
+            let is_new = points.insert(name.clone(), point).is_none();
+            ensure!(is_new, "[control] has both {name:?} and {alias:?}, which name the same column");
+        }
+    }
+    Ok(())
 }
 
 #[derive(Deserialize)]
@@ -49,8 +76,13 @@ pub struct ControlConfig<C: Connection> {
     /// would shift `hour_of_day` and the recorded rows (journal/library-assumptions.md).
     #[serde(default)]
     pub accelerated: bool,
-    /// Keyed by the column's name in the site's log.
+    /// Keyed by the column's name in the site's log. The file may also use the task's.
     pub read: BTreeMap<String, C::Point>,
+    /// The log's names for the setpoints.
+    #[serde(skip)]
+    pub setpoint_tags: BTreeSet<String>,
+    #[serde(skip)]
+    step_seconds: f64,
     advice: Option<Outputs<C::Point>>,
     write: Option<Outputs<C::Point>>,
 }
@@ -66,7 +98,8 @@ fn get_default_timeout_seconds() -> f64 {
 impl<C: Connection> ControlConfig<C> {
     pub fn from_inputs(inputs: &ControlInputs) -> anyhow::Result<Self> {
         let step_seconds = inputs.task.step_seconds;
-        let config: Self = inputs.site.control.clone().try_into().context("invalid [control] table")?;
+        let mut config: Self = inputs.site.control.clone().try_into().context("invalid [control] table")?;
+        config.step_seconds = step_seconds;
         let Self { poll_seconds, timeout_seconds, .. } = config;
         ensure!(
             (0.001..=step_seconds / 4.0).contains(&poll_seconds),
@@ -76,6 +109,8 @@ impl<C: Connection> ControlConfig<C> {
             (poll_seconds..=3600.0).contains(&timeout_seconds),
             "control.timeout_seconds must be between poll_seconds and 3600, not {timeout_seconds}"
         );
+        let max_age_seconds = config.get_max_age_seconds();
+        ensure!(max_age_seconds > 0.0, "max_age_seconds in [control] must be positive, not {max_age_seconds}");
         match config.mode {
             Mode::Shadow => {}
             Mode::Advice => ensure!(config.advice.is_some(), "mode \"advice\" needs [control.advice]"),
@@ -84,8 +119,12 @@ impl<C: Connection> ControlConfig<C> {
                 "mode \"control\" needs [control.write] and control.enable"
             ),
         }
-        let reader = RowReader::new(inputs.task, &inputs.site.get_plant())?;
+        let plant = inputs.site.get_plant();
+        let reader = RowReader::create_for_advice(inputs.task, &plant)?;
+        reader.check_log_conventions()?;
         config.check_recording(inputs, &reader)?;
+        config.resolve_names(&reader)?;
+        config.remove_points_of_other_tasks(&reader, &plant);
         config.check_names(&reader)?;
         config.check_constraints(inputs, &reader)?;
         config.check_overlaps()?;
@@ -97,6 +136,56 @@ impl<C: Connection> ControlConfig<C> {
             Mode::Shadow => None,
             Mode::Advice => self.advice.as_ref(),
             Mode::Control => self.write.as_ref(),
+        }
+    }
+
+    pub fn get_poll_interval(&self) -> Duration {
+        Duration::from_secs_f64(self.poll_seconds)
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs_f64(self.timeout_seconds)
+    }
+
+    /// A service with this config clears `active` if its heartbeats are further apart.
+    pub fn get_max_heartbeat_interval(&self) -> Duration {
+        self.get_poll_interval() + self.get_timeout()
+    }
+
+    pub fn get_max_age_seconds(&self) -> f64 {
+        C::get_max_age_seconds(&self.server).unwrap_or(DEFAULT_MAX_AGE_STEP_COUNT * self.step_seconds)
+    }
+
+    /// Returns each input with its key.
+    fn list_inputs(&self) -> Vec<(String, &C::Point)> {
+        let mut points: Vec<_> = self.read.iter().map(|(name, point)| (format!("read.{name}"), point)).collect();
+        points.extend(self.enable.iter().map(|point| ("enable".into(), point)));
+        points.extend(self.clock.iter().map(|point| ("clock".into(), point)));
+        points
+    }
+
+    /// Returns the points that the mode reads or writes.
+    pub fn list_points(&self) -> Vec<&C::Point> {
+        let outputs = self.get_outputs().into_iter().flat_map(Outputs::list_points);
+        self.list_inputs().into_iter().chain(outputs).map(|(_, point)| point).collect()
+    }
+
+    fn resolve_names(&mut self, reader: &RowReader) -> anyhow::Result<()> {
+        let tags = reader.list_tags();
+        self.setpoint_tags = tags.iter().filter(|tag| tag.is_setpoint).map(|tag| tag.tag.clone()).collect();
+        replace_aliases(&mut self.read, &tags.iter().map(|tag| (&tag.tag, &tag.column)).collect::<Vec<_>>())?;
+        let actions = reader.get_actions().iter();
+        let name_pairs: Vec<_> = actions.filter_map(|action| Some((&action.name, action.tag.as_ref()?))).collect();
+        let mut tables = self.advice.iter_mut().chain(&mut self.write);
+        tables.try_for_each(|outputs| replace_aliases(&mut outputs.setpoints, &name_pairs))
+    }
+
+    fn remove_points_of_other_tasks(&mut self, reader: &RowReader, plant: &PlantConfig) {
+        let own_tags = reader.list_tags();
+        let other_readers = plant.other_tasks.iter().filter_map(|task| RowReader::create_for_advice(task, plant).ok());
+        let other_names = other_readers.flat_map(|reader| reader.list_tags()).flat_map(|tag| [tag.tag, tag.column]);
+        for name in other_names.filter(|name| own_tags.iter().all(|tag| tag.tag != *name)) {
+            self.read.remove(&name);
         }
     }
 
@@ -125,7 +214,12 @@ impl<C: Connection> ControlConfig<C> {
 
     /// A constraint on an absent sensor is ignored, which a plant that gave it bounds cannot have intended.
     fn check_constraints(&self, inputs: &ControlInputs, reader: &RowReader) -> anyhow::Result<()> {
+        let shared_reader = RowReader::new(inputs.task, &inputs.site.get_plant())?;
         for (index, constraint) in inputs.task.constraints.iter().enumerate() {
+            // `shared_columns` also omits a sensor that the plant lacks, and the task or a soft sensor may need bounds.
+            let has_soft_sensor =
+                constraint.soft_sensor.iter().any(|sensor| inputs.site.constants.contains_key(&sensor.constant));
+            let reader = if constraint.per_site || has_soft_sensor { &shared_reader } else { reader };
             let mut missing = reader.list_constraint_tags(index);
             missing.retain(|tag| !self.read.contains_key(*tag));
             ensure!(
@@ -150,21 +244,25 @@ impl<C: Connection> ControlConfig<C> {
             let mut expected: Vec<_> = actions.iter().map(|action| &action.name).collect();
             expected.sort();
             let actual: Vec<_> = outputs.setpoints.keys().collect();
-            ensure!(actual == expected, "the mode's setpoints are {actual:?}, but the plant's are {expected:?}");
+            // An optional setpoint may only be recorded, since the policy sets it only once the log covers it.
+            let required =
+                reader.list_present_actions(|tag| tags.iter().any(|other| other.tag == tag && !other.is_optional));
+            let is_valid = !actual.is_empty()
+                && actual.iter().all(|name| expected.contains(name))
+                && required.iter().all(|action| actual.contains(&&action.name));
+            ensure!(is_valid, "the mode's setpoints are {actual:?}, but the plant's are {expected:?}");
         }
         Ok(())
     }
 
     /// The fallback depends on outputs that nothing else uses: the plant's own setpoint and its enable tag stay intact.
     fn check_overlaps(&self) -> anyhow::Result<()> {
-        let mut points: Vec<_> = self.read.iter().map(|(name, point)| (format!("read.{name}"), point)).collect();
-        points.extend(self.enable.iter().map(|point| ("enable".into(), point)));
-        points.extend(self.clock.iter().map(|point| ("clock".into(), point)));
+        let mut points = self.list_inputs();
         for (table, outputs) in [("advice", &self.advice), ("write", &self.write)] {
-            let Some(Outputs { heartbeat, active, setpoints }) = outputs else { continue };
-            let setpoints = setpoints.iter().map(|(name, point)| (format!("setpoints.{name}"), point));
-            for (name, point) in setpoints.chain([("heartbeat".into(), heartbeat), ("active".into(), active)]) {
-                if let Some((other, _)) = points.iter().find(|(_, other)| C::are_overlapping(point, other)) {
+            for (name, point) in outputs.iter().flat_map(Outputs::list_points) {
+                if let Some((other, _)) =
+                    points.iter().find(|(_, other)| C::are_overlapping(&self.server, point, other))
+                {
                     bail!("control.{table}.{name} overlaps control.{other}; each output needs its own address");
                 }
                 points.push((format!("{table}.{name}"), point));
@@ -202,6 +300,33 @@ mod tests {
         write = { heartbeat = 'i=4', active = 'i=5', setpoints.supply = 'ns=2;s=Remote' }";
 
     #[test]
+    fn an_alias_is_replaced_unless_it_is_a_name_itself() {
+        let [first, second, third, alias] = ["first", "second", "third", "alias"].map(String::from);
+        let name_pairs = [(&first, &second), (&second, &first), (&third, &alias)];
+        let mut points = BTreeMap::from([(first.clone(), 1), (second.clone(), 2), (alias.clone(), 3)]);
+        replace_aliases(&mut points, &name_pairs).unwrap();
+        assert_eq!(points, BTreeMap::from([(first.clone(), 1), (second.clone(), 2), (third.clone(), 3)]));
+        points.insert(alias.clone(), 4);
+        assert!(replace_aliases(&mut points, &name_pairs).unwrap_err().to_string().contains("the same column"));
+    }
+
+    #[test]
+    fn a_point_that_only_another_known_task_reads_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut site: pessimist_site::SiteConfig =
+            toml::from_str(&SITE.replace("read = {", "read = { wind = 'i=9',")).unwrap();
+        site.data_directory = directory.path().into();
+        let task = &Task::parse_toml(TASK).unwrap();
+        let inputs = ControlInputs { task, site: &site, config_directory: Path::new(""), policy_path: Path::new("") };
+        let count_points =
+            || ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(|config| config.read.len()).ok();
+        assert_eq!(count_points(), None);
+        let next_text = TASK.replace("max = 40 }", "max = 40 }, { name = 'wind', min = 0, max = 40 }");
+        pessimist_site::record_task(directory.path(), &next_text, None);
+        assert_eq!(count_points(), Some(4));
+    }
+
+    #[test]
     fn a_config_that_would_harm_the_plant_or_its_log_is_refused() {
         let parse_config = |old: &str, new: &str| {
             let task = &Task::parse_toml(&TASK.replace(old, new)).unwrap();
@@ -211,7 +336,12 @@ mod tests {
         };
         // The pump is read, but is no output, since the plant lacks the sensor that it requires.
         parse_config("", "").unwrap();
+        // An optional setpoint may be read without an output.
+        parse_config(", requires = ['pressure']", "").unwrap();
         for (old, new, expected) in [
+            ("setpoints.supply", "setpoints.pump", "the mode's setpoints are"),
+            ("optional = true, requires = ['pressure']", "optional = false", "the mode's setpoints are"),
+            ("url = ''", "url = '', max_age_seconds = nan", "max_age_seconds in [control] must be positive"),
             ("s=Remote", "s=Supply", "overlaps control.read.supply"),
             ("max = 120", "max = 120, expression = 'outdoor + 80'", "has an expression"),
             ("discount", "columns.series = 'loop'\ndiscount", "set control.series"),
@@ -221,5 +351,25 @@ mod tests {
             let error = parse_config(old, new).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
+    }
+
+    #[test]
+    fn limits_need_an_unshared_sensor_unless_they_have_another_use() {
+        let parse_config = |constraint_keys: &str, constants: &str, points: &str| {
+            let task = &Task::parse_toml(&TASK.replace("min = 0.5", &format!("{constraint_keys} min = 0.5"))).unwrap();
+            let keys = "shared_columns = ['outdoor', 'supply', 'pump', 'reward']\nlimits.customer.min = 1";
+            let text = SITE.replace("read = {", &format!("read = {{ {points}"));
+            let site = &toml::from_str(&[keys, constants, &text].join("\n")).unwrap();
+            let inputs = ControlInputs { task, site, config_directory: Path::new(""), policy_path: Path::new("") };
+            ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(drop)
+        };
+        let soft_sensor = "soft_sensor = { source = 'supply', loss = '1', constant = 'resistance', reserve = 1 },";
+        for constraint_keys in ["", soft_sensor] {
+            let error = parse_config(constraint_keys, "", "").unwrap_err().to_string();
+            assert!(error.contains("which limits.customer needs"), "{error}");
+        }
+        parse_config("", "", "pressure = 'i=9',").unwrap();
+        parse_config("per_site = true,", "", "").unwrap();
+        parse_config(soft_sensor, "constants.resistance = 1", "").unwrap();
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
@@ -11,31 +12,52 @@ use crate::number::BoundedValue;
 pub type Reading = Result<f64, String>;
 
 /// The site's settings that a protocol may need.
-#[derive(Clone, Copy)]
-pub struct ConnectionContext<'a> {
+pub struct ConnectionContext<'a, Point> {
     /// The base of relative paths in the settings.
     pub config_directory: &'a Path,
     pub state_directory: &'a Path,
-    pub step_seconds: f64,
+    pub max_age_seconds: f64,
+    /// Every point that the service reads or writes.
+    pub points: Vec<&'a Point>,
+}
+
+/// What a server says about a write. Only a read shows what it stored.
+pub enum WriteResponse {
+    Accepted,
+    /// The server reports that it stored another value.
+    Clamped,
+    Rejected(String),
 }
 
 /// A connection to a plant's server. The caller applies the timeouts, and discards the connection after an error.
 pub trait Connection: Sized {
-    type Settings: DeserializeOwned;
+    type Settings: DeserializeOwned + Clone;
     /// The address of one value.
     type Point: DeserializeOwned + Debug;
 
-    async fn open_connection(settings: &Self::Settings, context: ConnectionContext<'_>) -> anyhow::Result<Self>;
+    async fn open_connection(
+        settings: &Self::Settings,
+        context: &ConnectionContext<'_, Self::Point>,
+    ) -> anyhow::Result<Self>;
 
-    /// Returns one reading per point. With `check_age`, a value that the server reports as old is unavailable.
-    async fn read_points(&mut self, points: &[&Self::Point], check_age: bool) -> anyhow::Result<Vec<Reading>>;
+    /// Returns one reading per point. With `are_sensors`, a value that the server reports as not current is unavailable.
+    async fn read_points(&mut self, points: &[&Self::Point], are_sensors: bool) -> anyhow::Result<Vec<Reading>>;
 
-    /// Writes the nearest value that the point can hold within the bounds. The inner error is a
-    /// rejection, after which the connection remains usable.
-    async fn write_point(&mut self, point: &Self::Point, value: BoundedValue) -> anyhow::Result<Result<(), String>>;
+    /// Writes the nearest value that the point can hold within the bounds, and returns that value with the response.
+    /// The inner error says why there is no such value; nothing was written then.
+    async fn write_point(
+        &mut self,
+        point: &Self::Point,
+        value: BoundedValue,
+    ) -> anyhow::Result<Result<(f64, WriteResponse), String>>;
 
     /// Returns whether writing one of the points changes the other.
-    fn are_overlapping(first: &Self::Point, second: &Self::Point) -> bool;
+    fn are_overlapping(settings: &Self::Settings, first: &Self::Point, second: &Self::Point) -> bool;
+
+    fn get_max_age_seconds(settings: &Self::Settings) -> Option<f64>;
+
+    /// Changes the `settings` of the next connection, after a request on this one timed out.
+    fn adapt_to_timeout(&self, _settings: &mut Self::Settings) {}
 
     async fn close_connection(self) {}
 }
@@ -44,7 +66,11 @@ pub fn require_finite(value: f64) -> Reading {
     if value.is_finite() { Ok(value) } else { Err(format!("the value is {value}")) }
 }
 
-/// Retried slowly, because frequent failed logins can lock the account.
+/// A failure to connect that is retried with backoff, because frequent attempts can lock the account or use up the
+/// server's sessions.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct LoginRefused(pub String);
+#[error("{cause}")]
+pub struct SessionError {
+    pub cause: String,
+    pub max_retry_delay: Duration,
+}

@@ -1,19 +1,23 @@
 //! From each poll's readings to the setpoints that may be applied. It knows no protocol.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_advice::{Decision, LiveAdvisor, TrialConfig};
+use pessimist_advice::{Decision, LiveAdvisor};
 use pessimist_site::SiteConfig;
-use pessimist_task::{Row, RowReader, Task};
+use pessimist_task::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader, Task};
 
+use crate::config::Mode;
 use crate::connection::Reading;
 use crate::number::BoundedValue;
-use crate::recorder::{Cells, Recorder};
+use crate::recorder::{PendingRow, Violation};
+use crate::step_record::{PollTime, StepRecord};
 
-/// The recorded cell of an unknown value. With `hold_seconds`, import would fill an empty cell with an earlier value.
-const UNAVAILABLE: &str = "unavailable";
+/// The tag of a setpoint in force may be coarser than the written one, by this share of its magnitude.
+const IN_FORCE_TOLERANCE: f64 = 0.01;
+const NOT_RUNNING_REASON: &str = "the plant is not running";
 
 /// Setpoints by name, or why the plant's own controller must act.
 pub type Setpoints = Result<BTreeMap<String, BoundedValue>, String>;
@@ -41,98 +45,200 @@ pub enum Update {
 
 pub struct Controller {
     reader: RowReader,
-    /// Evaluates the constraints between steps, so that those polls stay out of the history of `reader`.
-    poll_reader: RowReader,
     advisor: LiveAdvisor,
-    recorder: Recorder,
+    record: StepRecord,
+    mode: Mode,
     series: String,
     step: SignedDuration,
-    /// What the current step's decision depended on.
-    available_tags: Vec<String>,
-    /// The current step's first poll that violated a constraint.
-    violating_row: Option<Row>,
+    /// By tag, the values that a setpoint in force can take on its way to the written one.
+    expected_ranges: BTreeMap<String, RangeInclusive<f64>>,
+}
+
+/// Joins `cause` and the failures among the `readings`. Tags with the same failure are listed together.
+fn describe_faults(cause: Option<String>, readings: &[(&str, Reading)]) -> Option<String> {
+    let mut failures = BTreeMap::<_, Vec<_>>::new();
+    for (tag, reading) in readings {
+        if let Err(failure) = reading {
+            failures.entry(failure).or_default().push(*tag);
+        }
+    }
+    let failures = failures.iter().map(|(failure, tags)| format!("{}: {failure}", tags.join(", ")));
+    cause.into_iter().chain(failures).reduce(|first, second| format!("{first}; {second}"))
+}
+
+/// Without this, the first row after a restart would lack the previous step's reward, and a stuck sensor would pass for
+/// a constant. `tags` are those that the service now reads.
+fn restore_history(reader: &mut RowReader, row: &PendingRow, series: &str, tags: &[&str]) {
+    // In the history, an optional sensor that was removed from the config would stay missing instead of absent.
+    let is_removed = |tag: &String| row.cells.contains_key(tag) && !tags.contains(&tag.as_str());
+    let has_removed_tag = reader.list_tags().iter().any(|tag| is_removed(&tag.tag));
+    reader.set_sensor_history(if has_removed_tag { Default::default() } else { row.sensor_history.clone() });
+    let find_cell = |tag: &str| row.cells.get(&format!("{READING_COLUMN_PREFIX}{tag}")).or(row.cells.get(tag));
+    let values = tags.iter().filter_map(|&tag| Some((tag, find_cell(tag)?.parse().unwrap_or(f64::NAN))));
+    reader.push_values(row.timestamp, series, &values.collect::<Vec<_>>());
 }
 
 impl Controller {
-    pub fn new(inputs: &ControlInputs, trial: Option<&TrialConfig>, series: Option<&str>) -> anyhow::Result<Self> {
+    /// `tags` are those of each poll's readings.
+    pub fn new<'a>(
+        inputs: &ControlInputs,
+        mode: Mode,
+        series: Option<&str>,
+        tags: impl Iterator<Item = &'a String>,
+    ) -> anyhow::Result<Self> {
         let plant = inputs.site.get_plant();
-        let reader = RowReader::new(inputs.task, &plant)?;
-        let log_directory = inputs.site.get_recorded_directory();
+        let mut reader = RowReader::create_for_advice(inputs.task, &plant)?;
+        let series = reader.get_series_tag().map_or("", |_| series.unwrap_or("control"));
+        let trial = inputs.site.select_trial(inputs.task).filter(|_| mode != Mode::Shadow);
+        let record = StepRecord::open_files(inputs, &reader, mode)?;
+        let advisor = LiveAdvisor::open_files(inputs.task, &reader, trial.as_ref(), inputs.policy_path)?;
+        if let Some(row) = record.get_pending_row() {
+            restore_history(&mut reader, row, series, &tags.map(String::as_str).collect::<Vec<_>>());
+        }
         Ok(Self {
-            poll_reader: RowReader::new(inputs.task, &plant)?,
-            advisor: LiveAdvisor::open_files(inputs.task, &reader, trial, inputs.policy_path)?,
-            recorder: Recorder::open_directories(
-                &log_directory,
-                &inputs.get_state_directory(),
-                reader.get_timestamp_tag(),
-            )?,
-            series: reader.get_series_tag().map_or("", |_| series.unwrap_or("control")).into(),
+            advisor,
+            record,
+            mode,
+            series: series.into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
-            available_tags: Vec::new(),
-            violating_row: None,
+            expected_ranges: BTreeMap::new(),
             reader,
         })
     }
 
-    /// Decides once per step, and withdraws that decision when it no longer holds. An error means that the step could
-    /// not be recorded.
+    fn compute_step_offset(&self, now: Timestamp) -> SignedDuration {
+        SignedDuration::from_nanos(now.as_nanosecond().rem_euclid(self.step.as_nanos()) as i64)
+    }
+
+    pub fn compute_time_to_next_step(&self, now: Timestamp) -> std::time::Duration {
+        (self.step - self.compute_step_offset(now)).unsigned_abs()
+    }
+
+    /// Decides once per step, and withdraws that decision when it no longer holds. `disable_cause` says why no setpoint
+    /// may be written. The last sensor was read `read_duration` after `now`. An error means that the step could not be
+    /// recorded.
     pub fn handle_poll(
         &mut self,
         now: Timestamp,
-        readings: &[(&str, Reading)],
-        is_enabled: bool,
+        read_duration: SignedDuration,
+        raw_readings: &[(&str, Reading)],
+        disable_cause: Option<String>,
     ) -> anyhow::Result<Update> {
-        let elapsed = SignedDuration::from_nanos(now.as_nanosecond().rem_euclid(self.step.as_nanos()) as i64);
+        let elapsed = self.compute_step_offset(now);
         let step_start = now - elapsed;
-        let values: Vec<_> = readings.iter().map(|(tag, value)| (*tag, value.clone().unwrap_or(f64::NAN))).collect();
-        // With the poll's own time, a lag would find no row that is one step earlier.
-        let poll_row = self.poll_reader.push_values(step_start, &self.series, &values);
-        if self.recorder.get_pending_timestamp() == Some(step_start) {
-            let cause = check_enable_tag(is_enabled).and(self.check_poll_row(poll_row)).err();
-            let cause = cause.or_else(|| self.find_changed_input(readings));
-            return Ok(cause.map_or(Update::Keep, |cause| Update::Replace(Err(cause))));
+        let (mut values, mut readings) = (Vec::new(), Vec::new());
+        for &(tag, ref reading) in raw_readings {
+            values.push((tag, reading.clone().unwrap_or(f64::NAN)));
+            readings
+                .push((tag, reading.clone().and_then(|value| self.reader.check_reading(tag, value).map(|()| value))));
+        }
+        self.record.add_setpoints(now, &readings);
+        if self.record.get_pending_row().is_some_and(|row| row.timestamp == step_start) {
+            // A failed reading is a more specific cause than what it does to the row.
+            let row_fault =
+                self.check_poll_row(step_start, &values)?.filter(|_| readings.iter().all(|(_, value)| value.is_ok()));
+            let policy_change = self.advisor.reload_policy().then(|| "the policy was replaced or withdrawn".into());
+            let cause = disable_cause.or(row_fault).or(policy_change).or_else(|| self.check_setpoints(&readings));
+            return Ok(describe_faults(cause, &readings).map_or(Update::Keep, |cause| Update::Replace(Err(cause))));
         }
         // Later readings do not describe the start of the step.
         if elapsed > self.step / 2 {
-            return Ok(Update::Replace(Err("waiting for the next step".into())));
+            // A violation may end before the next step.
+            self.check_poll_row(step_start, &values)?;
+            let cause = describe_faults(disable_cause, &readings);
+            return Ok(Update::Replace(Err(cause.unwrap_or("waiting for the next step".into()))));
         }
 
-        self.available_tags =
-            readings.iter().filter(|(_, value)| value.is_ok()).map(|(tag, _)| (*tag).into()).collect();
+        let is_enabled = disable_cause.is_none();
+        // Every tag counts, since the advisor cannot see a loss without the reward's meters and the setpoints.
+        let fault = describe_faults(disable_cause, &readings);
+        let sensor_history = self.reader.get_sensor_history();
         let mut row = self.reader.push_values(step_start, &self.series, &values);
-        // The plant's own controller may have ended the violation already, and the policy would then repeat it.
-        if let Some(earlier) = self.violating_row.take().filter(|_| row.violation.is_none()) {
-            (row.violation, row.constraints) = (earlier.violation, earlier.constraints);
+        let poll_time = PollTime { step_start, now, read_duration };
+        if !self.record.is_reward_measurable(poll_time) {
+            row.previous_reward = f32::NAN;
         }
-        let decision = if is_enabled { self.advisor.decide_row(&row) } else { self.advisor.preview_row(&row) };
-        let setpoints = check_enable_tag(is_enabled).and_then(|()| self.bound_setpoints(&decision)).map_err(|cause| {
-            let failures =
-                readings.iter().filter_map(|(tag, value)| Some(format!("; {tag}: {}", value.as_ref().err()?)));
-            cause + &failures.collect::<String>()
-        });
-        self.record_step(step_start, readings, &decision, &setpoints)?;
+        let decision = self.decide_step(row, describe_faults(None, &readings), is_enabled);
+        let setpoints = fault.map_or_else(|| self.bound_setpoints(&decision), Err);
+        self.expected_ranges = self.find_expected_ranges(&decision, &values);
+        let cause = setpoints.as_ref().err();
+        self.record.start_step(&self.reader, poll_time, raw_readings, &decision, cause, sensor_history)?;
         Ok(Update::Replace(setpoints))
     }
 
-    fn check_poll_row(&mut self, row: Row) -> Result<(), String> {
-        if !row.is_running {
-            return Err(row.problem.unwrap_or("the plant is not running".into()));
+    /// Without `is_enabled`, and in shadow mode, the result is a preview that must not be written.
+    fn decide_step(&mut self, mut row: Row, reading_fault: Option<String>, is_enabled: bool) -> Decision {
+        // The plant's own controller or a trip may have ended the violation already, and the policy would repeat it.
+        if let Some(earlier) = self.record.get_violation().cloned()
+            && (row.violation.is_none() || !row.is_running)
+            && row.constraints.len() == earlier.constraints.len()
+        {
+            row.violation = Some(earlier.description);
+            row.constraints = earlier.constraints.iter().map(|value| value.unwrap_or(f32::NAN)).collect();
+            // The plant was running during the violation. The row still gets no advice.
+            if !std::mem::replace(&mut row.is_running, true) {
+                row.problem.get_or_insert(NOT_RUNNING_REASON.into());
+                row.previous_reward = f32::NAN;
+            }
         }
-        let Some(violation) = row.violation.clone() else { return Ok(()) };
-        let mut constraints = row.constraints.iter().zip(self.reader.get_constraint_bounds());
-        // A bad reading is no evidence against the policy.
-        if constraints.any(|(value, (min, max))| value < min || value > max) {
-            self.violating_row.get_or_insert(row);
+        let mut supervised_row = Row { problem: reading_fault.or(row.problem.clone()), ..row.clone() };
+        if self.mode != Mode::Shadow && is_enabled {
+            return self.advisor.decide_row(&supervised_row);
         }
-        Err(violation)
+        // A trial records the outcome of its last applied step, also if the plant has disabled it since.
+        if self.mode != Mode::Shadow && (self.record.was_advice_applied() || row.violation.is_some()) {
+            supervised_row.problem.get_or_insert("the plant has disabled the policy".into());
+            self.advisor.decide_row(&supervised_row);
+        } else {
+            self.advisor.observe_row(&supervised_row);
+        }
+        self.advisor.preview_row(&row)
     }
 
-    fn find_changed_input(&mut self, readings: &[(&str, Reading)]) -> Option<String> {
-        if self.advisor.reload_policy() {
-            return Some("the policy was replaced or withdrawn".into());
+    /// Records a violation among the tags' `values`, and returns why they end the decision of the step at `step_start`.
+    fn check_poll_row(&mut self, step_start: Timestamp, values: &[(&str, f64)]) -> anyhow::Result<Option<String>> {
+        let row = self.reader.evaluate_poll(step_start, &self.series, values);
+        if !row.is_running {
+            return Ok(row.problem.or(Some(NOT_RUNNING_REASON.into())));
         }
-        let mut used = readings.iter().filter(|(tag, _)| self.available_tags.iter().any(|available| available == tag));
-        used.find_map(|(tag, value)| Some(format!("{tag}: {}", value.as_ref().err()?)))
+        let mut constraints = row.constraints.iter().zip(self.reader.get_constraint_bounds());
+        // A failed read is no evidence against the policy, but a value beyond the sensor's range may be.
+        let is_out_of_range = |index: usize| {
+            let tags = self.reader.list_constraint_tags(index);
+            let mut values = values.iter().filter(|(tag, value)| tags.contains(tag) && value.is_finite());
+            values.any(|&(tag, value)| self.reader.check_reading(tag, value).is_err())
+        };
+        if let Some(description) = row.violation.clone()
+            && (constraints.any(|(value, (min, max))| value < min || value > max)
+                || (0..row.constraints.len()).any(is_out_of_range))
+        {
+            let constraints = row.constraints.iter().map(|&value| value.is_finite().then_some(value)).collect();
+            self.record.record_violation(Violation { description, constraints })?;
+        }
+        Ok(row.violation)
+    }
+
+    fn find_expected_ranges(
+        &self,
+        decision: &Decision,
+        values: &[(&str, f64)],
+    ) -> BTreeMap<String, RangeInclusive<f64>> {
+        let find_range = |(action, allowed_range): (&PlantAction, &Option<(f64, f64)>)| {
+            let &(tag, current) = values.iter().find(|(tag, _)| action.tag.as_deref() == Some(tag))?;
+            let (min, max) = allowed_range.map(|(min, max)| (min.min(current), max.max(current)))?;
+            let tolerance = IN_FORCE_TOLERANCE * min.abs().max(max.abs());
+            Some((tag.into(), min - tolerance..=max + tolerance))
+        };
+        self.reader.get_actions().iter().zip(&decision.allowed_ranges).filter_map(find_range).collect()
+    }
+
+    /// Detects a plant that stores a written setpoint correctly but applies another one, as with a wrong scale.
+    fn check_setpoints(&self, readings: &[(&str, Reading)]) -> Option<String> {
+        readings.iter().filter(|_| self.record.is_in_control()).find_map(|(tag, reading)| {
+            let value = reading.as_ref().ok()?;
+            let is_expected = self.expected_ranges.get(*tag)?.contains(value);
+            (!is_expected).then(|| format!("{tag}: the setpoint in force, {value}, is outside this step's limits"))
+        })
     }
 
     fn bound_setpoints(&self, decision: &Decision) -> Setpoints {
@@ -145,39 +251,21 @@ impl Controller {
         if setpoints.is_empty() {
             return Err(decision.reason.clone().unwrap_or_else(|| decision.status.as_str().into()));
         }
-        // Only a site policy estimates its gain. The shared one has neither a veto nor a trust region.
-        decision.expected_gain.ok_or("control needs the plant's site policy, not the shared policy")?;
         Ok(setpoints)
     }
 
-    fn record_step(
-        &mut self,
-        step_start: Timestamp,
-        readings: &[(&str, Reading)],
-        decision: &Decision,
-        setpoints: &Setpoints,
-    ) -> anyhow::Result<()> {
-        let format_reading = |reading: &Reading| reading.as_ref().map_or(UNAVAILABLE.into(), f64::to_string);
-        let mut cells: Cells = readings.iter().map(|(tag, reading)| ((*tag).into(), format_reading(reading))).collect();
-        // The setpoints and the reward that were just read belong to the previous step.
-        let is_consecutive = self.recorder.get_pending_timestamp() == Some(step_start - self.step);
-        let mut outcome = Cells::new();
-        for tag in self.reader.list_tags().into_iter().filter(|tag| tag.is_setpoint || tag.is_reward) {
-            let cell = cells.get_mut(&tag.tag).map(|cell| std::mem::replace(cell, UNAVAILABLE.into()));
-            outcome.extend(cell.filter(|_| is_consecutive).map(|cell| (tag.tag, cell)));
+    /// Records whether the plant has the step's setpoints, after an update was written.
+    pub fn record_state(&mut self, state: &Result<(), String>) -> anyhow::Result<()> {
+        match state {
+            Ok(()) => self.record.record_activation(),
+            Err(cause) => self.record.record_fallback(cause)?,
         }
-        cells.extend(self.reader.get_series_tag().map(|tag| (tag.into(), self.series.clone())));
-        for (action, value) in self.reader.get_actions().iter().zip(&decision.setpoints) {
-            cells.insert(
-                format!("pessimist_advice_{}", action.name),
-                value.as_ref().map(f64::to_string).unwrap_or_default(),
-            );
-        }
-        cells.insert("pessimist_status".into(), decision.status.as_str().into());
-        // The prefix keeps a spreadsheet from reading a tag name as a formula.
-        let reason = setpoints.as_ref().err().map(|cause| format!("inactive: {}", cause.replace(['\r', '\n'], " ")));
-        cells.insert("pessimist_reason".into(), reason.unwrap_or_default());
-        self.recorder.start_row(outcome, step_start, cells)
+        Ok(())
+    }
+
+    /// Records that the plant is unobserved from the latest poll until the next.
+    pub fn record_interruption(&mut self, cause: &str) -> anyhow::Result<()> {
+        self.record.record_interruption(cause)
     }
 
     pub fn save_state(&mut self) -> anyhow::Result<()> {
@@ -185,6 +273,110 @@ impl Controller {
     }
 }
 
-fn check_enable_tag(is_enabled: bool) -> Result<(), String> {
-    if is_enabled { Ok(()) } else { Err("control.enable is not 1".into()) }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TASK_TEXT: &str = r#"
+        name = "test"
+        step_seconds = 300
+        discount = 0.9
+        running = "burner"
+        inputs = [{ name = "burner", min = 0, max = 1 }]
+        observations = [{ name = "flow", min = 0, max = 3 }]
+        actions = [{ name = "setpoint", min = 60, max = 120 }]
+        constraints = [{ name = "pump_capacity", expression = "flow", max = 1.2 }]
+    "#;
+
+    fn create_controller(task_text: &str, directory: &Path) -> Controller {
+        let task = Task::parse_toml(task_text).unwrap();
+        let site = SiteConfig { data_directory: directory.into(), ..SiteConfig::default() };
+        let policy_path = &directory.join("policy.onnx");
+        let inputs = ControlInputs { task: &task, site: &site, config_directory: directory, policy_path };
+        std::fs::create_dir_all(inputs.get_state_directory()).unwrap();
+        Controller::new(&inputs, Mode::Control, None, [].iter()).unwrap()
+    }
+
+    /// The poll starts `seconds` after the first step, and its reads take `read_seconds`.
+    fn send_poll(controller: &mut Controller, [seconds, read_seconds]: [i64; 2], flow: f64, burner: f64) -> Update {
+        let readings = [("flow", flow), ("burner", burner), ("setpoint", 90.0), ("reward", -1.0)];
+        let now = Timestamp::from_second(1_700_006_400 + seconds).unwrap();
+        let readings = readings.map(|(tag, value)| (tag, Ok(value)));
+        controller.handle_poll(now, SignedDuration::from_secs(read_seconds), &readings, None).unwrap()
+    }
+
+    fn describe_fallbacks(controller: &Controller) -> String {
+        let state = serde_json::to_value(controller.advisor.get_advisor().get_supervisor_state()).unwrap();
+        state["series"][""]["supervisor"]["fallbacks"].to_string()
+    }
+
+    #[test]
+    fn violation_that_trips_the_plant_starts_the_fallback() {
+        for stopped_flow in [0.0, 1.4] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut controller = create_controller(TASK_TEXT, directory.path());
+            for (seconds, flow, burner) in [(0, 1.0, 1.0), (200, 1.5, 1.0), (300, stopped_flow, 0.0)] {
+                send_poll(&mut controller, [seconds, 0], flow, burner);
+            }
+            let fallbacks = describe_fallbacks(&controller);
+            assert!(fallbacks.contains("pump_capacity is 1.5"), "{fallbacks}");
+        }
+    }
+
+    #[test]
+    fn violation_in_a_step_without_a_decision_starts_the_fallback() {
+        let polls = [(0, 1.0), (460, 1.0), (500, 1.5), (590, 1.0), (600, 1.0)];
+        // After an outage, and at the first start.
+        for polls in [&polls[..], &polls[1..]] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut controller = create_controller(TASK_TEXT, directory.path());
+            for &(seconds, flow) in polls {
+                send_poll(&mut controller, [seconds, 0], flow, 1.0);
+            }
+            let fallbacks = describe_fallbacks(&controller);
+            assert!(fallbacks.contains("pump_capacity is 1.5"), "{fallbacks}");
+        }
+    }
+
+    #[test]
+    fn difference_fails_between_steps_only_if_it_does_over_one_step() {
+        let task_text = TASK_TEXT
+            .replace(r#""flow", max = 1.2"#, r#""flow - lag(flow, 1)", min = 0.25, max = 0.35"#)
+            .replace(r#"running = "burner""#, r#"running = "flow - lag(flow, 1) > 0.2""#);
+        let directory = tempfile::tempdir().unwrap();
+        let mut controller = create_controller(&task_text, directory.path());
+        for seconds in (0..=1200).step_by(60) {
+            let update = send_poll(&mut controller, [seconds, 0], seconds as f64 / 1000.0, 1.0);
+            assert!(seconds < 300 || seconds % 300 == 0 || matches!(update, Update::Keep), "{seconds}");
+        }
+        assert!(!describe_fallbacks(&controller).contains("pump_capacity"));
+        let update = send_poll(&mut controller, [1260, 0], 1.7, 1.0);
+        assert!(matches!(update, Update::Replace(Err(cause)) if cause.starts_with("pump_capacity is 0.5")));
+    }
+
+    #[test]
+    fn violation_in_a_start_up_step_that_running_excludes_starts_no_fallback() {
+        let task_text = TASK_TEXT.replace(r#"running = "burner""#, r#"running = "min(burner, lag(burner, 1)) > 0""#);
+        for (surge_seconds, is_counted) in [(660, false), (960, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut controller = create_controller(&task_text, directory.path());
+            for seconds in (0..=1200).step_by(60) {
+                let flow = if seconds == surge_seconds { 1.5 } else { 1.0 };
+                send_poll(&mut controller, [seconds, 0], flow, f64::from(seconds >= 600));
+            }
+            assert_eq!(describe_fallbacks(&controller).contains("pump_capacity"), is_counted, "{surge_seconds}");
+        }
+    }
+
+    #[test]
+    fn stalled_read_is_not_recorded_as_the_start_of_its_step_but_a_steadily_slow_one_is() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut controller = create_controller(&TASK_TEXT.replace("= 300", "= 60"), directory.path());
+        for (step, (read_seconds, expected)) in
+            (0..).zip([(0, "1"), (8, "unavailable"), (0, "1"), (8, "unavailable"), (7, "1"), (8, "1")])
+        {
+            send_poll(&mut controller, [60 * step, read_seconds], 1.0, 1.0);
+            assert_eq!(controller.record.get_pending_row().unwrap().cells["flow"], expected, "{step}");
+        }
+    }
 }

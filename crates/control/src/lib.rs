@@ -7,11 +7,16 @@
 mod config;
 mod connection;
 mod controller;
+mod inputs;
 mod modbus;
 mod number;
 mod opc_ua;
+mod outputs;
 mod recorder;
 mod service;
+mod setpoint_mean;
+mod state_file;
+mod step_record;
 
 use std::fs::{self, File};
 

@@ -13,6 +13,11 @@ fn compute_tolerance(count: f64) -> f64 {
     (2.0 * f64::from(f32::EPSILON) * count.abs()).clamp(1e-4, 1e-2)
 }
 
+/// A server may offer a single-precision value as a double.
+pub fn are_equal_as_f32(first: f64, second: f64) -> bool {
+    (first - second).abs() <= f64::from(f32::EPSILON) * first.abs()
+}
+
 impl BoundedValue {
     pub fn from_exact(value: f64) -> Self {
         Self { value, min: value, max: value }

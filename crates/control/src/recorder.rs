@@ -5,25 +5,36 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use jiff::Timestamp;
 use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
-use pessimist_task::RECORDED_LOG_PREAMBLE;
+use pessimist_task::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 1;
+use crate::state_file::{load_state, read_optional_file, save_state};
 
 /// The cells of a row after its timestamp, by column name.
 pub type Cells = BTreeMap<String, String>;
 
-#[derive(Serialize, Deserialize)]
-struct PendingRow {
-    format_version: u32,
-    timestamp: Timestamp,
-    cells: Cells,
+/// A constraint that was violated between two steps.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Violation {
+    pub description: String,
+    /// The value of each of the task's constraints, if it is known.
+    pub constraints: Vec<Option<f32>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct PendingRow {
+    pub timestamp: Timestamp,
+    pub cells: Cells,
+    pub violation: Option<Violation>,
+    /// As it was before this row.
+    #[serde(default)]
+    pub sensor_history: SensorHistory,
 }
 
 pub struct Recorder {
@@ -31,13 +42,6 @@ pub struct Recorder {
     pending_path: PathBuf,
     timestamp_column: String,
     pending_row: Option<PendingRow>,
-}
-
-fn read_optional_file(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
-    }
 }
 
 fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
@@ -54,12 +58,7 @@ impl Recorder {
     ) -> anyhow::Result<Self> {
         fs::create_dir_all(log_directory).with_context(|| format!("cannot create {}", log_directory.display()))?;
         let pending_path = state_directory.join("pending-row.json");
-        let pending_row: Option<PendingRow> = (read_optional_file(&pending_path)?.as_deref())
-            .map(serde_json::from_slice)
-            .transpose()
-            .with_context(|| format!("invalid {}", pending_path.display()))?;
-        let version = pending_row.as_ref().map_or(FORMAT_VERSION, |row| row.format_version);
-        ensure!(version == FORMAT_VERSION, "{} has the unknown format_version {version}", pending_path.display());
+        let pending_row = load_state(&pending_path)?;
         Ok(Self {
             log_directory: log_directory.into(),
             pending_path,
@@ -68,18 +67,23 @@ impl Recorder {
         })
     }
 
-    pub fn get_pending_timestamp(&self) -> Option<Timestamp> {
-        self.pending_row.as_ref().map(|row| row.timestamp)
+    pub fn get_pending_row(&self) -> Option<&PendingRow> {
+        self.pending_row.as_ref()
     }
 
-    /// Appends the pending row, with its cells replaced by `outcome`, and durably starts the next one.
-    pub fn start_row(&mut self, outcome: Cells, timestamp: Timestamp, cells: Cells) -> anyhow::Result<()> {
+    pub fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
+        let Some(row) = &mut self.pending_row else { return Ok(()) };
+        update_row(row);
+        save_state(&self.pending_path, row)
+    }
+
+    /// Appends the pending row, with its cells replaced by `outcome`, and durably replaces it with `next_row`.
+    pub fn start_row(&mut self, outcome: Cells, next_row: PendingRow) -> anyhow::Result<()> {
         if let Some(mut row) = self.pending_row.take() {
             row.cells.extend(outcome);
             self.append_row(&row).with_context(|| format!("cannot append to {}", self.log_directory.display()))?;
         }
-        let row = self.pending_row.insert(PendingRow { format_version: FORMAT_VERSION, timestamp, cells });
-        Ok(write_atomically(&self.pending_path, &serde_json::to_vec(row)?, PRIVATE_MODE)?)
+        save_state(&self.pending_path, self.pending_row.insert(next_row))
     }
 
     fn append_row(&self, row: &PendingRow) -> anyhow::Result<()> {
@@ -113,6 +117,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_pending_row_of_version_0_2_0_opens() {
+        let directory = tempfile::tempdir().unwrap();
+        let text = r#"{"format_version":1,"timestamp":"1970-01-01T00:00:01Z","cells":{"flow":"0.5"}}"#;
+        fs::write(directory.path().join("pending-row.json"), text).unwrap();
+        let recorder = Recorder::open_directories(directory.path(), directory.path(), "time").unwrap();
+        assert_eq!(recorder.get_pending_row().unwrap().cells["flow"], "0.5");
+    }
+
+    #[test]
     fn each_row_is_appended_once_across_restarts_and_partial_writes() {
         let directory = tempfile::tempdir().unwrap();
         let log_directory = directory.path().join("recorded");
@@ -121,7 +134,8 @@ mod tests {
             let mut recorder = Recorder::open_directories(&log_directory, directory.path(), "time").unwrap();
             let outcome = Cells::from([("setpoint".into(), (10 * second).to_string())]);
             let cells = Cells::from([("flow, total".into(), second.to_string())]);
-            recorder.start_row(outcome, Timestamp::from_second(second).unwrap(), cells).unwrap();
+            let timestamp = Timestamp::from_second(second).unwrap();
+            recorder.start_row(outcome, PendingRow { timestamp, cells, ..PendingRow::default() }).unwrap();
         };
         restart_and_record(1);
         restart_and_record(2);

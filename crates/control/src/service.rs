@@ -1,37 +1,43 @@
 //! The poll loop: read, decide, write, and reconnect.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
-use jiff::{SignedDuration, Timestamp};
+use anyhow::Context;
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::config::{ControlConfig, Mode, Outputs};
-use crate::connection::{Connection, ConnectionContext, LoginRefused, Reading};
-use crate::controller::{ControlInputs, Controller, Setpoints, Update};
-use crate::number::BoundedValue;
+use crate::config::{ControlConfig, Mode};
+use crate::connection::{Connection, ConnectionContext, SessionError};
+use crate::controller::{ControlInputs, Controller, Update};
+use crate::inputs::{InputReader, Poll};
+use crate::outputs::OutputWriter;
 
 /// Includes the generation of a key and a controller's slow asymmetric cryptography.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_LOGIN_RETRY_DELAY: Duration = Duration::from_secs(900);
-/// Below the smallest offset of a time zone from UTC, and above a controller's usual drift.
-const MAX_CLOCK_DIFFERENCE_SECONDS: f64 = 600.0;
-/// The heartbeat fits a signed 16-bit register.
-const HEARTBEAT_MODULUS: u16 = 1 << 15;
+/// A copy of this service changes the heartbeat within this many poll intervals. The polls detect a slower client.
+const OBSERVATION_POLL_COUNT: u32 = 2;
+/// Bounds the rate of polls while the plant's clock stands just before the start of a step.
+const MIN_POLL_DELAY: Duration = Duration::from_millis(100);
 
-struct Poll<'a> {
-    now: Result<Timestamp, String>,
-    is_enabled: bool,
-    readings: Vec<(&'a str, Reading)>,
+/// Why a connection ends.
+enum Exit {
+    Shutdown,
+    /// The service reconnects.
+    Connection(anyhow::Error),
+    /// A step cannot be recorded, so the service ends.
+    Storage(anyhow::Error),
 }
 
 struct Service<'a, C: Connection> {
     config: &'a ControlConfig<C>,
+    shutdown: &'a CancellationToken,
+    reader: InputReader<'a, C>,
     controller: Controller,
-    heartbeat: u16,
-    /// The latest value of `control.clock`, and when it first appeared.
-    clock_change: Option<(f64, Instant)>,
+    writer: Option<OutputWriter<'a, C>>,
+    /// When the latest poll began to write.
+    write_time: Instant,
     logged_state: String,
 }
 
@@ -39,131 +45,175 @@ pub async fn run_service<C: Connection>(
     inputs: &ControlInputs<'_>,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
-    let step_seconds = inputs.task.step_seconds;
-    let config = ControlConfig::<C>::from_inputs(inputs)?;
-    let trial = inputs.site.trial.as_ref().filter(|_| config.mode != Mode::Shadow);
-    let controller = Controller::new(inputs, trial, config.series.as_deref())?;
-    let mut service =
-        Service { config: &config, controller, heartbeat: 0, clock_change: None, logged_state: String::new() };
-    let state_directory = &inputs.get_state_directory();
-    let context = ConnectionContext { config_directory: inputs.config_directory, state_directory, step_seconds };
+    let config = &ControlConfig::<C>::from_inputs(inputs)?;
+    let mut service = Service {
+        config,
+        shutdown,
+        reader: InputReader::new(config),
+        controller: Controller::new(inputs, config.mode, config.series.as_deref(), config.read.keys())?,
+        writer: OutputWriter::new(config),
+        write_time: Instant::now(),
+        logged_state: String::new(),
+    };
+    let context = ConnectionContext {
+        config_directory: inputs.config_directory,
+        state_directory: &inputs.get_state_directory(),
+        max_age_seconds: config.get_max_age_seconds(),
+        points: config.list_points(),
+    };
     tracing::info!(mode = ?config.mode, "started");
 
-    let poll_interval = Duration::from_secs_f64(config.poll_seconds);
-    let mut retry_delay = poll_interval;
-    let connect_to_server = || apply_timeout(CONNECT_TIMEOUT, C::open_connection(&config.server, context));
-    while !shutdown.is_cancelled()
-        && let Some(connection) = shutdown.run_until_cancelled(connect_to_server()).await
-    {
-        let result = match connection {
-            Ok(connection) => service.serve_connection(connection, shutdown).await?,
-            Err(error) => Err(error),
+    let (mut settings, mut retry_delay) = (config.server.clone(), config.get_poll_interval());
+    while !shutdown.is_cancelled() {
+        let connection = apply_timeout(CONNECT_TIMEOUT, C::open_connection(&settings, &context));
+        let exit = match shutdown.run_until_cancelled(connection).await.unwrap_or(Err(Exit::Shutdown)) {
+            Ok(connection) => service.serve_connection(connection, &mut settings).await,
+            Err(exit) => exit,
         };
-        if let Err(error) = result {
-            service.log_state(Err(format!("{error:#}")));
-            retry_delay =
-                if error.is::<LoginRefused>() { MAX_LOGIN_RETRY_DELAY.min(8 * retry_delay) } else { poll_interval };
-            shutdown.run_until_cancelled(sleep(retry_delay)).await;
-        }
+        let error = match exit {
+            Exit::Shutdown => break,
+            Exit::Connection(error) => error,
+            Exit::Storage(error) => return Err(error),
+        };
+        let cause = format!("{error:#}");
+        service.controller.record_interruption(&cause)?;
+        service.log_state(Err(cause));
+        retry_delay = match error.downcast_ref::<SessionError>() {
+            Some(error) => error.max_retry_delay.min(8 * retry_delay),
+            None => config.get_poll_interval(),
+        };
+        shutdown.run_until_cancelled(sleep(retry_delay)).await;
     }
+    service.controller.record_interruption("the service was stopped")?;
     service.controller.save_state()
 }
 
-async fn apply_timeout<T>(limit: Duration, future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    timeout(limit, future).await.map_err(|_| anyhow!("the server did not respond within {limit:?}"))?
+async fn apply_timeout<T>(limit: Duration, future: impl Future<Output = anyhow::Result<T>>) -> Result<T, Exit> {
+    let result = timeout(limit, future).await.with_context(|| format!("the server did not respond within {limit:?}"));
+    result.and_then(|result| result).map_err(Exit::Connection)
+}
+
+/// Returns the pause before the next poll. A step's first poll is recorded as its start, `step_delay` from now, so
+/// neither a pause nor a poll should span that instant. `max_interval` limits a pause and a slower poll together.
+fn compute_poll_delay(
+    step_delay: Duration,
+    poll_duration: Duration,
+    interval: Duration,
+    max_interval: Duration,
+) -> Duration {
+    let max_delay = interval.max(poll_duration.min(max_interval.saturating_sub(poll_duration.mul_f64(1.5))));
+    if step_delay <= max_delay {
+        max_delay.min(step_delay.max(MIN_POLL_DELAY))
+    } else {
+        interval.min(step_delay.saturating_sub(poll_duration).max(MIN_POLL_DELAY))
+    }
 }
 
 impl<'a, C: Connection> Service<'a, C> {
-    /// The inner error is the connection's, which is retried. The outer one ends the service.
-    async fn serve_connection(
-        &mut self,
-        mut connection: C,
-        shutdown: &CancellationToken,
-    ) -> anyhow::Result<anyhow::Result<()>> {
-        let request_timeout = Duration::from_secs_f64(self.config.timeout_seconds);
-        let poll_interval = Duration::from_secs_f64(self.config.poll_seconds);
-        let mut write_start = Instant::now();
-        // `active` may still be set by a process that was killed, so it is cleared before the first heartbeat.
-        let mut update = Update::Replace(Err("connected; waiting for the next step".into()));
-        let result = loop {
-            // During a pause of this process, the plant's watchdog may have switched to its own setpoints.
-            if std::mem::replace(&mut write_start, Instant::now()).elapsed() > poll_interval + request_timeout {
-                update = Update::Replace(Err("the heartbeat was delayed by over control.timeout_seconds".into()));
-            }
-            if let Err(error) = apply_timeout(request_timeout, self.write_outputs(&mut connection, update)).await {
-                break Ok(Err(error));
-            }
-            if shutdown.run_until_cancelled(sleep(poll_interval)).await.is_none() {
-                break Ok(Ok(()));
-            }
-            update = match apply_timeout(request_timeout, self.read_inputs(&mut connection)).await {
-                Err(error) => break Ok(Err(error)),
-                Ok(Poll { now: Err(cause), .. }) => Update::Replace(Err(format!("control.clock: {cause}"))),
-                Ok(Poll { now: Ok(now), is_enabled, readings }) => {
-                    match self.controller.handle_poll(now, &readings, is_enabled) {
-                        Ok(update) => update,
-                        Err(error) => break Err(error),
-                    }
-                }
-            };
-        };
+    async fn serve_connection(&mut self, mut connection: C, settings: &mut C::Settings) -> Exit {
+        let Err(exit) = self.run_polls(&mut connection).await;
+        if matches!(&exit, Exit::Connection(error) if error.is::<Elapsed>()) {
+            connection.adapt_to_timeout(settings);
+        }
         // If this fails too, the missing heartbeat returns control to the plant.
         let close_connection = async {
-            if let Some(outputs) = self.config.get_outputs() {
-                write_signal(&mut connection, "active", &outputs.active, 0).await.ok();
+            if let Some(writer) = &mut self.writer {
+                writer.release_outputs(&mut connection).await.ok();
             }
             connection.close_connection().await;
         };
-        timeout(request_timeout, close_connection).await.ok();
-        result
+        timeout(self.config.get_timeout(), close_connection).await.ok();
+        exit
     }
 
-    async fn read_inputs(&mut self, connection: &mut C) -> anyhow::Result<Poll<'a>> {
-        let ControlConfig { clock, enable, read, .. } = self.config;
-        let now = match clock {
-            Some(point) => {
-                connection.read_points(&[point], false).await?.remove(0).and_then(|value| self.check_clock(value))
+    async fn wait_for_delay(&self, delay: Duration) -> Result<(), Exit> {
+        self.shutdown.run_until_cancelled(sleep(delay)).await.ok_or(Exit::Shutdown)
+    }
+
+    async fn run_polls(&mut self, connection: &mut C) -> Result<Infallible, Exit> {
+        let limit = self.config.get_timeout();
+        if let Some(writer) = &mut self.writer
+            && apply_timeout(limit, writer.read_initial_heartbeat(connection)).await?
+        {
+            self.wait_for_delay(OBSERVATION_POLL_COUNT * self.config.get_poll_interval()).await?;
+        }
+        self.write_time = Instant::now();
+        if let Some(writer) = &mut self.writer {
+            apply_timeout(limit, writer.reset_outputs(connection)).await?;
+        }
+        self.log_state(Err("connected; waiting for the next step".into()));
+        let mut next_step_time: Option<Instant> = None;
+        let mut poll_duration = Duration::ZERO;
+        loop {
+            let step_delay =
+                next_step_time.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+            let (interval, max_interval) = (self.config.get_poll_interval(), self.config.get_max_heartbeat_interval());
+            self.wait_for_delay(compute_poll_delay(step_delay, poll_duration, interval, max_interval)).await?;
+            // The clock is read first.
+            let poll_time = Instant::now();
+            let (poll, output_fault) = apply_timeout(limit, self.read_points(connection)).await?;
+            next_step_time = poll
+                .now
+                .as_ref()
+                .ok()
+                .map(|&now| poll_time + self.controller.compute_time_to_next_step(now) + MIN_POLL_DELAY);
+            let update = self.decide_update(poll, output_fault).map_err(Exit::Storage)?;
+            self.write_time = Instant::now();
+            if let Some(state) = apply_timeout(limit, self.write_outputs(connection, update)).await? {
+                self.controller.record_state(&state).map_err(Exit::Storage)?;
             }
-            None => Ok(Timestamp::now()),
-        };
-        let is_enabled = match enable {
-            Some(point) => connection.read_points(&[point], false).await? == [Ok(1.0)],
-            None => true,
-        };
-        let readings = connection.read_points(&read.values().collect::<Vec<_>>(), true).await?;
-        Ok(Poll { now, is_enabled, readings: read.keys().map(String::as_str).zip(readings).collect() })
+            poll_duration = poll_time.elapsed();
+        }
     }
 
-    /// A gateway that has lost its controller keeps serving the last values, the clock's included.
-    fn check_clock(&mut self, seconds: f64) -> Result<Timestamp, String> {
-        self.clock_change.take_if(|(previous, _)| *previous != seconds);
-        let (_, change_time) = self.clock_change.get_or_insert((seconds, Instant::now()));
-        if change_time.elapsed().as_secs_f64() > self.config.timeout_seconds {
-            return Err(format!("the value has stopped at {seconds}, so all values are stale"));
-        }
-        let difference = seconds - Timestamp::now().as_second() as f64;
-        if difference.abs() > MAX_CLOCK_DIFFERENCE_SECONDS && !self.config.accelerated {
-            return Err(format!(
-                "it differs by over {MAX_CLOCK_DIFFERENCE_SECONDS} s from this machine's clock; both must give UTC"
-            ));
-        }
-        (SignedDuration::try_from_secs_f64(seconds).and_then(Timestamp::from_duration).ok())
-            .filter(|_| seconds > 0.0)
-            .ok_or_else(|| format!("{seconds} is not a Unix time in seconds"))
+    /// Returns the inputs, and what is wrong with the outputs.
+    async fn read_points(&mut self, connection: &mut C) -> anyhow::Result<(Poll<'a>, Option<String>)> {
+        let poll = self.reader.read_inputs(connection).await?;
+        let Some(writer) = &mut self.writer else { return Ok((poll, None)) };
+        Ok((poll, writer.check_outputs(connection).await?))
     }
 
-    async fn write_outputs(&mut self, connection: &mut C, update: Update) -> anyhow::Result<()> {
-        let outputs = self.config.get_outputs();
-        if let Update::Replace(mut setpoints) = update {
-            if let Some(outputs) = outputs {
-                setpoints = write_setpoints(connection, outputs, setpoints).await?;
-                write_signal(connection, "active", &outputs.active, setpoints.is_ok().into()).await?;
+    fn decide_update(&mut self, poll: Poll, output_fault: Option<String>) -> anyhow::Result<Update> {
+        let update = match self.check_delay().and(poll.now) {
+            Ok(now) => {
+                let disable_cause = output_fault.or(poll.disable_cause);
+                let update = self.controller.handle_poll(now, poll.read_duration, &poll.readings, disable_cause)?;
+                self.check_delay().map(|()| update)
             }
-            self.log_state(setpoints.map(drop));
+            Err(cause) => Err(cause),
+        };
+        update.or_else(|cause| self.controller.record_interruption(&cause).map(|()| Update::Replace(Err(cause))))
+    }
+
+    /// During a pause of this process, the plant's watchdog may have switched to its own setpoints.
+    fn check_delay(&self) -> Result<(), String> {
+        if self.write_time.elapsed() > self.config.get_max_heartbeat_interval() {
+            return Err("the heartbeat was delayed by over control.timeout_seconds".into());
         }
-        let Some(outputs) = outputs else { return Ok(()) };
-        self.heartbeat = (self.heartbeat + 1) % HEARTBEAT_MODULUS;
-        write_signal(connection, "heartbeat", &outputs.heartbeat, self.heartbeat).await
+        Ok(())
+    }
+
+    /// Returns whether the policy's setpoints now apply, unless `update` keeps the state.
+    async fn write_outputs(
+        &mut self,
+        connection: &mut C,
+        update: Update,
+    ) -> anyhow::Result<Option<Result<(), String>>> {
+        let state = match (update, &mut self.writer) {
+            (Update::Keep, _) => None,
+            (Update::Replace(Ok(values)), Some(writer)) => Some(writer.activate_setpoints(connection, &values).await?),
+            (Update::Replace(setpoints), _) => Some(setpoints.map(drop)),
+        };
+        if let (Some(Err(_)), Some(writer)) = (&state, &mut self.writer) {
+            writer.clear_active(connection).await?;
+        }
+        if let Some(state) = &state {
+            self.log_state(state.clone());
+        }
+        if let Some(writer) = &mut self.writer {
+            writer.advance_heartbeat(connection).await?;
+        }
+        Ok(state)
     }
 
     fn log_state(&mut self, result: Result<(), String>) {
@@ -179,33 +229,27 @@ impl<'a, C: Connection> Service<'a, C> {
     }
 }
 
-/// Returns `setpoints`, or the first rejection.
-async fn write_setpoints<C: Connection>(
-    connection: &mut C,
-    outputs: &Outputs<C::Point>,
-    setpoints: Setpoints,
-) -> anyhow::Result<Setpoints> {
-    let Ok(values) = &setpoints else { return Ok(setpoints) };
-    // The policy's gain and safety hold only for all of its setpoints together.
-    if let Some(name) = values.keys().find(|name| !outputs.setpoints.contains_key(*name)) {
-        return Ok(Err(format!("the policy also sets {name}, which control.read and the mode's setpoints lack")));
-    }
-    for (name, point) in &outputs.setpoints {
-        let Some(value) = values.get(name) else { return Ok(Err(format!("the policy has no value for {name}"))) };
-        if let Err(cause) = connection.write_point(point, *value).await? {
-            return Ok(Err(format!("cannot write {name}: {cause}")));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_polls_start_a_step_within_two_seconds_and_keep_the_heartbeat() {
+        let [interval, max_interval] = [1, 11].map(Duration::from_secs);
+        for poll_duration in (0..=5000).step_by(100).map(Duration::from_millis) {
+            for step_start in (60_000..66_000).step_by(50).map(Duration::from_millis) {
+                let mut now = Duration::ZERO;
+                let poll_time = loop {
+                    let delay =
+                        compute_poll_delay(step_start.saturating_sub(now), poll_duration, interval, max_interval);
+                    assert!(delay + poll_duration < max_interval);
+                    if now + delay >= step_start {
+                        break now + delay;
+                    }
+                    now += delay + poll_duration;
+                };
+                assert!(poll_time - step_start < Duration::from_secs(2), "{poll_duration:?}, {step_start:?}");
+            }
         }
     }
-    Ok(setpoints)
-}
-
-/// A rejection is an error, so that no heartbeat confirms an `active` that could not be cleared.
-async fn write_signal<C: Connection>(
-    connection: &mut C,
-    name: &str,
-    point: &C::Point,
-    value: u16,
-) -> anyhow::Result<()> {
-    let result = connection.write_point(point, BoundedValue::from_exact(value.into())).await?;
-    result.map_err(anyhow::Error::msg).with_context(|| format!("cannot write {name}"))
 }

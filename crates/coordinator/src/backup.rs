@@ -1,16 +1,21 @@
 //! Backup and restore of the ledger and the version blobs. Pending uploads are not included.
 //!
-//! A backup directory holds `ledger.redb` and a blob store. The ledger is replaced last, so an interrupted backup
-//! leaves the previous one valid, and a repeated backup downloads only new blobs.
+//! A backup directory holds `ledger.redb`, a blob store, and what recreates the nodes' directories: `authority/` and
+//! `task/`. The ledger is replaced last, so an interrupted backup leaves the previous one valid, and a
+//! repeated backup downloads only new blobs.
 
-use std::fs::{self, File};
-use std::path::Path;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use pessimist_consensus::{download_ledger, open_ledger_file, restore_ledger};
-use pessimist_ledger::{BlobKind, Hash, Node, Queries, ReadStore};
-use pessimist_protocol::files::inherit_owner;
-use pessimist_protocol::pki::Credentials;
+use anyhow::{Context, bail, ensure};
+use pessimist_consensus::{apply_archived_log, download_ledger, open_ledger_file, restore_ledger};
+use pessimist_ledger::{
+    BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, Upload, Version,
+};
+use pessimist_protocol::files::{PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
+use pessimist_protocol::pki::{Authority, Credentials};
+use pessimist_task::Task;
 use serde::Serialize;
 
 use crate::peers::Peers;
@@ -18,6 +23,12 @@ use crate::server::create_consensus_config;
 use crate::{BlobKey, BlobStore, CoordinatorConfig};
 
 const LEDGER_FILE: &str = "ledger.redb";
+const STAGING_DIRECTORY: &str = "blobs/staging";
+const AUTHORITY_DIRECTORY: &str = "authority";
+const TASK_DIRECTORY: &str = "task";
+const TASK_FILE: &str = "task.toml";
+/// Holds the earlier task directory while a backup replaces it.
+const PREVIOUS_TASK_DIRECTORY: &str = "task.previous";
 
 #[derive(Debug, Serialize)]
 pub struct BackupSummary {
@@ -42,7 +53,7 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     lock.try_lock().with_context(|| format!("another backup is writing to {}", directory.display()))?;
     let blobs = BlobStore::open_directory(directory, 0)?;
     // Opening the store empties its staging directory, which also removes the ledger of an interrupted backup.
-    let staged_path = directory.join("blobs/staging").join(LEDGER_FILE);
+    let staged_path = directory.join(STAGING_DIRECTORY).join(LEDGER_FILE);
     download_ledger(&consensus_config, &staged_path).await?;
 
     let ledger = open_ledger_file(&staged_path)?;
@@ -50,27 +61,123 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     let (peers, mut nodes) = (Peers::new(&consensus_config.credentials)?, ledger.list_nodes()?);
     let summary = copy_blobs(&ledger, &blobs, async |key| download_blob(&peers, &mut nodes, &blobs, key).await).await?;
     drop(ledger);
+    save_node_files(config, directory)?;
+    // The ledger holds the key that signs manifests. File systems without permissions refuse this.
+    fs::set_permissions(&staged_path, Permissions::from_mode(PRIVATE_MODE)).ok();
     // Every model of the previous backup is still here, so the new ledger is no worse even if a new model is missing.
     fs::rename(staged_path, directory.join(LEDGER_FILE))?;
     lock.sync_all()?;
     Ok(summary)
 }
 
+fn save_node_files(config: &CoordinatorConfig, directory: &Path) -> anyhow::Result<()> {
+    if config.credentials_directory.join("ca-key.pem").exists() {
+        Authority::load_directory(&config.credentials_directory)?.save_files(&directory.join(AUTHORITY_DIRECTORY))?;
+    }
+    // The task directory of `local` holds the sites' logs, and any of the others may be inside it.
+    let mut excluded = vec![config.task_directory.canonicalize()?.join("sites")];
+    for path in [directory, &config.data_directory, &config.credentials_directory] {
+        excluded.extend(path.canonicalize());
+    }
+    // A copy into the earlier directory would keep deleted files, and an interruption would mix two tasks.
+    let staged_path = directory.join("task.new");
+    let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
+    remove_directory(&staged_path)?;
+    copy_directory(&config.task_directory, &staged_path, &excluded)?;
+    check_task_successor(&staged_path, &get_task_directory(directory)).with_context(|| {
+        let (source, directory) = (config.task_directory.display(), directory.display());
+        format!("task_directory {source} is incomplete; repair it from {directory}, or back up to another directory")
+    })?;
+    if path.try_exists()? {
+        remove_directory(&previous_path)?;
+        fs::rename(&path, &previous_path)?;
+    }
+    fs::rename(staged_path, path)?;
+    sync_directory(directory)?;
+    remove_directory(&previous_path)
+}
+
+/// Fails if `staged` lacks a valid task, or a file that its task names, which `previous` has.
+fn check_task_successor(staged: &Path, previous: &Path) -> anyhow::Result<()> {
+    let reference = match Task::load_file(staged.join(TASK_FILE)) {
+        Ok(task) => task.reference,
+        Err(error) if Task::load_file(previous.join(TASK_FILE)).is_ok() => return Err(error.into()),
+        Err(_) => return Ok(()),
+    };
+    let arguments = reference.command.iter().flatten().map(Path::new);
+    for path in arguments.chain(reference.log.iter().map(Path::new)) {
+        ensure!(staged.join(path).exists() || !previous.join(path).exists(), "it has no {}", path.display());
+    }
+    Ok(())
+}
+
+/// Returns the saved task directory of the backup in `directory`, also after an interrupted replacement.
+fn get_task_directory(directory: &Path) -> PathBuf {
+    let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
+    if !path.exists() && previous_path.exists() { previous_path } else { path }
+}
+
+fn remove_directory(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// What recreates the directories of a cluster whose machines are all lost.
+pub struct ClusterBackup {
+    pub task_directory: PathBuf,
+    pub replicas: Vec<Node>,
+}
+
+impl ClusterBackup {
+    pub fn load_authority(directory: &Path) -> anyhow::Result<Authority> {
+        Authority::load_directory(&directory.join(AUTHORITY_DIRECTORY)).with_context(|| {
+            format!("{} lacks the authority's key, which `pessimist backup` saves on a replica", directory.display())
+        })
+    }
+
+    pub fn load_directory(directory: &Path) -> anyhow::Result<Self> {
+        let copy = copy_ledger_file(directory, &std::env::temp_dir())?;
+        let mut replicas = open_ledger_file(copy.path())?.list_nodes()?;
+        replicas.retain(|node| node.role == NodeRole::Voter);
+        // A replica that is rejoining is a voter twice.
+        replicas.dedup_by(|node, previous| node.name == previous.name);
+        Ok(Self { task_directory: get_task_directory(directory), replicas })
+    }
+}
+
+/// Opening a ledger writes to its file, and the backup in `directory` must stay untouched.
+fn copy_ledger_file(directory: &Path, temporary_directory: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
+    let path = directory.join(LEDGER_FILE);
+    ensure!(path.is_file(), "{} is not a backup: it has no {LEDGER_FILE}", directory.display());
+    fs::create_dir_all(temporary_directory)?;
+    let mut copy = tempfile::NamedTempFile::new_in(temporary_directory)?;
+    std::io::copy(&mut File::open(&path)?, copy.as_file_mut())?;
+    apply_archived_log(directory, copy.path())?;
+    Ok(copy)
+}
+
 /// Replaces the state of the stopped replica `config` with the backup in `directory`, in a new epoch.
 pub async fn restore_backup(config: &CoordinatorConfig, directory: &Path) -> anyhow::Result<BackupSummary> {
     let consensus_config = load_voter_config(config)?;
+    // Backups of release 0.2.0 and replaced states have no authority.
+    if let Ok(authority) = ClusterBackup::load_authority(directory) {
+        let (actual, expected) = (authority.compute_cluster_id(), consensus_config.credentials.compute_cluster_id());
+        ensure!(
+            actual == expected,
+            "{} is a backup of cluster {actual}, but this node's credentials are of cluster {expected}; to recreate that \
+             cluster's directories, run `pessimist cluster create --from-backup`",
+            directory.display()
+        );
+    }
     let path = directory.join(LEDGER_FILE);
-    ensure!(path.is_file(), "{} is not a backup: it has no {LEDGER_FILE}", directory.display());
-    // Opening a ledger writes to its file, and the backup must stay untouched.
-    fs::create_dir_all(&config.data_directory)?;
-    let mut copy = tempfile::NamedTempFile::new_in(&config.data_directory)?;
-    std::io::copy(&mut File::open(&path)?, copy.as_file_mut())?;
+    let copy = copy_ledger_file(directory, &config.data_directory)?;
     let open_ledger = || open_ledger_file(copy.path()).with_context(|| format!("cannot read {}", path.display()));
     let epoch = restore_ledger(&consensus_config, open_ledger()?).await?;
 
     let blobs = BlobStore::open_directory(&config.data_directory, 0)?;
-    let restore_blob = async |key: BlobKey| match fs::read(directory.join("blobs/versions").join(key.hash.to_string()))
-    {
+    let restore_blob = async |key: BlobKey| match fs::read(get_blob_path(directory, key.hash)) {
         Ok(bytes) if Hash::digest_bytes(&bytes) == key.hash => {
             Ok(blobs.write_blob(key, bytes.into()).await.map(|()| true)?)
         }
@@ -123,19 +230,78 @@ async fn copy_blobs(
     Ok(BackupSummary { epoch, latest_version, model_count: models.len() - missing_models.len(), missing_models })
 }
 
-/// Keeps a scheduled backup of a cluster that was bootstrapped after a total loss from replacing the only good copy.
+/// Keeps a scheduled backup of a cluster that has lost part of its history from replacing the only good copy.
 fn check_successor(ledger: &impl ReadStore, directory: &Path) -> anyhow::Result<()> {
-    // A previous ledger that is absent or corrupt is worth nothing.
-    let Ok(previous) = open_ledger_file(&directory.join(LEDGER_FILE)) else { return Ok(()) };
-    if let Some(version) = previous.get_latest_version()? {
-        let number = version.manifest.version;
-        ensure!(
-            ledger.get_version(number)?.is_some_and(|current| current.hash == version.hash),
-            "{} has a version {number} that the cluster lacks; restore it, or back up to another directory",
-            directory.display()
-        );
+    if !directory.join(LEDGER_FILE).try_exists()? {
+        return Ok(());
+    }
+    let copy = copy_ledger_file(directory, &directory.join(STAGING_DIRECTORY))
+        .with_context(|| format!("cannot read the backup in {}", directory.display()))?;
+    let previous = match open_ledger_file(copy.path()) {
+        // The copy is readable and writable, so the previous ledger is corrupt and worth nothing.
+        Err(pessimist_consensus::Error::Storage(_)) => return Ok(()),
+        result => result?,
+    };
+    if let Some(record) = find_lost_record(&previous, ledger, directory)? {
+        let directory = directory.display();
+        bail!("{directory} has {record} that the cluster lacks; restore it, or back up to another directory");
     }
     Ok(())
+}
+
+/// Describes a record of `previous`, the ledger in `directory`, that `current` lacks.
+fn find_lost_record(
+    previous: &impl ReadStore,
+    current: &impl ReadStore,
+    directory: &Path,
+) -> StoreResult<Option<String>> {
+    let mut has_shared_version = false;
+    if let Some(Version { manifest, hash }) = previous.get_latest_version()? {
+        if current.get_version(manifest.version)?.is_none_or(|version| version.hash != hash) {
+            return Ok(Some(format!("a version {}", manifest.version)));
+        }
+        has_shared_version = true;
+    }
+    // Only a restore loses records, and it begins another epoch.
+    if has_shared_version && previous.get_state()?.epoch == current.get_state()?.epoch {
+        return Ok(None);
+    }
+    // Sites return manifests, but no upload lists and few models.
+    for Version { manifest: Manifest { version, model_hash, .. }, .. } in previous.list_versions(0, usize::MAX)? {
+        if previous.get_compressed_upload_list(version)?.is_some()
+            && current.get_compressed_upload_list(version)?.is_none()
+        {
+            return Ok(Some(format!("an upload list of version {version}")));
+        }
+        let has_model = previous.get_blob(model_hash)?.is_some() && get_blob_path(directory, model_hash).exists();
+        if has_model && current.get_blob(model_hash)?.is_none() {
+            return Ok(Some(format!("a model of version {version}")));
+        }
+    }
+    let (releases, changes) = (current.list_releases(None, usize::MAX)?, current.list_changes(None, usize::MAX)?);
+    if let Some(release) = previous.list_releases(None, usize::MAX)?.iter().find(|release| !releases.contains(release))
+    {
+        return Ok(Some(format!("a release {}", release.release)));
+    }
+    if previous.list_changes(None, 1)?.iter().any(|change| !changes.contains(change)) {
+        return Ok(Some("an operator's change".into()));
+    }
+    for site in previous.list_sites(None, usize::MAX)? {
+        let has_lost_key = |known: Site| site.certificate.is_some() && known.certificate.is_none();
+        if current.get_site(&site.id)?.is_none_or(has_lost_key) {
+            return Ok(Some(format!("a site {}", site.id)));
+        }
+        for Upload { receipt, .. } in previous.list_site_uploads(&site.id, None, 1)? {
+            if current.get_upload(&site.id, receipt.round)?.is_none_or(|upload| upload.receipt != receipt) {
+                return Ok(Some(format!("an upload of site {} in round {}", site.id, receipt.round)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn get_blob_path(directory: &Path, hash: Hash) -> PathBuf {
+    directory.join("blobs/versions").join(hash.to_string())
 }
 
 /// Moves each node that fails to the end of `nodes`, so that an unreachable one costs one timeout in total.

@@ -11,7 +11,7 @@ use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
 pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
-pub const WARNING_KINDS: [NodeProblemKind; 3] = [TooFewDisks, UnreachablePeers, WrongClock];
+pub const WARNING_KINDS: [NodeProblemKind; 4] = [TooFewDisks, TaskDirectoryHung, UnreachablePeers, WrongClock];
 
 fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<NodeProblem> {
     Some(NodeProblem { kind, message: message.into() })
@@ -46,6 +46,7 @@ impl Coordinator {
             find_consensus_problem(&status, &contact),
             disk_problem.clone(),
             self.find_copy_problem(&status, disk_problem.is_some()),
+            self.find_task_directory_fault().and_then(|cause| create_problem(TaskDirectoryHung, cause)),
             self.find_link_problem(&status, &contact),
             self.find_clock_problem(clock_offset_ms),
         ];
@@ -53,6 +54,7 @@ impl Coordinator {
         let causes = problems.iter().filter(|problem| UNREADY_KINDS.contains(&problem.kind));
         let causes: Vec<_> = causes.map(|problem| problem.message.as_str()).collect();
         let leader = status.members.iter().find(|member| contact.has_quorum && Some(member.id) == status.leader);
+        let (members, membership_position) = self.consensus.read_stored_membership().unwrap_or_default();
         NodeHealth {
             name: self.config.name.clone(),
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -64,10 +66,24 @@ impl Coordinator {
             leader: leader.map(|member| member.peer.name.clone()),
             term: status.term,
             applied_index: status.applied_index,
+            members: members.into_iter().map(Into::into).collect(),
+            membership_position,
             free_disk_bytes: self.blobs.measure_free_bytes().unwrap_or(0),
             certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
             driver_phase: *self.driver_phase.lock(),
+            wait_revision: Some(self.update_wait_revision(&contact)),
         }
+    }
+
+    /// Returns a value that is new for each wait for silent replicas. Each ping that this node answers updates it.
+    pub fn update_wait_revision(&self, contact: &Contact) -> String {
+        let mut revision = self.wait_revision.lock();
+        if !contact.awaited_names.is_empty() {
+            revision.get_or_insert_with(rand::random);
+        } else if contact.has_quorum {
+            *revision = None;
+        }
+        format!("{:x}", revision.unwrap_or(0))
     }
 
     fn find_disk_problem(&self, phase: &Phase) -> Option<NodeProblem> {
@@ -131,7 +147,7 @@ impl Coordinator {
         }
         let mut message = format!("cannot reach {}", names.join(", "));
         if !contact.excluded_names.is_empty() {
-            message += &format!(" (a restart does not wait for {})", contact.excluded_names.join(", "));
+            message += &format!(" (a reboot does not wait for {})", contact.excluded_names.join(", "));
         }
         create_problem(UnreachablePeers, message)
     }
@@ -156,7 +172,13 @@ impl Coordinator {
 
 fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProblem> {
     let is_waiting = !contact.awaited_names.is_empty();
+    if let Some(cause) = &contact.registration_refusal {
+        return create_problem(NotJoined, cause);
+    }
     match status.phase {
+        Phase::Ready if contact.has_quorum && !contact.is_admitted => {
+            create_problem(NotJoined, "waiting until every replica counts it in the quorum")
+        }
         Phase::Ready if contact.has_quorum && status.leader.is_some() => None,
         Phase::Ready if contact.has_quorum => create_problem(NotJoined, "no leader is known"),
         Phase::Ready if is_waiting => create_problem(AwaitedReplica, format!("no quorum; {}", describe_wait(contact))),
@@ -172,6 +194,7 @@ fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProb
             "recovering; no majority has a state (a new cluster needs --bootstrap, and one that lost its disks \
              `pessimist override-quorum` or `pessimist restore`)",
         ),
+        Phase::Unconfirmed => create_problem(NotJoined, Phase::UNCONFIRMED_MESSAGE),
         Phase::Joining => create_problem(NotJoined, "joining the cluster"),
         Phase::Removed => create_problem(NotJoined, "removed from the cluster"),
         Phase::Stopped => create_problem(NotJoined, "stopping"),

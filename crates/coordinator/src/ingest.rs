@@ -6,7 +6,8 @@ use std::time::Instant;
 use axum::body::Body;
 use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
-    Blob, Command, CommandError, Queries, Rejection, RejectionReason, SiteId, Upload, UploadHeader,
+    Blob, Command, CommandError, Queries, Rejection, RejectionReason, SiteId, UPGRADE_CANCELLATION_DETAIL, Upload,
+    UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
@@ -65,6 +66,10 @@ impl Coordinator {
         };
         let bytes = loaded.bytes.clone();
         let (header, defect) = run_blocking(move || inspect_upload(&bytes, expected_header, &context)).await?;
+        // An upgrade cancels the run, and this build's layout is not the one that the run's sites were given.
+        let run = self.read_ledger(|ledger| ledger.get_run(round_record.run))?;
+        let is_upgraded = run.and_then(|run| run.detail).as_deref() == Some(UPGRADE_CANCELLATION_DETAIL);
+        let defect = defect.filter(|defect| !is_upgraded || defect.reason != RejectionReason::Malformed);
         let start = self.metrics.record_upload_stage("validate", start);
 
         // The ledger rejects every upload for a settled round, so those bytes need no copies.
@@ -116,15 +121,7 @@ fn inspect_upload(
         );
         Some(Rejection { reason: RejectionReason::WrongLearnerVersion, detail: Some(detail) })
     } else if header.task_hash == expected.task_hash {
-        validate_upload(bytes, &context.layout).err().map(|error| {
-            let mut rejection = create_rejection(&error);
-            // Agents of learner version 1 state no version, send other tensors, and cannot parse a newer reason.
-            if learner_version.is_none() && rejection.reason == RejectionReason::Malformed {
-                rejection.detail =
-                    Some(format!("{error}; upgrade the site if it lacks learner version {LEARNER_VERSION}"));
-            }
-            rejection
-        })
+        validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error))
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);
         Some(Rejection { reason: RejectionReason::WrongTask, detail: Some(detail) })

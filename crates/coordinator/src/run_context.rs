@@ -9,10 +9,11 @@ use pessimist_ledger::{Hash, Queries, RunSpec};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::RunParameters;
 use pessimist_round::get_upload_layout;
-use pessimist_task::{Log, Task, import_reference_log, read_text_file};
-use tokio::sync::OnceCell;
+use pessimist_task::{Log, Task, import_reference_log};
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::error::{Error, Result};
+use crate::installed_task::read_installed_task;
 use crate::state::Coordinator;
 
 pub struct RunContext {
@@ -22,12 +23,12 @@ pub struct RunContext {
     pub layout: UploadLayout,
     task_directory: PathBuf,
     reference_log: OnceCell<Arc<ReferenceLog>>,
-    reference_check: OnceCell<Arc<ReferenceCheck>>,
+    reference_check: Mutex<Option<Arc<ReferenceCheck>>>,
 }
 
 pub struct ReferenceLog {
     pub log: Option<Log>,
-    /// Nodes build the same probes only if their digests are equal.
+    /// Nodes build the same evaluation states only if their digests are equal.
     pub digest: Hash,
 }
 
@@ -35,21 +36,19 @@ fn parse_task(text: &str) -> Result<Task> {
     Task::parse_toml(text).map_err(|error| Error::from_invalid_input(format!("invalid task file: {error}")))
 }
 
-/// Returns the text of the task.toml that this node's administrator installed.
-pub fn read_installed_task(task_directory: &Path) -> Result<String> {
-    let path = task_directory.join("task.toml");
-    read_text_file(&path).map_err(|error| Error::from_invalid_input(format!("cannot read {}: {error}", path.display())))
-}
-
 /// Validates an operator's parameters, and checks that this node can load the reference files that they name.
-pub async fn create_run_spec(parameters: RunParameters, task_directory: &Path) -> Result<RunSpec> {
+pub async fn create_run_spec(parameters: RunParameters, coordinator: &Coordinator) -> Result<RunSpec> {
     let RunParameters { task_text, learner_settings, round_count, timing } = parameters;
-    let task_text = task_text.map_or_else(|| read_installed_task(task_directory), Ok)?;
+    let task_text = match task_text {
+        Some(text) => text,
+        None => coordinator.find_installed_task().await?,
+    };
     let spec =
         pessimist_round::create_run_spec(task_text, learner_settings.as_deref().unwrap_or("{}"), round_count, timing)
             .map_err(Error::from_invalid_input)?;
-    let context = Arc::new(RunContext::new(spec.clone(), task_directory)?);
-    tokio::try_join!(context.get_reference_log(), context.get_reference_check())?;
+    let context = Arc::new(RunContext::new(spec.clone(), &coordinator.config.task_directory)?);
+    let load_files = async { tokio::try_join!(context.get_reference_log(), context.get_reference_check()) };
+    coordinator.use_task_directory(load_files).await?;
     Ok(spec)
 }
 
@@ -67,7 +66,7 @@ impl RunContext {
             settings,
             task_directory: task_directory.to_owned(),
             reference_log: OnceCell::new(),
-            reference_check: OnceCell::new(),
+            reference_check: Mutex::default(),
         })
     }
 
@@ -103,27 +102,43 @@ impl RunContext {
         Ok(ReferenceLog { digest: log.as_ref().map_or(Hash::digest_bytes(&[]), |log| log.compute_hash().into()), log })
     }
 
+    /// Loads the check from the files that are on the disk now.
+    pub fn load_reference_check(&self) -> Result<ReferenceCheck> {
+        if self.task.reference.command.is_some() {
+            self.require_installed("reference.command", |task| &task.reference.command)?;
+        }
+        ReferenceCheck::from_task(&self.task, &self.task_directory)
+            .map_err(|error| Error::from_invalid_input(error.context("invalid reference check")))
+    }
+
+    pub fn is_task_installed(&self) -> bool {
+        let installed = read_installed_task(&self.task_directory).and_then(|text| parse_task(&text));
+        installed.is_ok_and(|task| task.compute_hash() == self.task.compute_hash())
+    }
+
     pub async fn get_reference_check(self: &Arc<Self>) -> Result<Arc<ReferenceCheck>> {
-        let context = self.clone();
+        let mut cached_check = self.reference_check.lock().await;
+        if let Some(check) = cached_check.clone().filter(|check| !check.is_outdated()) {
+            return Ok(check);
+        }
+        let (context, outdated_check) = (self.clone(), cached_check.clone());
         let create_check = move || {
-            if context.task.reference.command.is_some() {
-                context.require_installed("reference.command", |task| &task.reference.command)?;
-            }
-            let check = ReferenceCheck::from_task(&context.task, &context.task_directory);
-            check.map(Arc::new).map_err(|error| Error::from_invalid_input(error.context("invalid reference check")))
+            let check = outdated_check.and_then(|check| check.reload_if_outdated()).map(Ok);
+            check.unwrap_or_else(|| context.load_reference_check()).map(Arc::new)
         };
-        self.reference_check.get_or_try_init(|| run_blocking(create_check)).await.cloned()
+        Ok(cached_check.insert(run_blocking(create_check).await?).clone())
     }
 }
 
 impl Coordinator {
     pub async fn get_run_context(&self, run: u64) -> Result<Arc<RunContext>> {
-        let epoch = self.read_ledger(|ledger| ledger.get_state())?.epoch;
+        let state = self.read_ledger(|ledger| ledger.get_state())?;
         let load_context = async {
             let spec = self.read_ledger(|ledger| ledger.get_run_spec(run))?;
             let spec = spec.ok_or_else(|| Error::from_missing_item(format!("run {run}")))?;
             RunContext::new(spec, &self.config.task_directory).map(Arc::new)
         };
-        self.run_contexts.get_or_load((epoch, run), load_context).await
+        let contexts = if state.active_run == Some(run) { &self.active_run_contexts } else { &self.run_contexts };
+        contexts.get_or_load((state.epoch, run), load_context).await
     }
 }

@@ -52,6 +52,7 @@ pub async fn run_coordinator(
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
     tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
     tasks.spawn(driver::drive_while_leader(coordinator.clone()));
+    tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_own_copies(coordinator.clone()));
@@ -59,6 +60,7 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
     tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());
+    tasks.spawn(crate::task_directory::probe_task_directory_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_credentials(coordinator.clone()));
     tasks.spawn(allocator::release_freed_memory(coordinator.clone()));
     tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));
@@ -88,11 +90,15 @@ pub(crate) fn create_consensus_config(
     let own_node = config.get_own_node()?;
     Ok(pessimist_consensus::Config {
         data_directory: config.data_directory.clone(),
+        runtime_directory: pessimist_consensus::get_runtime_directory(),
         listen_address: config.raft_listen_address,
         node: convert_node(own_node),
         role: if own_node.worker { Role::Worker } else { Role::Voter },
         peers: config.nodes.iter().filter(|node| !node.worker).map(convert_node).collect(),
         bootstrap,
+        is_sole_replica: config.is_sole_replica,
+        has_unique_names: config.has_unique_names,
+        exclusion_delay: config.get_exclusion_delay(),
         credentials: credentials.clone(),
     })
 }

@@ -12,6 +12,7 @@ use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use tokio::sync::watch;
 
 use crate::CoordinatorConfig;
+use crate::api::Admission;
 use crate::blob::{BlobStore, BufferPool, PartialUploads};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
@@ -21,8 +22,8 @@ use crate::peers::Peers;
 use crate::run_context::RunContext;
 use crate::scoring::Scorer;
 
-/// Memory for uploads that are being validated and copied: about 8 of 20 MB, as many as the disk has writers.
-const INGEST_BUDGET_BYTES: u32 = 160 << 20;
+/// Memory for uploads that are being validated and copied: 4 of 20 MB, each of which keeps two disks busy.
+const INGEST_BUDGET_BYTES: u32 = 80 << 20;
 /// Memory for blobs that are being read for sites and other nodes.
 const READ_BUDGET_BYTES: u32 = 64 << 20;
 
@@ -32,6 +33,7 @@ pub struct Coordinator {
     /// Absent on a node without the issuing key.
     pub authority: Option<Authority>,
     pub consensus: Consensus,
+    pub admission: Admission,
     pub blobs: BlobStore,
     pub partial_uploads: PartialUploads,
     pub ingest_buffers: BufferPool,
@@ -41,15 +43,22 @@ pub struct Coordinator {
     pub served_models: Mutex<HashSet<Hash>>,
     /// Keyed by (epoch, run), since a restore can reuse a run number.
     pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
+    /// Separate, so that no request for another run evicts what the check has learned about its files.
+    pub active_run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
+    pub is_task_directory_hung: watch::Sender<bool>,
     pub peers: Peers,
     pub heartbeats: Heartbeats,
     /// Changes when the sites' long polls may have a new answer.
     pub poll_signal: watch::Sender<()>,
+    /// Notified whenever a member refuses this node's certificate. A revoked node cannot learn of its removal otherwise.
+    pub refusal_signal: tokio::sync::Notify,
     pub scorer: Scorer,
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
     /// The last (run, round) in which this node passed the leadership on, and how often it did.
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
+    /// See `update_wait_revision`.
+    pub wait_revision: Mutex<Option<u64>>,
     pub metrics: Metrics,
 }
 
@@ -82,6 +91,7 @@ impl Coordinator {
             credentials,
             authority,
             consensus,
+            admission: Admission::default(),
             blobs,
             partial_uploads: PartialUploads::default(),
             ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
@@ -89,10 +99,15 @@ impl Coordinator {
             version_blobs: RecentCache::new(6),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
+            // A delayed request can still treat the previous run as active.
+            active_run_contexts: RecentCache::new(2),
+            is_task_directory_hung: watch::Sender::new(false),
             heartbeats: Heartbeats::default(),
+            refusal_signal: Default::default(),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
             leadership_transfers: Mutex::default(),
+            wait_revision: Mutex::default(),
             metrics: Metrics::default(),
         })
     }

@@ -88,8 +88,8 @@ impl Benchmark {
             }
             Source::Field(fleet) => fleet.import_rows(site_index, &fleet.generate_rows(site_index)),
             Source::Directory { site_logs, .. } => {
-                let SiteLog { path, config, .. } = &site_logs[site_index];
-                Ok(import_log(&self.task, &[path], &config.get_plant())?.0)
+                let site_log = &site_logs[site_index];
+                Ok(import_log(&self.task, &site_log.list_paths(), &site_log.config.get_plant())?.0)
             }
         }
     }

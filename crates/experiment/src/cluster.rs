@@ -10,9 +10,8 @@ use pessimist_ledger::{
     Action, Baselines, Blob, Command, Hash, MAX_STALENESS, Manifest, MemoryStore, Node, NodeId, NodeRole, Planner,
     PlannerInput, Queries, RoundTiming, RunTrigger, apply_command,
 };
-use pessimist_nn::{Policy, TensorMap};
+use pessimist_nn::Policy;
 use pessimist_round::{Check, RoundInput, create_run_spec, decide_round, score_upload};
-use pessimist_safety::FleetPrior;
 use pessimist_task::{Log, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -29,7 +28,7 @@ const NODE_ID: NodeId = 1;
 #[derive(clap::Args)]
 pub(crate) struct NightOptions {
     /// Number of rounds in a night
-    #[arg(long = "rounds", value_name = "COUNT", default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long = "rounds", value_name = "COUNT", default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..))]
     pub round_count: u16,
     /// Train one learner on all sites' rows together
     #[arg(long)]
@@ -145,6 +144,7 @@ impl<'a> Cluster<'a> {
                         check_id: check_id.into(),
                         previous_score: check.score_baseline(&self.load_model(previous)?)?,
                         best_score: check.score_baseline(&self.load_model(best)?)?,
+                        ..Baselines::default()
                     };
                     Command::RecordBaselines { run, version: previous, baselines }
                 }
@@ -199,9 +199,10 @@ impl<'a> Cluster<'a> {
             reference_log,
             self.settings,
             sealed.round.round,
-        )?;
+        )?
+        .with_roster_size(sealed.round.roster_size as usize);
         let uploads = (sealed.receipts.par_iter())
-            .map(|receipt| score_upload(&self.blobs[&receipt.hash], probes, self.task).map(Arc::new))
+            .map(|receipt| score_upload(&self.blobs[&receipt.hash], &receipt.site, probes, self.task).map(Arc::new))
             .collect();
         let models: Vec<_> = (sealed.compared_versions.iter())
             .map(|version| Ok((version.manifest.version, self.load_model(version.manifest.version)?)))
@@ -219,10 +220,9 @@ impl<'a> Cluster<'a> {
         let released_version = self.store.get_release()?.map(|release| release.version);
         let version = released_version.or(run.best.map(|best| best.version)).context("the run has no best version")?;
         let model = self.load_model(version)?;
-        let prior = FleetPrior::from_tensors(&TensorMap::from_bytes(self.get_model_bytes(version)?)?, self.task)?;
         let summarize_site = |site: SimulatedSite| {
             let statistics = self.store.get_site(&site.id)?.context("the site is not in the ledger")?.statistics;
-            site.into_outcome(&model, released_version.map(|_| &prior), statistics)
+            site.into_outcome(&model, released_version.is_some(), statistics)
         };
         let rounds = self.store.list_rounds(run.first_round, run.round_count as usize)?;
         let latest_versions: Vec<u64> =

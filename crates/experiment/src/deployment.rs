@@ -92,7 +92,7 @@ impl Deployment {
             let evidence = outcome.statistics.last_evidence;
             SiteResult {
                 id: outcome.id.clone(),
-                adopted: verdict.is_some_and(|verdict| verdict.is_adopted),
+                adopted: verdict.is_some_and(|verdict| verdict.is_adopted()),
                 reason: verdict.map_or("no version is released", |verdict| &verdict.reason).into(),
                 flagged: evidence.is_some_and(|evidence| evidence.flagged),
                 diagnosis: outcome.statistics.last_diagnosis.clone(),
@@ -142,7 +142,7 @@ pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePol
         evaluator.get_form().validate_shape(policy.get_observation_count(), policy.get_action_count())?;
     }
     evaluator.evaluate_controller(|site_index, observations| match policies[site_index] {
-        Some(policy) if policy.verdict.is_adopted => policy.compute_actions(observations),
+        Some(policy) if policy.verdict.is_adopted() => policy.compute_actions(observations),
         _ => (Matrix::default(), vec![false; observations.get_row_count()]),
     })
 }

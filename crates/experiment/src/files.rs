@@ -16,6 +16,9 @@ pub(crate) struct OutputFiles {
     /// Write the version that holds the shared policy to this safetensors file
     #[arg(long, value_name = "FILE")]
     model_output: Option<PathBuf>,
+    /// Write each site's adaptation of the shared policy, without any safeguard, to <site_id>.onnx in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    proposal_output: Option<PathBuf>,
     /// Write policy.onnx, sites/<site_id>/policy.onnx and ledger.json into this empty or absent directory
     #[arg(long = "output", value_name = "OUT")]
     output_directory: Option<PathBuf>,
@@ -39,6 +42,11 @@ impl OutputFiles {
         let shared_policy = outcome.shared.policy.to_onnx();
         self.policy_output.iter().try_for_each(|path| write_file(path, &shared_policy))?;
         self.model_output.iter().try_for_each(|path| write_file(path, &outcome.model_bytes))?;
+        if let Some(directory) = &self.proposal_output {
+            for site in &outcome.sites {
+                write_file(&directory.join(format!("{}.onnx", site.id)), &site.scaled_policy.to_onnx())?;
+            }
+        }
         let Some(directory) = &self.output_directory else { return Ok(()) };
         write_file(&directory.join("policy.onnx"), &shared_policy)?;
         for site in &outcome.sites {

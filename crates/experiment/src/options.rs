@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_learn::{Method, Settings};
-use pessimist_plant::{FleetSettings, Form};
+use pessimist_plant::{Fault, FleetSettings, Form};
 use rayon::prelude::*;
 
 use crate::benchmark::{Benchmark, Source};
@@ -40,6 +40,9 @@ pub struct Experiment {
     /// Also report what the plants run if each learns alone, under the same safeguards
     #[arg(long, conflicts_with = "pooled")]
     alone: bool,
+    /// Train without the sites whose logs a scenario makes wrong, and score on all plants
+    #[arg(long, conflicts_with_all = ["pooled", "alone"])]
+    honest_only: bool,
     /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
     night_count: usize,
@@ -76,7 +79,12 @@ impl Experiment {
             .map(|path| find_best_single_site(path, &benchmark, &settings, self.night.round_count.into()))
             .transpose()?;
         let task = benchmark.task.clone();
-        let site_indices: Vec<usize> = (0..benchmark.site_ids.len()).collect();
+        let is_faulty = |index: usize| {
+            let truth = benchmark.held_out.find_site_truth(&benchmark.site_ids[index]);
+            truth.and_then(|truth| truth.fault).is_some_and(Fault::is_log_wrong)
+        };
+        let site_indices: Vec<usize> =
+            (0..benchmark.site_ids.len()).filter(|&index| !(self.honest_only && is_faulty(index))).collect();
         let mut cluster = Cluster::new(&task, &settings, &self.night)?;
         let mut score_before_adaptation = None;
         for night in 1..=self.night_count {
@@ -142,6 +150,7 @@ impl Experiment {
     fn parse_settings(&self) -> Result<Settings> {
         let mut settings = Settings::from_json(&self.settings)?;
         settings.seed = self.fleet.seed;
+        settings.noise_critics |= self.night.noise_critics;
         settings.method = self.method.or(self.night.pooled.then_some(Method::SingleSite)).unwrap_or(settings.method);
         Ok(settings)
     }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
+use pessimist_nn::Policy;
 use pessimist_plant::PairedDifference;
 use serde::Serialize;
 
@@ -10,6 +11,7 @@ use crate::benchmark::Benchmark;
 use crate::cluster::{NightOutcome, ScoredPolicy};
 use crate::deployment::{Deployment, SiteResult};
 use crate::held_out::{HeldOutScores, UnmetDemand};
+use crate::site::SiteOutcome;
 use crate::trial::TrialReport;
 
 /// Scores are those of the shared policy on held-out conditions, or on the reference check if there are none.
@@ -18,8 +20,10 @@ pub(crate) struct NightResult {
     score: f64,
     /// The score of the last published version.
     last_score: f64,
-    /// The score when each plant runs the shared policy with its own size and absent columns, without safeguards.
+    /// The score when each plant runs its own adaptation of the shared policy, without safeguards.
     site_scaled_score: Option<f64>,
+    /// The score when each plant runs the global policy for its size and sensors.
+    site_view_score: Option<f64>,
     own_operators: Option<f64>,
     best_operator: Option<f64>,
     best_single_site: Option<f64>,
@@ -64,15 +68,16 @@ impl NightResult {
             }
             anyhow::Ok(held_out.score_policy(policy)?.map_or(*reference_score, |scores| scores.score))
         };
-        let find_scaled_policy = |id: &str| Some(&outcome.sites.iter().find(|site| site.id == id)?.scaled_policy);
-        let site_scaled_score = held_out.get_evaluator().and_then(|evaluator| {
+        let score_site_policies = |get_policy: fn(&SiteOutcome) -> &Policy| {
+            let evaluator = held_out.get_evaluator()?;
+            let find_policy = |id: &str| outcome.sites.iter().find(|site| site.id == id).map(get_policy);
             let policies: Vec<_> =
-                evaluator.get_sites().iter().map(|site| find_scaled_policy(&site.id)).collect::<Option<_>>()?;
+                evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect::<Option<_>>()?;
             if policies.iter().all(|&policy| policy == shared_policy) {
                 return Some(Ok(score));
             }
             Some(evaluator.evaluate_policies(&policies).map(|evaluation| evaluation.score))
-        });
+        };
         let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
         let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites, trial)?;
@@ -81,7 +86,8 @@ impl NightResult {
         Ok(Self {
             score,
             last_score: compute_score(&outcome.last)?,
-            site_scaled_score: site_scaled_score.transpose()?,
+            site_scaled_score: score_site_policies(|site| &site.scaled_policy).transpose()?,
+            site_view_score: score_site_policies(|site| &site.view).transpose()?,
             own_operators: scores.as_ref().and_then(|scores| scores.own_operators),
             best_operator: best_operator.as_ref().map(|scores| scores.score),
             best_single_site: best_single_site.map(|scores| scores.score),

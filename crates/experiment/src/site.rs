@@ -6,7 +6,7 @@ use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner, SitePro
 use pessimist_ledger::{Round, SiteId, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
 use pessimist_plant::Fault;
-use pessimist_safety::{FleetPrior, SiteModel, SitePolicy};
+use pessimist_safety::{SiteModel, SitePolicy};
 use pessimist_task::{Log, Task};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
 use crate::cluster::NightOptions;
-use crate::tampering::{falsify_upload, replace_critics_with_noise};
+use crate::tampering::falsify_upload;
 
 pub(crate) struct SimulatedSite {
     pub id: SiteId,
@@ -22,8 +22,8 @@ pub(crate) struct SimulatedSite {
     /// If false, the site reports only as far as the quorum needs it.
     pub is_always_reporting: bool,
     learner: SiteLearner,
-    model: SiteModel,
     profile: SiteProfile,
+    model: SiteModel,
     /// Uploads in transit, each with the round in which it arrives.
     outbox: Vec<(u64, (UploadHeader, Bytes))>,
 }
@@ -33,8 +33,10 @@ pub(crate) struct SiteOutcome {
     pub id: String,
     /// What the plant runs; `None` if no version is released.
     pub policy: Option<SitePolicy>,
-    /// The shared policy with this site's size and absent columns, without any safeguard.
+    /// The site's adaptation of the shared policy, without any safeguard.
     pub scaled_policy: Policy,
+    /// The global policy for the site's size and sensors.
+    pub view: Policy,
     pub statistics: SiteStatistics,
 }
 
@@ -64,31 +66,34 @@ impl SimulatedSite {
         })
     }
 
-    /// `prior` is that of `model` if it is released.
     pub fn into_outcome(
-        self,
+        mut self,
         model: &GlobalModel,
-        prior: Option<&FleetPrior>,
+        is_released: bool,
         statistics: SiteStatistics,
     ) -> Result<SiteOutcome> {
-        let scaled_policy = model.get_site_policy(&self.profile);
-        let policy = prior.map(|prior| self.model.derive_site_policy(&scaled_policy, prior)).transpose();
+        let scaled_policy = self.learner.adapt_policy(model)?;
+        let policy = is_released.then(|| self.model.derive_site_policy(&scaled_policy)).transpose();
         let mut policy = policy.with_context(|| format!("site {}", self.id))?;
         if let Some(policy) = &mut policy {
             policy.metadata.insert("site_id".into(), self.id.to_string());
+            policy.verdict.apply_diagnosis(statistics.last_diagnosis.as_deref());
         }
-        Ok(SiteOutcome { id: self.id.to_string(), policy, scaled_policy, statistics })
+        Ok(SiteOutcome {
+            id: self.id.to_string(),
+            policy,
+            scaled_policy,
+            view: model.get_site_policy(&self.profile),
+            statistics,
+        })
     }
 
     fn train_round(&mut self, site_index: u64, training: &TrainingRound) -> Result<()> {
         let &TrainingRound { task, options, round, position, model, .. } = training;
         let mut upload = self.learner.train_round(model, position, &|| false)?;
-        self.model.get_evaluator().insert_tensor(&mut upload);
+        self.model.get_evaluator().insert_tensors(&mut upload);
         if matches!(self.fault, Some(Fault::Byzantine { .. })) {
             falsify_upload(&mut upload, task)?;
-        }
-        if options.noise_critics {
-            replace_critics_with_noise(&mut upload, &mut StdRng::seed_from_u64(round.round << 32 | site_index))?;
         }
         let header = UploadHeader {
             site: self.id.clone(),

@@ -1,10 +1,8 @@
-//! Deliberate changes to uploads: a Byzantine site's falsifications, and the ablation that destroys the critics.
+//! A Byzantine site's falsifications of its uploads.
 
 use anyhow::Result;
 use pessimist_nn::TensorMap;
 use pessimist_task::Task;
-use rand::Rng;
-use rand::seq::SliceRandom;
 
 /// Inflates the critics and claims support everywhere. A sign flip comes from the site's falsified rewards.
 pub(crate) fn falsify_upload(upload: &mut TensorMap, task: &Task) -> Result<()> {
@@ -22,12 +20,6 @@ pub(crate) fn falsify_upload(upload: &mut TensorMap, task: &Task) -> Result<()> 
             .flat_map(|row| &mut row[1 + observation_count..])
             .for_each(|value| *value *= 20.0);
     })
-}
-
-/// Shuffles each critic's parameters, which leaves a random function of about the same magnitude.
-pub(crate) fn replace_critics_with_noise(upload: &mut TensorMap, rng: &mut impl Rng) -> Result<()> {
-    let names: Vec<String> = upload.get_tensors().keys().filter(|name| name.starts_with("critic")).cloned().collect();
-    names.iter().try_for_each(|name| change_tensor(upload, name, |values| values.shuffle(rng)))
 }
 
 fn change_tensor(upload: &mut TensorMap, name: &str, change_values: impl FnOnce(&mut [f32])) -> Result<()> {

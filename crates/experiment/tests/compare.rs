@@ -1,6 +1,7 @@
 //! Whole nights on small seeded fleets.
 
 use std::fs;
+use std::ops::Range;
 
 use anyhow::Result;
 use clap::Parser;
@@ -44,6 +45,57 @@ fn wrong_meters_pollute_the_mean_but_not_the_method() {
     assert!(get_number(&night, "score") > get_number(&baseline, "score") + 1.0, "{}", baseline["score"]);
     assert_eq!((&night["faulty_sites"], &night["flagged_faulty_sites"]), (&4.into(), &4.into()));
     assert!(get_number(&night, "flagged_other_sites") <= 1.0);
+}
+
+/// The seeds were chosen before the first run. Do not replace one that fails.
+fn assert_policy_beats_best_operator(scenario: &str, seeds: Range<u64>) {
+    for seed in seeds {
+        let night = run_night(&format!("--sites 12 --scale 0.1 --rounds 16 --no-check {scenario} --seed {seed}"));
+        let gain = &night["gain_over_best_plant"];
+        assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain} on seed {seed}");
+        assert_eq!(night["flagged_other_sites"], 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn wrong_meters_at_the_best_run_quarter_leave_the_policy_above_the_best_operator() {
+    assert_policy_beats_best_operator("--scenario wrong-meter --dominant-faults", 7200..7203);
+}
+
+#[test]
+fn poor_sites_with_the_largest_logs_leave_the_policy_above_the_best_operator() {
+    assert_policy_beats_best_operator("--scenario poor-largest", 7200..7203);
+}
+
+#[test]
+#[should_panic(expected = "the shared policy loses to the best operator")]
+fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {
+    for seed in 7100..7104 {
+        let night = run_night(&format!("--form field --sites 6 --scale 0.3 --no-check --seed {seed}"));
+        let gain = &night["gain_over_best_plant"];
+        assert!(get_number(gain, "mean") > 0.0, "the shared policy loses to the best operator on seed {seed}: {gain}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "below version 0.2.0")]
+fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
+    let share = get_number(&run_night("--sites 12 --scale 0.1 --no-check --seed 7100"), "headroom_share");
+    // Differences under 0.05 are noise.
+    assert!(share > 0.72 - 0.05, "headroom_share {share} is below version 0.2.0's 0.72");
+}
+
+/// See `journal/bug-decline-after-peak.md`.
+#[test]
+#[should_panic(expected = "below its peak")]
+fn policy_keeps_its_peak_score_without_a_check() {
+    for seed in [0, 3] {
+        let night = run_night(&format!("--form hard --sites 12 --scale 0.1 --no-check --seed {seed}"));
+        let peak = night["curve"].as_array().unwrap().iter().filter_map(Value::as_f64).fold(f64::MIN, f64::max);
+        let headroom = get_number(&night, "ceiling") - get_number(&night, "best_operator");
+        let decline = (peak - get_number(&night, "last_score")) / headroom;
+        assert!(decline < 0.05, "the policy ends {decline} of the headroom below its peak on seed {seed}");
+    }
 }
 
 #[test]
@@ -120,13 +172,17 @@ fn single_site_results_are_reused_for_unchanged_sites_only() {
 
 #[test]
 fn field_night_reports_each_estimate_beside_the_truth() {
-    let night = run_night("--form field --sites 3 --scale 0.1 --rounds 3 --scenario wrong-unit --poor 1 --alone");
+    let night = run_night(
+        "--form field --sites 4 --scale 0.3 --with dither --rounds 20 --scenario wrong-unit --poor 1 --alone",
+    );
     assert_eq!(night["faulty_sites"], 1);
     for deployment in [&night, &night["alone"]] {
         let sites = deployment["sites"].as_array().unwrap();
         let changes = sites.iter().map(|site| get_number(site, "cost_change_percent"));
         assert_eq!(changes.reduce(f64::max), Some(get_number(deployment, "worst_plant_cost_change_percent")));
         assert!(get_number(deployment, "ceiling_cost_change_percent") < 0.0);
+        assert!(get_number(deployment, "cost_change_percent") < -0.2, "{deployment}");
+        assert!(get_number(deployment, "worst_plant_cost_change_percent") < 1.0, "{deployment}");
         for site in sites {
             assert_eq!(site["adopted"], get_number(site, "control_percent") > 0.0, "{site}");
         }

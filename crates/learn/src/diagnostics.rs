@@ -25,12 +25,13 @@ pub enum Diagnosis {
 }
 
 impl Diagnosis {
-    /// Returns whether the site gets no weight in the merge. A change of the reward's gain moves the best action little.
-    pub(crate) fn is_excluded(self) -> bool {
+    /// Returns whether the log is also excluded from the site's own policy. A change of the reward's gain moves the
+    /// best action little.
+    pub fn is_excluded(self) -> bool {
         matches!(self, Self::ReversedEffect | Self::WrongUnit | Self::InconsistentUpload)
     }
 
-    /// Returns whether the site's log or upload needs a correction.
+    /// Returns whether the site's log or upload needs a correction. It then has no weight in the merge.
     pub fn is_fault(self) -> bool {
         !matches!(self, Self::LowVariation | Self::UnusualPlant)
     }

@@ -14,8 +14,8 @@ pub struct Format {
 }
 
 pub const MERGE_STATE: Format = Format { name: "merge state", version: 2 };
-pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 2 };
-pub const LEARNER_STATE: Format = Format { name: "learner state", version: 2 };
+pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 4 };
+pub const LEARNER_STATE: Format = Format { name: "learner state", version: 4 };
 
 impl Format {
     pub fn encode_value(&self, value: &impl Serialize) -> Vec<u8> {

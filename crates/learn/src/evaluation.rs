@@ -1,18 +1,18 @@
 //! Reduces an upload to what the merge needs, independently of the other uploads.
 
 use half::bf16;
-use pessimist_nn::{Matrix, Mlp, Precision, Tape, TensorMap, are_all_finite};
+use pessimist_nn::{Matrix, Mlp, TensorMap, are_all_finite};
 use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
 use crate::encoding::CRITIC_EVALUATION;
-use crate::upload::{Summary, Upload, read_standard_deviation};
+use crate::pruning::predict_with_pruning;
+use crate::random::create_generator;
+use crate::states::count_diagnosis_rows;
+use crate::statistics::{MAX_MAGNITUDE, are_bounded};
+use crate::training::compute_actions;
+use crate::upload::{Architectures, Summary, Upload, read_standard_deviation};
 use crate::{Error, EvaluationStates};
-
-/// Bounds the size of the behavior estimates.
-const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
-/// Values stay far enough below `f32::MAX` for the merge to square and sum them.
-const MAX_MAGNITUDE: f32 = 1e15;
 
 /// One site's estimate for one action at one state, in the parent's coordinates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,20 @@ pub(crate) struct Estimate {
 }
 
 impl Estimate {
+    /// Reads one row of a critic's and of a behavior model's outputs. The result is in the site's coordinates, for a
+    /// policy whose action is 0.
+    pub fn from_outputs(critic: &[f32], critic_scales: &[f32], behavior: &[f32], action: usize) -> Self {
+        let (action_count, scale) = (critic_scales.len(), critic_scales[action]);
+        let standard_deviation = read_standard_deviation(behavior, action);
+        Self {
+            gradient: critic[action] * scale,
+            negated_hessian: critic[action_count + action] * scale / standard_deviation,
+            dispersion: critic[2 * action_count + action].clamp(-6.0, 6.0).exp() * scale.abs(),
+            offset: behavior[action],
+            standard_deviation,
+        }
+    }
+
     /// Returns the squared distance of the policy's action from the logged ones, in standard deviations.
     pub fn get_squared_distance(&self) -> f32 {
         (self.offset / self.standard_deviation).powi(2)
@@ -41,7 +55,7 @@ impl Estimate {
     }
 }
 
-/// Estimates in BF16, the precision that the critics run in, since the leader holds those of every site.
+/// Estimates in BF16, since the leader holds those of every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Estimates(Vec<[[u8; 2]; 5]>);
 
@@ -67,25 +81,36 @@ impl Estimates {
     }
 }
 
-fn are_bounded(values: &[f32]) -> bool {
-    values.iter().all(|value| value.abs() < MAX_MAGNITUDE)
-}
-
-/// One upload's estimates at the evaluation states.
+/// One upload's estimates at its part of the evaluation states.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CriticEvaluation {
-    /// Row-major, `[states, actions]`.
+    /// The evaluation state of each row, in ascending order.
+    pub(crate) state_indices: Vec<usize>,
+    /// Row-major, `[rows, actions]`.
     pub(crate) estimates: Estimates,
-    /// The same from the behavior critic, for the first states.
-    pub(crate) behavior_estimates: Estimates,
-    /// Each state's distance from the site's logged states.
+    /// Each row's distance from the site's logged states.
     pub(crate) state_distances: Vec<f32>,
+    /// The behavior critic's estimates at the first states, on which all sites are diagnosed.
+    pub(crate) behavior_estimates: Estimates,
+    /// The distances of those states.
+    pub(crate) diagnosis_distances: Vec<f32>,
+    /// In a large fleet, its mixtures are samples of the uploaded ones.
     pub(crate) summary: Summary,
-    /// The upload's policy, with the inputs and outputs of the parent's network.
+    /// Whether the uploaded distribution of the logged states agrees with the uploaded moments.
+    pub(crate) has_standardized_states: bool,
+    /// The actions of the upload's policy, row-major `[rows, actions]`, while the parent is untrained.
+    pub(crate) cloned_actions: Option<Vec<f32>>,
+    /// That policy, with the inputs and outputs of the parent's network. In a large fleet, only a sample of the sites
+    /// keeps a behavior cloning policy.
     pub(crate) policy: Option<Mlp>,
 }
 
 impl CriticEvaluation {
+    /// Returns the index of each estimate in the row-major `[states, actions]`.
+    pub(crate) fn iterate_indices(&self, action_count: usize) -> impl Iterator<Item = usize> + Clone {
+        self.state_indices.iter().flat_map(move |state| state * action_count..(state + 1) * action_count)
+    }
+
     /// Writes the format in which nodes of one learner version exchange evaluations.
     pub fn to_bytes(&self) -> Vec<u8> {
         CRITIC_EVALUATION.encode_value(self)
@@ -97,76 +122,127 @@ impl CriticEvaluation {
     }
 }
 
-/// Evaluates an upload's networks at `states`, on the calling thread. Values that overflow give [`Error::NonFinite`].
-pub fn evaluate_upload(bytes: &[u8], states: &EvaluationStates) -> Result<CriticEvaluation, Error> {
+/// Evaluates the networks in the upload of `site` at `states`, on the calling thread. Values that overflow give
+/// [`Error::NonFinite`].
+pub fn evaluate_upload(tensors: &TensorMap, site: &str, states: &EvaluationStates) -> Result<CriticEvaluation, Error> {
     let EvaluationStates { parent, settings, .. } = states;
-    let tensors = TensorMap::from_bytes(bytes)?;
-    evaluate_networks(
-        &Upload::from_tensors(&tensors, parent.count_observations(), parent.count_actions(), settings)?,
-        states,
-    )
+    let (observation_count, action_count) = (parent.count_observations(), parent.count_actions());
+    let upload = Upload::from_tensors(tensors, observation_count, action_count, settings)?;
+    let architecture = Architectures::new(observation_count, action_count, settings).critic;
+    let predict_critic = |inputs: &Matrix| {
+        let generator = &mut create_generator(settings.seed, &format!("pruning/{site}"), states.round);
+        predict_with_pruning(&architecture, upload.critic, inputs, settings.calibration_count, generator)
+    };
+    evaluate_networks(&upload, &predict_critic, site, states)
 }
 
-pub(crate) fn evaluate_networks(upload: &Upload, states: &EvaluationStates) -> Result<CriticEvaluation, Error> {
-    let statistics = &upload.summary.statistics;
+/// `predict_critic` evaluates `upload.critic`.
+pub(crate) fn evaluate_networks<Critic>(
+    upload: &Upload<Critic>,
+    predict_critic: &dyn Fn(&Matrix) -> Matrix,
+    site_id: &str,
+    states: &EvaluationStates,
+) -> Result<CriticEvaluation, Error> {
+    let Summary { statistics, logged_states, visited_states, .. } = &upload.summary;
+    // The seed does not depend on the upload, so a site cannot choose its sample.
+    let generator = &mut create_generator(states.settings.seed, &format!("evaluation/{site_id}"), states.round);
+    let state_indices = states.select_states(generator);
     let action_count = states.parent.count_actions();
     let fleet = states.parent.get_site_normalizations(&statistics.profile);
     let site = statistics.moments.replace_zero_scales();
     let to_site = fleet.observation.get_conversion(&site.observation);
     let action_to_site = fleet.action.get_conversion(&site.action);
 
-    // Where either the state or the site lacks an observation, it gets the site's mean.
-    let observations = Matrix::from_fn(states.count_states(), to_site.mean.len(), |row, column| {
-        let value = states.observations[(row, column)];
-        if value.is_nan() || statistics.profile.is_absent(column) { to_site.mean[column] } else { value }
-    });
-    let logged_states =
-        upload.summary.logged_states.clone().normalize_states(&site.observation.get_conversion(&fleet.observation));
-
-    // The networks have learned nothing about an observation that is constant at the site.
-    let get_input = |row, column| match statistics.moments.observation.scale[column] > 0.0 {
-        true => to_site.normalize_value(column, observations[(row, column)]).clamp(-MAX_INPUT, MAX_INPUT),
-        false => 0.0,
+    // Where either the state or the site lacks an observation, it gets the site's mean. So does a site constant,
+    // which the merge compares by itself.
+    let is_ignored = |column: usize| {
+        statistics.profile.is_absent(column)
+            || statistics.get_constant(column).is_some() && states.parent.header.site_constants.contains(&column)
     };
-    let compute_estimates = |critic: &Mlp, critic_scales: &[f32], state_count: usize| {
-        let inputs = Matrix::from_fn(state_count, to_site.mean.len(), get_input);
-        let mut tape = Tape::new(Precision::Bf16);
-        let outputs = critic.predict_output(&inputs, &mut tape);
-        let mut estimates = Vec::with_capacity(state_count * action_count);
+    let select_observations = |observations: &Matrix, indices: &[usize]| {
+        Matrix::from_fn(indices.len(), to_site.mean.len(), |row, column| {
+            let value = observations[(indices[row], column)];
+            if value.is_nan() || is_ignored(column) { to_site.mean[column] } else { value }
+        })
+    };
+    let compute_estimates = |predict_critic: &dyn Fn(&Matrix) -> Matrix, critic_scales: &[f32], indices: &[usize]| {
+        let observations = select_observations(&states.observations, indices);
+        // The networks have learned nothing about an observation that is constant at the site.
+        let get_input = |row, column| match statistics.moments.observation.scale[column] > 0.0 {
+            true => to_site.normalize_value(column, observations[(row, column)]).clamp(-MAX_INPUT, MAX_INPUT),
+            false => 0.0,
+        };
+        let inputs = Matrix::from_fn(indices.len(), to_site.mean.len(), get_input);
+        let outputs = predict_critic(&inputs);
+        let mut estimates = Vec::with_capacity(indices.len() * action_count);
         for (row, behavior) in upload.behavior.predict_rows(&inputs).iterate_rows().enumerate() {
-            estimates.extend(action_to_site.scale.iter().enumerate().map(|(action, scale)| Estimate {
-                gradient: outputs[(row, action)] * critic_scales[action] / scale,
-                negated_hessian: outputs[(row, action_count + action)] * critic_scales[action]
-                    / (scale * scale * read_standard_deviation(behavior, action)),
-                dispersion: outputs[(row, 2 * action_count + action)].clamp(-6.0, 6.0).exp()
-                    * critic_scales[action].abs()
-                    / scale,
-                offset: action_to_site.denormalize_value(action, behavior[action]) - states.actions[(row, action)],
-                standard_deviation: read_standard_deviation(behavior, action) * scale,
+            estimates.extend(action_to_site.scale.iter().enumerate().map(|(action, scale)| {
+                let estimate = Estimate::from_outputs(outputs.get_row(row), critic_scales, behavior, action);
+                Estimate {
+                    gradient: estimate.gradient / scale,
+                    negated_hessian: estimate.negated_hessian / (scale * scale),
+                    dispersion: estimate.dispersion / scale,
+                    offset: action_to_site.denormalize_value(action, estimate.offset)
+                        - states.actions[(indices[row], action)],
+                    standard_deviation: estimate.standard_deviation * scale,
+                }
             }));
         }
         Estimates::new(&estimates)
     };
-    let mut state_distances = logged_states.measure_distances(&observations);
-    for (distance, state) in state_distances.iter_mut().zip(states.observations.iterate_rows()) {
+
+    let diagnosis_indices: Vec<usize> = (0..count_diagnosis_rows(states.count_states())).collect();
+    let indices = [&diagnosis_indices[..], &state_indices].concat();
+    let mut distances = (logged_states.clone().normalize_states(&site.observation.get_conversion(&fleet.observation)))
+        .measure_distances(&select_observations(&states.distance_observations, &indices));
+    for (distance, index) in distances.iter_mut().zip(indices) {
+        let state = states.observations.get_row(index);
         let mismatches =
             state.iter().enumerate().filter(|(column, value)| value.is_nan() != statistics.profile.is_absent(*column));
+        let variable_count = state.len().saturating_sub(states.parent.header.site_constants.len()).max(1);
+        *distance = (*distance * state.len() as f32 / variable_count as f32).min(MAX_MAGNITUDE);
         *distance += ABSENCE_DISTANCE * mismatches.count() as f32;
     }
+    let (diagnosis_distances, state_distances) = distances.split_at(diagnosis_indices.len());
+
+    let policy =
+        upload.policy.as_ref().map(|policy| states.parent.convert_site_network(policy, &statistics.profile, &site));
+    if policy.as_ref().is_some_and(|policy| !are_all_finite(policy.get_parameters())) {
+        return Err(Error::NonFinite("the upload's policy in the fleet's units".into()));
+    }
+    let cloned_actions = policy.as_ref().filter(|_| !states.parent.is_trained()).map(|policy| {
+        let get_input = |row: usize, column| states.inputs[(state_indices[row], column)];
+        let inputs = Matrix::from_fn(state_indices.len(), states.inputs.get_column_count(), get_input);
+        compute_actions(policy, &inputs, &states.parent.get_action_ranges()).as_slice().to_vec()
+    });
+    if cloned_actions.as_ref().is_some_and(|actions| !are_all_finite(actions)) {
+        return Err(Error::NonFinite("the output of the upload's policy".into()));
+    }
     let (scales, behavior_scales) = upload.critic_scales.split_at(action_count);
+    let sampling_rate = states.get_sampling_rate();
     let evaluation = CriticEvaluation {
-        estimates: compute_estimates(&upload.critic, scales, states.count_states()),
+        estimates: compute_estimates(predict_critic, scales, &state_indices),
+        state_distances: state_distances.to_vec(),
+        state_indices,
         behavior_estimates: compute_estimates(
-            &upload.behavior_critic,
+            &|inputs| upload.behavior_critic.predict_rows(inputs),
             behavior_scales,
-            states.count_states().min(MAX_DIAGNOSIS_STATE_COUNT),
+            &diagnosis_indices,
         ),
-        state_distances,
-        summary: upload.summary.clone(),
-        policy: upload
-            .policy
-            .as_ref()
-            .map(|policy| states.parent.convert_site_network(policy, &statistics.profile, &site)),
+        diagnosis_distances: diagnosis_distances.to_vec(),
+        // Each sample follows the weights with which `pool_distributions` draws from that mixture.
+        summary: Summary {
+            statistics: statistics.clone(),
+            logged_states: logged_states.resample_components(sampling_rate, |weight| weight, generator),
+            visited_states: visited_states.resample_components(sampling_rate, f32::sqrt, generator),
+            ..upload.summary
+        },
+        has_standardized_states: logged_states.is_standardized(),
+        cloned_actions,
+        policy: policy.filter(|_| {
+            states.settings.method.has_local_policies()
+                || states.is_site_sampled(site_id, states.settings.critics_per_state)
+        }),
     };
     if !evaluation
         .estimates
@@ -181,9 +257,6 @@ pub(crate) fn evaluate_networks(upload: &Upload, states: &EvaluationStates) -> R
         .all(|moments| are_bounded(&moments.mean) && are_bounded(&moments.scale))
     {
         return Err(Error::NonFinite("the square of the upload's moments".into()));
-    }
-    if evaluation.policy.as_ref().is_some_and(|policy| !are_all_finite(policy.get_parameters())) {
-        return Err(Error::NonFinite("the upload's policy in the fleet's units".into()));
     }
     Ok(evaluation)
 }

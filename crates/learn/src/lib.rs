@@ -1,8 +1,9 @@
 //! Federated offline reinforcement learning. Bytes go in and out; nothing here opens a socket or a file.
 //!
-//! Each site fits a model of its plant to its own log, runs the global policy in it, and uploads a critic: the gradient of
-//! the return with respect to each action. The coordinator evaluates all critics at common states, averages those of the
-//! sites that have data there, and moves the policy along a lower confidence bound. `docs/method.md` has the formulas.
+//! Each site fits a model of its plant to its own log, runs the global policy in it, and uploads a critic: the gradient
+//! of the return with respect to each action. The coordinator evaluates all critics at common states, takes a median
+//! over the sites that have data there, and moves the policy along a lower confidence bound. Each site then adapts the
+//! result to its plant with [`adapt_policy`]. `docs/method.md` has the formulas.
 //!
 //! Start reading at `Run::train_round` in `site/run.rs` and at [`merge_contributions`]. The tuned numbers are in
 //! [`Settings`] and `constants.rs`. The gate, which may refuse a [`Candidate`], belongs to the caller.
@@ -30,10 +31,11 @@
 //! let (mut model, mut merge_state) = (GlobalModel::create_initial(&task, None, &settings)?, MergeState::default());
 //! for index_in_run in 0..10 {
 //!     let position = RoundPosition { index_in_run, round_count: 10 };
-//!     let upload = site.train_round(&model, position, &|| false)?.to_bytes();
+//!     let upload = site.train_round(&model, position, &|| false)?;
 //!
 //!     let states = EvaluationStates::new(&model, &merge_state, None, &settings, index_in_run as u64)?;
-//!     let contributions = [Contribution { site: "north", staleness: 0, scores: &evaluate_upload(&upload, &states)? }];
+//!     let scores = &evaluate_upload(&upload, "north", &states)?;
+//!     let contributions = [Contribution { site: "north", staleness: 0, scores }];
 //!     let candidate = merge_contributions(MergeInput::new(&states, &contributions, position))?;
 //!     (model, merge_state) = (candidate.model, candidate.merge_state);
 //! }
@@ -42,17 +44,18 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod baselines;
 mod constants;
 mod diagnostics;
 mod encoding;
 mod error;
 mod evaluation;
 mod merge;
+mod merge_state;
 mod mixture;
 mod model;
 mod normalization;
 mod profile;
+mod pruning;
 mod random;
 mod roles;
 mod schedule;
@@ -63,27 +66,23 @@ mod states;
 pub mod statistics;
 mod training;
 mod upload;
-mod version_1;
 
-pub use baselines::read_local_policy;
 pub use diagnostics::{Diagnosis, MergeMetrics, SiteDiagnostics, SiteMetrics};
 pub use error::Error;
 pub use evaluation::{CriticEvaluation, evaluate_upload};
-pub use merge::{
-    AggregateEstimate, Candidate, Contribution, MergeInput, MergeState, ScoreFunction, estimate_action_gradients,
-    merge_contributions,
-};
+pub use merge::baselines::read_local_policy;
+pub use merge::{Candidate, Contribution, MergeInput, ScoreFunction, merge_contributions};
+pub use merge_state::MergeState;
 pub use model::GlobalModel;
 pub use pessimist_nn::{Matrix, Policy, TensorMap};
 pub use pessimist_task::{Log, LogBuilder, Task};
 pub use profile::SiteProfile;
-pub use roles::infer_roles;
 pub use schedule::RoundPosition;
 pub use settings::{Method, Settings};
-pub use site::SiteLearner;
+pub use site::{MIN_TRANSITION_COUNT, SiteLearner, adapt_policy};
 pub use states::EvaluationStates;
 pub use upload::{UploadLayout, get_upload_layout, validate_upload};
 
 /// Changes whenever the layout or the meaning of an upload, a critic evaluation or a setting changes. Sites and
 /// replicas with different values must not train together. Models of earlier versions stay readable.
-pub const LEARNER_VERSION: u32 = 2;
+pub const LEARNER_VERSION: u32 = 4;

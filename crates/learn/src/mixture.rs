@@ -1,5 +1,7 @@
 //! Gaussian mixtures: the aggregate summaries of states that sites upload in place of rows.
 
+use std::collections::{HashMap, HashSet};
+
 use nalgebra::{DMatrix, DVector};
 use pessimist_nn::{Architecture, Matrix, Mlp};
 use rand::RngExt;
@@ -9,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
-use crate::statistics::compute_squared_distance;
+use crate::statistics::{compute_norm, compute_squared_distance};
 
 const MAX_COMPONENT_COUNT: usize = 16;
 /// Bounds a mixture's size for tasks with many observations.
 const MAX_VALUE_COUNT: usize = 24_000;
 /// The most rows that a mixture is fitted to.
 const SAMPLE_SIZE: usize = 3072;
-/// A cluster with fewer rows is left out, since its mean would be close to a single row.
+/// A cluster with fewer distinct log rows is left out, since its mean would be close to a single row.
 const MIN_CLUSTER_SIZE: usize = 16;
 const ITERATION_COUNT: usize = 4;
 
@@ -46,6 +48,27 @@ impl Component {
         self.mean.iter().chain(&self.factor).all(|value| value.abs() <= limit)
     }
 
+    /// Makes every sample of `column` equal to `value`.
+    pub fn set_constant(&mut self, column: usize, value: f32) {
+        self.mean[column] = value;
+        self.factor[column * (column + 1) / 2..][..=column].fill(0.0);
+    }
+
+    /// Draws a deviation from the mean, conditional on none in `fixed_columns`.
+    pub fn sample_deviation(&self, fixed_columns: &[usize], generator: &mut Generator) -> Vec<f32> {
+        let width = self.mean.len();
+        let factor =
+            DMatrix::from_fn(width, width, |row, column| *self.get_factor_row(row).get(column).unwrap_or(&0.0));
+        let mut noise = DVector::from_fn(width, |_, _| sample_normal(generator));
+        let varying: Vec<usize> =
+            fixed_columns.iter().copied().filter(|&column| factor[(column, column)] != 0.0).collect();
+        if !varying.is_empty() {
+            let basis = factor.select_rows(&varying).transpose().qr().q();
+            noise -= &basis * basis.tr_mul(&noise);
+        }
+        (factor * noise).data.into()
+    }
+
     fn get_factor_row(&self, row: usize) -> &[f32] {
         &self.factor[row * (row + 1) / 2..][..=row]
     }
@@ -71,31 +94,58 @@ impl Mixture {
 
     /// Clusters the first `width` columns of `states` with k-means++, and fits one Gaussian to each cluster.
     pub fn fit_states(states: &Matrix, width: usize, generator: &mut Generator) -> Self {
+        Self::fit_derived_states(states, |index| index, width, generator)
+    }
+
+    /// Like [`Self::fit_states`], for states that repeat or nearly repeat log rows. `get_log_row` maps a state's index
+    /// to its log row. No log row has over one part in [`MIN_CLUSTER_SIZE`] of a Gaussian's weight. Below that, every
+    /// state counts, since rollouts that replay one row visit different states.
+    pub fn fit_derived_states(
+        states: &Matrix,
+        get_log_row: impl Fn(usize) -> usize,
+        width: usize,
+        generator: &mut Generator,
+    ) -> Self {
         let indices =
-            rand::seq::index::sample(generator, states.get_row_count(), SAMPLE_SIZE.min(states.get_row_count()));
-        let rows: Vec<&[f32]> = indices.iter().map(|index| &states.get_row(index)[..width]).collect();
+            rand::seq::index::sample(generator, states.get_row_count(), SAMPLE_SIZE.min(states.get_row_count()))
+                .into_vec();
+        let mut samples = Matrix::default();
+        samples.gather_rows(states, &indices, width);
+        let rows: Vec<&[f32]> = samples.iterate_rows().collect();
         let cluster_count = Self::get_shape(width)[0].min(rows.len() / (4 * MIN_CLUSTER_SIZE)).max(1);
         let mut centers = choose_centers(&rows, cluster_count, generator);
+        let count_log_rows =
+            |cluster: &[usize]| cluster.iter().map(|&index| get_log_row(indices[index])).collect::<HashSet<_>>().len();
+        let limit_copies = |cluster: &[usize]| -> Vec<&[f32]> {
+            let (max_copy_count, mut copy_counts) = (count_log_rows(cluster) / MIN_CLUSTER_SIZE, HashMap::new());
+            let is_kept = |&&index: &&usize| {
+                let copy_count = copy_counts.entry(get_log_row(indices[index])).or_insert(0);
+                *copy_count += 1;
+                *copy_count <= max_copy_count
+            };
+            cluster.iter().filter(is_kept).map(|&index| rows[index]).collect()
+        };
         let mut clusters = Vec::new();
         for _ in 0..ITERATION_COUNT {
             clusters = vec![Vec::new(); centers.len()];
-            for &row in &rows {
-                let distances = centers.iter().map(|center| compute_squared_distance(row, center)).enumerate();
-                clusters[distances.min_by(|left, right| left.1.total_cmp(&right.1)).map_or(0, |best| best.0)].push(row);
+            for (index, distances) in compute_relative_distances(&samples, &centers).iterate_rows().enumerate() {
+                let least = distances.iter().copied().fold(f32::INFINITY, f32::min);
+                clusters[distances.iter().position(|&distance| distance == least).unwrap_or(0)].push(index);
             }
-            clusters.retain(|cluster| cluster.len() >= MIN_CLUSTER_SIZE);
+            clusters.retain(|cluster| count_log_rows(cluster) >= MIN_CLUSTER_SIZE);
             if clusters.is_empty() {
                 break;
             }
-            let get_center = |cluster: &Vec<&[f32]>| {
+            let get_center = |cluster: &Vec<usize>| {
                 (0..width)
-                    .map(|column| cluster.iter().map(|row| row[column]).sum::<f32>() / cluster.len() as f32)
+                    .map(|column| cluster.iter().map(|&index| rows[index][column]).sum::<f32>() / cluster.len() as f32)
                     .collect()
             };
             centers = clusters.iter().map(get_center).collect();
         }
-        let fit_cluster =
-            |cluster: &Vec<&[f32]>| Component::fit_rows(cluster, cluster.len() as f32 / rows.len() as f32);
+        let fit_cluster = |cluster: &Vec<usize>| {
+            Component::fit_rows(&limit_copies(cluster), cluster.len() as f32 / rows.len() as f32)
+        };
         Self { components: clusters.iter().filter_map(fit_cluster).collect() }
     }
 
@@ -140,6 +190,20 @@ impl Mixture {
         self
     }
 
+    /// Draws `fraction` of the components in proportion to `get_weight(weight)`, and gives them equal weights.
+    pub fn resample_components(&self, fraction: f64, get_weight: fn(f32) -> f32, generator: &mut Generator) -> Self {
+        let count = (fraction * self.components.len() as f64).ceil() as usize;
+        let distribution = WeightedIndex::new(self.components.iter().map(|component| get_weight(component.weight)));
+        let Some(distribution) = distribution.ok().filter(|_| count < self.components.len()) else {
+            return self.clone();
+        };
+        let draw_component = |_| Component {
+            weight: (count as f32).recip(),
+            ..self.components[generator.sample(&distribution)].clone()
+        };
+        Self { components: (0..count).map(draw_component).collect() }
+    }
+
     /// Draws `count` states, taking the components in turn. The mixture must not be empty.
     pub fn sample_states(&self, count: usize, generator: &mut Generator) -> Matrix {
         let width = self.components[0].mean.len();
@@ -180,6 +244,14 @@ fn create_whitening(component: &Component) -> Option<Mlp> {
     Mlp::from_parameters(Architecture::new(width, &[], width), parameters).ok()
 }
 
+/// Returns the squared distance of each row from each center, less the row's squared norm, as one matrix product.
+fn compute_relative_distances(rows: &Matrix, centers: &[Vec<f32>]) -> Matrix {
+    let weights = centers.iter().flatten().map(|value| -2.0 * value);
+    let parameters: Vec<f32> = weights.chain(centers.iter().map(|center| compute_norm(center).powi(2))).collect();
+    let architecture = Architecture::new(rows.get_column_count(), &[], centers.len());
+    Mlp::from_parameters(architecture, parameters).expect("the shapes match").predict_rows(rows)
+}
+
 fn choose_centers(rows: &[&[f32]], count: usize, generator: &mut Generator) -> Vec<Vec<f32>> {
     let mut centers = vec![rows[0].to_vec()];
     let mut distances = vec![f32::MAX; rows.len()];
@@ -197,6 +269,21 @@ fn choose_centers(rows: &[&[f32]], count: usize, generator: &mut Generator) -> V
 mod tests {
     use super::*;
     use crate::random::create_generator;
+
+    #[test]
+    fn copies_of_a_log_row_count_once_in_a_component() {
+        let generator = &mut create_generator(0, "test", 0);
+        // Log row 0 is an outlier with 300 copies. Of the 19 other rows near it, each has one.
+        for neighbor_count in [0, 19] {
+            let mut values = vec![50.0; 300];
+            values.extend(vec![51.0; neighbor_count]);
+            values.extend((0..300).map(|_| sample_normal(generator)));
+            let states = Matrix::from_vec(values.len(), 1, values);
+            let mixture = Mixture::fit_derived_states(&states, |index| index.saturating_sub(299), 1, generator);
+            assert!(!mixture.components.is_empty());
+            assert!(mixture.components.iter().all(|component| (component.mean[0] - 50.0).abs() > 0.9), "{mixture:?}");
+        }
+    }
 
     #[test]
     fn a_mixture_keeps_correlations_and_holds_no_single_row() {

@@ -194,6 +194,26 @@ pub fn replace_inputs(network: &Mlp, input_count: usize, get_constant: impl Fn(u
     Mlp::from_parameters(architecture, parameters).expect("the shapes match")
 }
 
+/// Returns `network` with `input_count` inputs, in which each former input is at its entry of `indices`, or is replaced
+/// by 0 if that is `None`. The other inputs are ignored.
+pub fn move_inputs(network: &Mlp, input_count: usize, indices: &[Option<usize>]) -> Mlp {
+    let mut moved = replace_inputs(network, input_count, |_| Some(0.0));
+    let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+    let rows = network.get_parameters()[layer.get_weight_range()].chunks_exact(layer.input_width);
+    for (source, target) in rows.zip(moved.get_parameters_mut().chunks_exact_mut(input_count)) {
+        for (&weight, index) in source.iter().zip(indices) {
+            index.iter().for_each(|&index| target[index] = weight);
+        }
+    }
+    moved
+}
+
+/// Returns whether every weight of `input` in the first layer of `network` is 0.
+pub fn is_input_ignored(network: &Mlp, input: usize) -> bool {
+    let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+    network.get_parameters()[layer.get_weight_range()].chunks_exact(layer.input_width).all(|row| row[input] == 0.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 
-/// A generator whose output is the same on every platform, so that all nodes build the same probes.
+/// A generator whose output is the same on every platform, so that all nodes build the same states.
 pub type Generator = rand::rngs::ChaCha8Rng;
 
 /// Returns an independent stream for each combination of `seed`, `purpose` and `index`.

@@ -5,21 +5,16 @@
 //! to predict on held-out rows is controlled (residual-on-residual regression: Nie and Wager, 2021).
 
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, Role, Task, Variable};
+use pessimist_task::{Log, Role, Variable};
 use rand::seq::IndexedRandom;
 
 use crate::constants::*;
 use crate::normalization::Normalization;
-use crate::random::{Generator, create_generator};
+use crate::random::Generator;
 use crate::training::{TrainingOptions, create_architecture, create_network};
 
 const MAX_ROW_COUNT: usize = 60_000;
 const MIN_ROW_COUNT: usize = 500;
-
-/// Returns the roles of `task`'s observations. Those that it does not declare are inferred from `log`.
-pub fn infer_roles(task: &Task, log: &Log) -> Vec<Role> {
-    complete_roles(&task.observations, &measure_partial_r_squared(log, &mut create_generator(0, "roles", 0)))
-}
 
 /// Returns the declared roles of `observations`, and infers the others from [`measure_partial_r_squared`].
 pub fn complete_roles(observations: &[Variable], partial_r_squared: &[f32]) -> Vec<Role> {
@@ -40,7 +35,13 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
     let rows = log.segments.iter().flat_map(|segment| {
         (segment.start_row + 1..segment.end_row.saturating_sub(1)).map(|row| (row, segment.end_row - 1))
     });
-    let mut rows: Vec<(usize, usize)> = rows.collect::<Vec<_>>().sample(generator, MAX_ROW_COUNT).copied().collect();
+    // A held action has no unexpected part, so its rows would measure only the network's approximation errors.
+    let (mut rows, held_rows): (Vec<_>, Vec<_>) =
+        rows.partition(|&(row, _)| log.get_action(row) != log.get_action(row - 1));
+    if rows.len() < MIN_ROW_COUNT {
+        rows.extend(held_rows);
+    }
+    let mut rows: Vec<(usize, usize)> = rows.sample(generator, MAX_ROW_COUNT).copied().collect();
     if rows.len() < MIN_ROW_COUNT {
         return vec![1.0; observation_count * action_count];
     }
@@ -58,7 +59,7 @@ pub fn measure_partial_r_squared(log: &Log, generator: &mut Generator) -> Vec<f3
     let explain_change = |errors: &[f32], coefficients: &[f32]| -> f32 {
         coefficients.iter().zip(errors).map(|(coefficient, error)| coefficient * error).sum()
     };
-    TrainingOptions::from_row_count(training_count / 4).train_network(
+    TrainingOptions::from_row_count(log.count_rows() / 5).train_network(
         &mut network,
         &training_inputs,
         &targets,

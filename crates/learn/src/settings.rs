@@ -13,7 +13,7 @@ use crate::Error;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
-    /// Follows a lower confidence bound of the critics, weighted by support and trust.
+    /// Follows a lower confidence bound of the critics' weighted median.
     #[default]
     Ensemble,
     /// Follows the minimum of all critics.
@@ -58,18 +58,24 @@ pub struct Settings {
     pub dynamics_widths: Vec<usize>,
     /// The most log rows that a site trains on in one run.
     pub max_row_count: usize,
-    /// Gradient steps per round for the dynamics model. A small log gets fewer, against overfitting.
+    /// A twelfth of the dynamics model's gradient steps per run. A small log gets fewer, against overfitting.
     pub dynamics_step_count: usize,
-    /// Rollouts per round for the critic.
+    /// Simultaneous rollouts for the critic.
     pub rollout_count: usize,
     /// Time steps per rollout.
     pub rollout_length: usize,
-    /// Gradient steps per round for the critic.
+    /// Gradient steps for the critic in a run's first round.
     pub critic_step_count: usize,
     /// Gradient steps per round for the global policy. A baseline's local policy gets a quarter of them.
     pub policy_step_count: usize,
     /// States on which the critics are compared in each round.
     pub probe_count: usize,
+    /// In a larger fleet than this, each state gets a random sample of about this many critics. Every critic then counts
+    /// at a part of the states, so the merge's work does not grow with the fleet. See `journal/sampled-merge.md`.
+    pub critics_per_state: usize,
+    /// A critic of 500,000 parameters or more runs at this many states, and a pruned copy that is fitted to the result
+    /// runs at all of them. Half of `probe_count` or more turns the pruning off. See `journal/wide-critics.md`.
+    pub calibration_count: usize,
     /// Rollouts keep each action within this many standard deviations of the logged behavior.
     pub support_limit: f32,
     /// The policy's first step, in standard deviations of the logged actions.
@@ -81,6 +87,11 @@ pub struct Settings {
     /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
+    /// Whether a site that loses its trust is named as `reversed_effect` or `unusual_plant`. The policy is the same.
+    pub diagnose_effects: bool,
+    /// Replaces every critic of a policy by a random function. It is off because it destroys the learning; turn it on
+    /// only to measure what the critics contribute. See `journal/experiment-controls.md`.
+    pub noise_critics: bool,
 }
 
 impl Default for Settings {
@@ -93,16 +104,20 @@ impl Default for Settings {
             dynamics_widths: vec![96, 96],
             max_row_count: 160_000,
             dynamics_step_count: 1600,
-            rollout_count: 128,
+            rollout_count: 64,
             rollout_length: 256,
-            critic_step_count: 600,
+            critic_step_count: 400,
             policy_step_count: 2000,
             probe_count: 4096,
+            critics_per_state: 200,
+            calibration_count: 512,
             support_limit: 4.0,
-            step_size: 0.5,
+            step_size: 0.8,
             pessimism: 0.5,
             value_temperature: 2.0,
             horizon_factor: 3.0,
+            noise_critics: false,
+            diagnose_effects: true,
         }
     }
 }
@@ -140,6 +155,8 @@ impl Settings {
             ("critic_step_count", self.critic_step_count, 1..=1_000_000),
             ("policy_step_count", self.policy_step_count, 1..=1_000_000),
             ("probe_count", self.probe_count, 16..=65_536),
+            ("critics_per_state", self.critics_per_state, 8..=1_000_000),
+            ("calibration_count", self.calibration_count, 256..=65_536),
         ] {
             if !range.contains(&value) {
                 return refuse_settings(format!(

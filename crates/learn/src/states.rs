@@ -11,14 +11,22 @@ use crate::random::{Generator, create_generator};
 use crate::training::{clamp_columns, compute_actions};
 use crate::{Error, GlobalModel, MergeState, Settings};
 
+/// Bounds the size of the behavior estimates.
+const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
+
 /// One round's evaluation states, with everything else that evaluating and merging the uploads need.
+#[derive(Clone)]
 pub struct EvaluationStates {
     pub(crate) parent: GlobalModel,
     pub(crate) merge_state: MergeState,
     pub(crate) settings: Settings,
     pub(crate) round: u64,
+    pub(crate) roster_size: usize,
     /// In the parent's coordinates, with NaN for an absent observation. It may have no rows.
     pub(crate) observations: Matrix,
+    /// The sites are weighted by their distances from these. Among unlike plants they lack the perturbations, since a
+    /// plant that has drifted may resemble another design, whose action would make it drift further.
+    pub(crate) distance_observations: Matrix,
     /// The policy's inputs at `observations`.
     pub(crate) inputs: Matrix,
     /// The parent policy's actions at `observations`.
@@ -40,8 +48,11 @@ impl EvaluationStates {
         let (observation_count, state_count) = (parent.count_observations(), settings.probe_count);
         let merge_state = if merge_state.matches_model(parent) { merge_state.clone() } else { MergeState::default() };
         let generator = &mut create_generator(settings.seed, "states", round);
-        let observations = if !merge_state.distribution.components.is_empty() {
-            sample_states(&merge_state.distribution, state_count, parent, generator)
+        let mut distance_observations = None;
+        let observations = if count_diagnosis_rows(merge_state.distribution.components.len()) > 0 {
+            let [unperturbed, perturbed] = sample_states(&merge_state.distribution, state_count, parent, generator);
+            distance_observations = parent.has_unlike_plants().then_some(unperturbed);
+            perturbed
         } else if let Some(log) = reference_log.filter(|_| !parent.is_trained()) {
             validate_log(log, observation_count, parent.count_actions())?;
             let rows = (0..state_count).map(|_| generator.random_range(0..log.count_rows()));
@@ -61,18 +72,36 @@ impl EvaluationStates {
             merge_state,
             settings: settings.clone(),
             round,
+            roster_size: 1,
+            distance_observations: distance_observations.unwrap_or_else(|| observations.clone()),
             observations,
             inputs,
             actions,
         })
     }
 
-    /// Replaces the states by `observations`, in the raw units of a plant of the median size.
-    pub fn with_observations(mut self, observations: &Matrix) -> Self {
-        self.observations = self.parent.header.normalizations.observation.normalize_matrix(observations);
-        self.inputs = self.parent.encode_states(&self.observations);
-        self.actions = compute_actions(&self.parent.network, &self.inputs, &self.parent.get_action_ranges());
-        self
+    /// Sets the number of sites that may report in the round. Without it, every critic is evaluated at every state.
+    pub fn with_roster_size(self, roster_size: usize) -> Self {
+        Self { roster_size: roster_size.max(1), ..self }
+    }
+
+    /// Returns whether `site` is in this round's random sample of about `sample_size` sites of the roster.
+    pub fn is_site_sampled(&self, site: &str, sample_size: usize) -> bool {
+        let mut generator = create_generator(self.settings.seed, &format!("sample/{site}"), self.round);
+        generator.random_range(0..self.roster_size) < sample_size
+    }
+
+    /// Returns the fraction of the states at which one critic is evaluated.
+    pub(crate) fn get_sampling_rate(&self) -> f64 {
+        (self.settings.critics_per_state as f64 / self.roster_size as f64).min(1.0)
+    }
+
+    /// Returns the ascending indices of the states at which one critic is evaluated.
+    pub(crate) fn select_states(&self, generator: &mut Generator) -> Vec<usize> {
+        let count = (self.get_sampling_rate() * self.count_states() as f64).ceil() as usize;
+        let mut indices = rand::seq::index::sample(generator, self.count_states(), count).into_vec();
+        indices.sort_unstable();
+        indices
     }
 
     pub(crate) fn count_states(&self) -> usize {
@@ -80,17 +109,36 @@ impl EvaluationStates {
     }
 }
 
-/// In some of the states the controlled observations are perturbed, so that the policy learns to return from there.
-/// Without these, its feedback can diverge in a rare episode.
-fn sample_states(distribution: &Mixture, state_count: usize, model: &GlobalModel, generator: &mut Generator) -> Matrix {
+/// Returns how many of `row_count` states, or components of their distribution, are the logged ones at the start.
+pub(crate) fn count_diagnosis_rows(row_count: usize) -> usize {
+    (row_count / 4).min(MAX_DIAGNOSIS_STATE_COUNT)
+}
+
+/// Returns the states before and after perturbing some controlled observations, so that the policy learns to return.
+/// They move as they do under equal disturbances, which is the direction in which a wrong action makes a plant drift.
+fn sample_states(
+    distribution: &Mixture,
+    state_count: usize,
+    model: &GlobalModel,
+    generator: &mut Generator,
+) -> [Matrix; 2] {
     let roles = model.get_roles().unwrap_or_default();
-    let mut states = distribution.sample_states(state_count, generator);
-    let others = distribution.sample_states((PERTURBED_STATE_FRACTION * state_count as f32) as usize, generator);
-    for (state, other) in states.iterate_rows_mut().zip(others.iterate_rows()) {
+    let parts = distribution.components.split_at(count_diagnosis_rows(distribution.components.len()));
+    let [logged, training] = [parts.0, parts.1].map(|components| Mixture { components: components.to_vec() });
+    let logged_states = logged.sample_states(count_diagnosis_rows(state_count), generator);
+    let mut states = training.sample_states(state_count - logged_states.get_row_count(), generator);
+    let unperturbed = states.clone();
+    let disturbances: Vec<usize> = (0..roles.len()).filter(|&column| roles[column] == Role::Disturbance).collect();
+    let pairs = states.iterate_rows_mut().zip(training.components.iter().cycle());
+    for (state, component) in pairs.take((PERTURBED_STATE_FRACTION * state_count as f32) as usize) {
         let factor = generator.random_range(0.0..MAX_PERTURBATION);
-        let pairs = state.iter_mut().zip(other).zip(&roles).filter(|(_, role)| **role == Role::Controlled);
-        pairs.for_each(|((value, other), _)| *value += factor * (other - *value));
+        let deviations = component.sample_deviation(&disturbances, generator);
+        state.iter_mut().zip(deviations).for_each(|(value, deviation)| *value += factor * deviation);
     }
-    clamp_columns(&mut states, &model.get_observation_ranges().unwrap_or_default());
-    states
+    [unperturbed, states].map(|states| {
+        let values = [logged_states.as_slice(), states.as_slice()].concat();
+        let mut states = Matrix::from_vec(state_count, model.count_observations(), values);
+        clamp_columns(&mut states, &model.get_observation_ranges().unwrap_or_default());
+        states
+    })
 }

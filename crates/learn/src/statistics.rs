@@ -1,9 +1,13 @@
 //! Small statistical formulas. Each returns 0 for an empty input.
 
 use pessimist_nn::Matrix;
+pub use pessimist_task::statistics::{compute_mean, compute_quantile};
 
-pub fn compute_mean(values: impl IntoIterator<Item = f32>) -> f32 {
-    compute_weighted_mean(values.into_iter().map(|value| (value, 1.0)))
+/// Values stay far enough below `f32::MAX` for the merge to square and sum them.
+pub const MAX_MAGNITUDE: f32 = 1e15;
+
+pub(crate) fn are_bounded(values: &[f32]) -> bool {
+    values.iter().all(|value| value.abs() < MAX_MAGNITUDE)
 }
 
 /// Takes `(value, weight)` pairs.
@@ -42,31 +46,39 @@ pub fn sum_deviations(values: &[f32], centers: &[f64], get_term: impl Fn(f64) ->
     sums
 }
 
-/// Returns the order statistic nearest to `level`, which is between 0 and 1.
-pub fn compute_quantile(values: impl IntoIterator<Item = f32>, level: f32) -> f32 {
-    let mut values: Vec<f32> = values.into_iter().collect();
-    if values.is_empty() {
-        return 0.0;
-    }
-    let index = (level * (values.len() - 1) as f32).round() as usize;
-    *values.select_nth_unstable_by(index, f32::total_cmp).1
-}
-
 pub fn compute_median(values: impl IntoIterator<Item = f32>) -> f32 {
     compute_quantile(values, 0.5)
 }
 
-/// Takes `(value, weight)` pairs, and sorts them.
-pub fn compute_weighted_median(pairs: &mut [(f32, f32)]) -> f32 {
-    pairs.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+/// Takes `(value, weight)` pairs, and reorders them. Quickselect finds the least value that has half of the weight at or
+/// below it.
+pub fn compute_weighted_median(mut pairs: &mut [(f32, f32)]) -> f32 {
     let mut remaining_weight = 0.5 * pairs.iter().map(|pair| pair.1).sum::<f32>();
-    for &(value, weight) in pairs.iter() {
-        remaining_weight -= weight;
-        if remaining_weight <= 0.0 {
-            return value;
+    let mut pivot = 0.0;
+    while !pairs.is_empty() {
+        pivot = pairs[pairs.len() / 2].0;
+        let (mut lower_weight, mut equal_weight) = (0.0, 0.0);
+        for &(value, weight) in pairs.iter() {
+            lower_weight += weight * f32::from(value < pivot);
+            equal_weight += weight * f32::from(value == pivot);
         }
+        let is_lower = lower_weight >= remaining_weight;
+        if !is_lower {
+            remaining_weight -= lower_weight + equal_weight;
+            if remaining_weight <= 0.0 {
+                break;
+            }
+        }
+        // The partition has no branches, since half of them would be mispredicted.
+        let mut kept_count = 0;
+        for index in 0..pairs.len() {
+            let is_kept = if is_lower { pairs[index].0 < pivot } else { pairs[index].0 > pivot };
+            pairs.swap(kept_count, index);
+            kept_count += usize::from(is_kept);
+        }
+        pairs = &mut pairs[..kept_count];
     }
-    0.0
+    pivot
 }
 
 pub fn compute_squared_distance(left: &[f32], right: &[f32]) -> f32 {
@@ -81,4 +93,24 @@ pub fn compute_median_and_deviation(values: &[f32]) -> (f32, f32) {
 
 pub fn compute_norm(values: &[f32]) -> f32 {
     values.iter().map(|value| value * value).sum::<f32>().sqrt()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+
+    use super::*;
+    use crate::random::create_generator;
+
+    #[test]
+    fn the_weighted_median_equals_the_lower_median_of_repeated_values() {
+        let generator = &mut create_generator(0, "test", 0);
+        for length in (1..40).cycle().take(1000) {
+            let mut draw_integer = |max: u8| f32::from(generator.random_range(1..=max));
+            let mut pairs: Vec<_> = (0..length).map(|_| (draw_integer(20) - 10.0, draw_integer(4))).collect();
+            let mut values: Vec<f32> = pairs.iter().flat_map(|&(value, count)| vec![value; count as usize]).collect();
+            values.sort_by(f32::total_cmp);
+            assert_eq!(compute_weighted_median(&mut pairs), values[(values.len() - 1) / 2], "{pairs:?}");
+        }
+    }
 }

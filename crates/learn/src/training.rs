@@ -13,6 +13,9 @@ use crate::random::Generator;
 
 /// Bounds the time of a regression or a covariance.
 pub const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
+/// Weights decay once in this many steps, which saves passes over them.
+const DECAY_INTERVAL: usize = 16;
+const RUN_ROW_COUNT: usize = 16;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.
 pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
@@ -41,12 +44,14 @@ fn count_threads() -> usize {
 pub struct TrainingOptions<'a> {
     pub step_count: usize,
     pub learning_rate: f32,
+    /// Decoupled from the gradient, as in AdamW. The output's bias does not decay.
+    pub weight_decay: f32,
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
 impl TrainingOptions<'_> {
     pub fn new(step_count: usize, learning_rate: f32) -> Self {
-        Self { step_count, learning_rate, should_stop: &|| false }
+        Self { step_count, learning_rate, weight_decay: 0.0, should_stop: &|| false }
     }
 
     /// Returns the options of a small network's only fit. A small log gets fewer steps, against overfitting.
@@ -62,17 +67,34 @@ impl TrainingOptions<'_> {
         inputs: &Matrix,
         targets: &Matrix,
         generator: &mut Generator,
+        write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
+    ) {
+        let draw_rows = |rows: &mut [usize]| rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
+        self.train_on_batches(network, inputs, targets, draw_rows, write_gradient);
+    }
+
+    /// [`Self::train_network`] on the minibatches that `draw_rows` selects.
+    pub fn train_on_batches(
+        &self,
+        network: &mut Mlp,
+        inputs: &Matrix,
+        targets: &Matrix,
+        mut draw_rows: impl FnMut(&mut [usize]),
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
         let mut trainer = create_trainer(network.get_architecture(), Precision::Bf16, count_threads());
         let mut batch = Matrix::create_zeros(BATCH_SIZE, inputs.get_column_count());
         let mut output_gradient = Matrix::create_zeros(BATCH_SIZE, network.get_architecture().output_width);
         let mut rows = [0; BATCH_SIZE];
+        let mut cooldown = 1.0;
         for step in 0..self.step_count {
-            if (self.should_stop)() {
-                return;
+            if cooldown < 1.0 || (self.should_stop)() {
+                cooldown -= COOLDOWN_STEP_COUNT.recip();
+                if cooldown <= 0.0 {
+                    return;
+                }
             }
-            rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
+            draw_rows(&mut rows);
             batch.gather_rows(inputs, &rows, inputs.get_column_count());
             targets.prefetch_rows(&rows);
             let outputs = trainer.run_forward(network, &batch);
@@ -82,8 +104,18 @@ impl TrainingOptions<'_> {
                 write_gradient(row, output, gradient);
             }
             let warmup = ((step + 1) as f32 / WARMUP_STEP_COUNT).min(1.0);
-            let learning_rate = self.learning_rate * warmup * (1.0 - step as f32 / self.step_count as f32);
+            let learning_rate = self.learning_rate * warmup * cooldown * (1.0 - step as f32 / self.step_count as f32);
             trainer.descend_gradient(network, &output_gradient, learning_rate);
+            if self.weight_decay > 0.0 && step % DECAY_INTERVAL == 0 {
+                let factor = (-self.weight_decay * learning_rate * DECAY_INTERVAL as f32).exp();
+                let output_bias_count = network.get_architecture().output_width;
+                network
+                    .get_parameters_mut()
+                    .iter_mut()
+                    .rev()
+                    .skip(output_bias_count)
+                    .for_each(|value| *value *= factor);
+            }
         }
     }
 
@@ -94,6 +126,15 @@ impl TrainingOptions<'_> {
                 *gradient = output - target;
             }
         });
+    }
+}
+
+/// Fills `rows` with runs of consecutive rows of `range`, which must be in random order. Single rows of a large matrix
+/// would each cost a page table walk and a cache miss.
+pub fn draw_runs(rows: &mut [usize], range: Range<usize>, generator: &mut Generator) {
+    for run in rows.chunks_mut(RUN_ROW_COUNT) {
+        let sequence = (generator.random_range(range.clone())..range.end).chain(range.clone().cycle());
+        run.iter_mut().zip(sequence).for_each(|(row, value)| *row = value);
     }
 }
 
@@ -146,6 +187,42 @@ pub fn compute_action_error(output: f32, target: f32, [min, max]: [f32; 2]) -> f
     (output - target) * if output.clamp(min, max) == target { SATURATED_OUTPUT_WEIGHT } else { 1.0 }
 }
 
+/// Fits `policy` to `targets`, with the error of each action in units of its `scales`. A fit also changes the policy
+/// between the states, so a short step gets a low learning rate.
+pub fn fit_policy(
+    policy: &mut Mlp,
+    inputs: &Matrix,
+    targets: &Matrix,
+    action_ranges: &[[f32; 2]],
+    scales: &[f32],
+    budget: (usize, f32),
+    generator: &mut Generator,
+) {
+    let error_weights: Vec<[f32; 2]> = scales.iter().map(|scale| [scale.powi(-2); 2]).collect();
+    fit_policy_asymmetrically(policy, inputs, targets, action_ranges, &error_weights, budget, generator);
+}
+
+/// [`fit_policy`] with each action's `error_weights` for an output below and above its target.
+pub fn fit_policy_asymmetrically(
+    policy: &mut Mlp,
+    inputs: &Matrix,
+    targets: &Matrix,
+    action_ranges: &[[f32; 2]],
+    error_weights: &[[f32; 2]],
+    (step_count, step_size): (usize, f32),
+    generator: &mut Generator,
+) {
+    let learning_rate =
+        scale_learning_rate(POLICY_LEARNING_RATE_FACTOR * step_size.min(1.0).sqrt(), policy.get_architecture());
+    let write_gradient = |state, output: &[f32], gradient: &mut [f32]| {
+        for (action, &range) in action_ranges.iter().enumerate() {
+            let error = compute_action_error(output[action], targets[(state, action)], range);
+            gradient[action] = error_weights[action][usize::from(error > 0.0)] * error;
+        }
+    };
+    TrainingOptions::new(step_count, learning_rate).train_network(policy, inputs, targets, generator, write_gradient);
+}
+
 /// Copies `columns` of `matrix`.
 pub fn take_columns(matrix: &Matrix, columns: Range<usize>) -> Matrix {
     let mut copy = Matrix::create_zeros(matrix.get_row_count(), columns.len());
@@ -153,6 +230,13 @@ pub fn take_columns(matrix: &Matrix, columns: Range<usize>) -> Matrix {
         .zip(matrix.iterate_rows())
         .for_each(|(target, source)| target.copy_from_slice(&source[columns.clone()]));
     copy
+}
+
+/// Copies `columns` of `rows` of `matrix`.
+pub fn take_rows(matrix: &Matrix, rows: &[usize], columns: Range<usize>) -> Matrix {
+    let mut values = Vec::with_capacity(rows.len() * columns.len());
+    rows.iter().for_each(|&row| values.extend_from_slice(&matrix.get_row(row)[columns.clone()]));
+    Matrix::from_vec(rows.len(), columns.len(), values)
 }
 
 /// Regresses `targets` on `inputs`, which are about standardized, over the rows for which `is_included` holds.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_nn::{Architecture, Mlp, TensorMap};
+use pessimist_nn::{Architecture, Mlp, Tensor, TensorMap};
 use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ use crate::{Error, Settings, SiteMetrics, SiteProfile};
 const POLICY_NAME: &str = "policy";
 /// Room for the safetensors header and its metadata.
 const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
+/// A rejection's text passes through the Raft log, so it quotes only this much of a name that a site chose.
+const MAX_QUOTED_CHAR_COUNT: usize = 100;
 /// Bounds the hidden widths of a behavior cloning policy, since the leader holds that of every site.
 const MAX_CLONING_WIDTH: usize = 64;
 
@@ -31,6 +33,25 @@ pub(crate) struct LogStatistics {
     /// Each action's typical standard deviation under the behavior model, in raw units.
     pub action_variations: Vec<f32>,
     pub reward_change: RewardChange,
+}
+
+/// Returns how well an action's standard deviation `variation` identifies its effect, from 0 to 1.
+pub(crate) fn compute_identifiability(variation: f32, typical_variation: f32) -> f32 {
+    (1.0 + ((MIN_RELATIVE_VARIATION * typical_variation).max(f32::MIN_POSITIVE) / variation).powi(4)).recip().max(1e-3)
+}
+
+impl LogStatistics {
+    /// Returns [`compute_identifiability`] for each action.
+    pub fn measure_identifiabilities(&self, typical_variations: &[f32]) -> Vec<f32> {
+        let pairs = self.action_variations.iter().zip(typical_variations);
+        pairs.map(|(&variation, &typical)| compute_identifiability(variation, typical)).collect()
+    }
+
+    /// Returns the value of `observation` if the site has it and it never changes.
+    pub fn get_constant(&self, observation: usize) -> Option<f32> {
+        let Normalization { mean, scale } = &self.moments.observation;
+        (scale[observation] == 0.0 && !self.profile.is_absent(observation)).then(|| mean[observation])
+    }
 }
 
 /// How the reward for equal states and actions changes over a log, as a fraction of itself. At most one is not 0.
@@ -62,10 +83,10 @@ pub(crate) struct Summary {
     pub metrics: SiteMetrics,
 }
 
-/// Everything that a site sends in one round.
-pub(crate) struct Upload {
+/// Everything that a site sends in one round. The critic may be large, so the coordinator leaves it in its tensor.
+pub(crate) struct Upload<Critic = Mlp> {
     /// The critic of the evaluated policy.
-    pub critic: Mlp,
+    pub critic: Critic,
     /// The critic of the logged actions, which does not depend on the policy.
     pub behavior_critic: Mlp,
     /// For each action of `critic`, then of `behavior_critic`, the gradient that an output of 1 stands for.
@@ -144,10 +165,12 @@ impl Upload {
         tensors.insert_vector("coverage", statistics.coverage.to_values());
         tensors
     }
+}
 
+impl<'a> Upload<&'a Tensor<'a>> {
     /// Accepts any finite values.
     pub fn from_tensors(
-        tensors: &TensorMap,
+        tensors: &'a TensorMap,
         observation_count: usize,
         action_count: usize,
         settings: &Settings,
@@ -188,7 +211,7 @@ impl Upload {
         };
         let has_policy = tensors.get_tensors().contains_key(POLICY_NAME);
         Ok(Self {
-            critic: read_network("critic", architectures.critic)?,
+            critic: tensors.get_shaped_tensor("critic", &layout.shapes["critic"])?,
             behavior_critic: read_network("behavior_critic", architectures.behavior_critic)?,
             critic_scales: read_values("critic_scale")?.to_vec(),
             behavior: read_network("behavior", architectures.behavior)?,
@@ -242,10 +265,11 @@ pub fn validate_upload(bytes: &[u8], layout: &UploadLayout) -> Result<BTreeMap<S
     let tensors = TensorMap::from_bytes(bytes)?;
     for (name, shape) in &layout.shapes {
         if name != POLICY_NAME || tensors.get_tensors().contains_key(name) {
-            tensors.get_values(name, shape)?;
+            tensors.get_shaped_tensor(name, shape)?;
         }
     }
     if let Some(name) = tensors.get_tensors().keys().find(|name| !layout.shapes.contains_key(*name)) {
+        let name: String = name.chars().take(MAX_QUOTED_CHAR_COUNT).collect();
         return Err(Error::Malformed(format!("tensor {name:?} is not part of the upload layout")));
     }
     match tensors.find_non_finite() {

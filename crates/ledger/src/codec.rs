@@ -14,7 +14,7 @@ use crate::{StoreError, StoreResult};
 /// The newest version of the records, commands and rules that this build implements.
 ///
 /// Any change to the effect of an existing command needs a new version, and must depend on `LedgerState::version`.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 
 thread_local! {
     /// The format of the value that is being encoded or decoded. Serde passes no context to a field.
@@ -41,32 +41,40 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
     }
 }
 
-/// For `#[serde(default, with = ...)]` on a field that format 1 lacks. There it takes no bytes and has its default.
-pub(crate) mod since_format_2 {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+/// Defines a module for `#[serde(default, with = ...)]` on a field that `$format` added. In earlier formats the field
+/// takes no bytes and has its default.
+macro_rules! define_field_codec {
+    ($module:ident, $format:literal) => {
+        pub(crate) mod $module {
+            use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
-    use super::CURRENT_FORMAT;
+            use super::CURRENT_FORMAT;
 
-    pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
-        value: &T,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() || CURRENT_FORMAT.get() >= 2 {
-            value.serialize(serializer)
-        } else if *value == T::default() {
-            serializer.serialize_unit()
-        } else {
-            Err(ser::Error::custom("the value needs format 2"))
+            pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
+                value: &T,
+                serializer: S,
+            ) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() || CURRENT_FORMAT.get() >= $format {
+                    value.serialize(serializer)
+                } else if *value == T::default() {
+                    serializer.serialize_unit()
+                } else {
+                    Err(ser::Error::custom(concat!("the value needs format ", $format)))
+                }
+            }
+
+            pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+                deserializer: D,
+            ) -> Result<T, D::Error> {
+                if deserializer.is_human_readable() || CURRENT_FORMAT.get() >= $format {
+                    T::deserialize(deserializer)
+                } else {
+                    Ok(T::default())
+                }
+            }
         }
-    }
-
-    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<T, D::Error> {
-        if deserializer.is_human_readable() || CURRENT_FORMAT.get() >= 2 {
-            T::deserialize(deserializer)
-        } else {
-            Ok(T::default())
-        }
-    }
+    };
 }
+
+define_field_codec!(since_format_2, 2);
+define_field_codec!(since_format_3, 3);

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::since_format_2;
+use crate::codec::{since_format_2, since_format_3};
 use crate::{
-    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, RefusalReason, Rejection, Release,
-    Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site,
-    SiteCertificate, SiteHistory, SiteId, SiteStatus, Upload, UploadHeader, Version,
+    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RefusalReason,
+    Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion,
+    SigningKey, Site, SiteCertificate, SiteHistory, SiteId, SiteStatus, Upload, UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -64,7 +64,7 @@ pub enum Command {
         finish_by_ms: Option<u64>,
         now_ms: u64,
     },
-    /// Publishes the untrained model of a new policy. Returns `Version`.
+    /// Publishes the first model of a new task. Returns `Version`.
     PublishInitialVersion {
         run: u64,
         model: Blob,
@@ -212,6 +212,36 @@ pub enum Command {
     AdoptRevocations {
         list: String,
     },
+
+    /// Applies `command`, and records a `Change` if it had an effect. Returns what `command` returns.
+    ByOperator {
+        #[serde(with = "since_format_3")]
+        operator: String,
+        command: Box<Command>,
+        now_ms: u64,
+    },
+    /// Has no effect but the `Change` that an enclosing `ByOperator` records.
+    RecordNodeRequest {
+        request: NodeRequest,
+        node: String,
+    },
+    /// During a restore, gives an upload that was pending in the restored state the outcome that its site was told.
+    AdoptOutcome(Upload),
+    /// Like `ByOperator`, but refused if the operator is revoked or the command's subject has changed since the
+    /// request's revision. A duplicate gets the first response.
+    OperatorRequest(OperatorRequest),
+    /// Makes the restore wait for a site that it did not know of. A restore that has ended begins again, if
+    /// `Queries::can_await_site` allows it.
+    AwaitSite {
+        site: SiteId,
+        now_ms: u64,
+    },
+    /// Adds a signing key, unless the newest has the same `access_hash`, which identifies the authority and the
+    /// revoked identities.
+    RotateSigningKey {
+        key: SigningKey,
+        access_hash: Hash,
+    },
 }
 
 impl Command {
@@ -227,18 +257,82 @@ impl Command {
             | Self::RecordMissedStart { .. }
             | Self::RevokeIdentity { .. }
             | Self::AdoptRevocations { .. } => 2,
+            // One node applies `StartEpoch`. The others get a snapshot, and earlier builds ignore its new tables.
+            Self::ByOperator { command, .. } if matches!(**command, Self::StartEpoch { .. }) => 1,
+            Self::RecordBaselines { baselines, .. }
+                if baselines.forbidden_version.is_some() || baselines.run_best.is_some() =>
+            {
+                3
+            }
+            Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
+            Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
             _ => 1,
         }
     }
+
+    pub fn with_operator(self, operator: String, now_ms: u64) -> Self {
+        Self::ByOperator { operator, command: Box::new(self), now_ms }
+    }
+
+    /// Returns what an operator's command overwrites. A command without a subject cannot undo another.
+    pub fn get_subject(&self) -> Option<Subject> {
+        match self {
+            Self::SetReleaseHold { .. } => Some(Subject::ReleaseHold),
+            Self::SetSchedule { .. } => Some(Subject::Schedule),
+            Self::InviteSite { site, .. } | Self::SetSiteStatus { site, .. } => Some(Subject::Site(site.clone())),
+            Self::StartRun { .. } | Self::FinishRun { .. } => Some(Subject::ActiveRun),
+            Self::RecordNodeRequest { node, .. } => Some(Subject::Node(node.clone())),
+            Self::RevokeIdentity { identity } => identity.strip_prefix("node ").map(|name| Subject::Node(name.into())),
+            _ => self.get_release_number().map(|_| Subject::ReleaseHold),
+        }
+    }
+
+    pub(crate) fn get_release_number(&self) -> Option<u64> {
+        match *self {
+            Self::ReleaseVersion { release, .. }
+            | Self::RollBackRelease { release, .. }
+            | Self::WithdrawRelease { release, .. } => Some(release),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct OperatorRequest {
+    #[serde(with = "since_format_3")]
+    pub operator: String,
+    /// The same in all attempts. Absent if the sender named no revision.
+    pub id: Option<Hash>,
+    /// The revision that the sender saw, or else the one at the request's arrival.
+    pub revision: Revision,
+    pub command: Box<Command>,
+    pub now_ms: u64,
 }
 
 /// A value that operators overwrite.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Subject {
+    /// The hold, and the release that an operator chose.
     ReleaseHold,
     Schedule,
-    /// A site's status and enrolment token.
+    /// A site's status, key and enrolment token.
     Site(SiteId),
+    /// Since ledger version 3, like `Node`.
+    ActiveRun,
+    /// A node's membership.
+    Node(String),
+}
+
+impl std::fmt::Display for Subject {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::ReleaseHold => write!(formatter, "the release or its hold"),
+            Self::Schedule => write!(formatter, "the schedule"),
+            Self::Site(site) => write!(formatter, "site {site}"),
+            Self::ActiveRun => write!(formatter, "the active run"),
+            Self::Node(name) => write!(formatter, "node {name}"),
+        }
+    }
 }
 
 /// A candidate that passed the gate. `used` and `rejected` must partition the sealed uploads.
@@ -274,6 +368,13 @@ pub struct Submission {
     pub used: Vec<UsedUpload>,
     pub rejected: Vec<(SiteId, Rejection)>,
     pub now_ms: u64,
+    /// The fleet check's score of the run's best version, without the allowance for false evaluators. That allowance
+    /// protects what the plants have. Between two candidates of one run, it would only favor the earlier one.
+    #[serde(default, with = "since_format_3")]
+    pub run_best_score: Option<f64>,
+    /// The fleet check's score of the previous version, computed like `score` and not from the judges' differences.
+    #[serde(default, with = "since_format_3")]
+    pub unpaired_previous_score: Option<f64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -295,6 +396,8 @@ pub enum Response {
     Release(Release),
     /// The command changed nothing.
     Error(CommandError),
+    /// An `OperatorRequest` about a node may be carried out while this is its subject's sequence number.
+    Accepted(u64),
 }
 
 impl Response {
@@ -319,7 +422,9 @@ pub enum CommandError {
     UnknownSite(SiteId),
     #[error("site {0} is revoked or has a newer key; enrol it again with a new token")]
     SiteRevoked(SiteId),
-    #[error("the enrolment token was already used or was replaced; ask the operator for a new one")]
+    #[error(
+        "the enrolment token was already used or was replaced, or predates a restore; ask the operator for a new one"
+    )]
     TokenInvalid,
     #[error("the enrolment token has expired; ask the operator for a new one")]
     TokenExpired,
@@ -346,4 +451,12 @@ pub enum CommandError {
     RestoreIncomplete(String),
     #[error("another request changed the same setting at the same time; repeat this one")]
     ConcurrentUpdate,
+    #[error("the certificate of operator {0} is revoked; ask for new credentials")]
+    OperatorRevoked(String),
+}
+
+impl CommandError {
+    pub fn from_later_change(subject: &Subject) -> Self {
+        Self::Outdated(format!("{subject} changed after the request was made; check the state before you repeat it"))
+    }
 }

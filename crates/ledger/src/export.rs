@@ -6,13 +6,13 @@ use serde::Serialize;
 
 use crate::tables::RELEASES;
 use crate::{
-    Hash, MergedUpload, Queries, ReadStore, Receipt, RejectionReason, Release, Round, RoundStatus, StoreResult, Upload,
-    UploadStatus, Version, VersionKind,
+    Change, Hash, MergedUpload, Queries, ReadStore, Receipt, RejectionReason, Release, Round, RoundStatus, StoreResult,
+    Upload, UploadStatus, Version, VersionKind,
 };
 
 const PAGE_SIZE: usize = 1024;
 
-/// Writes the whole history as one JSON object with the lists `versions`, `rounds`, `uploads` and `releases`.
+/// Writes the whole history as a JSON object with the lists `versions`, `rounds`, `uploads`, `releases` and `changes`.
 ///
 /// Only closed rounds appear. An upload can have the status `pending` only while a run is active.
 pub fn export_ledger(store: &(impl ReadStore + ?Sized), writer: impl Write) -> io::Result<()> {
@@ -61,6 +61,12 @@ pub fn export_ledger(store: &(impl ReadStore + ?Sized), writer: impl Write) -> i
         "releases",
         |last: Option<&Release>| RELEASES.list_after(store, last.map(|last| &last.release), PAGE_SIZE),
         |release| Ok(Some(*release)),
+    )?;
+    write_list(
+        &mut writer,
+        "changes",
+        |last: Option<&Change>| store.list_changes_after(last.map(|last| last.change), PAGE_SIZE),
+        |change| Ok(Some(change.clone())),
     )?;
     writer.write_all(b"}\n")?;
     writer.flush()

@@ -7,6 +7,15 @@ use crate::{Hash, Manifest, MergedUpload, Version, VersionKind, compute_quorum_s
 #[error("{0}")]
 pub struct ManifestError(String);
 
+/// Exceeds the list of a million sites.
+const MAX_UPLOAD_LIST_BYTES: usize = 1 << 29;
+
+/// Inflates the stored form of the upload list of `version`, which may be untrusted.
+pub fn decompress_upload_list(version: u64, compressed: &[u8]) -> Result<Vec<u8>, ManifestError> {
+    miniz_oxide::inflate::decompress_to_vec_with_limit(compressed, MAX_UPLOAD_LIST_BYTES)
+        .map_err(|error| ManifestError(format!("the upload list of version {version} is invalid: {error}")))
+}
+
 impl Manifest {
     pub const FORMAT_VERSION: u32 = 1;
     pub const MAX_BYTES: usize = 64 * 1024;

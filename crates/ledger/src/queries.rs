@@ -1,12 +1,16 @@
-//! Typed reads. The cost of each depends on its `limit` or on the roster, never on the length of the history.
+//! Typed reads. The cost of each depends on its `limit` or on the site count, never on the number of rounds.
 
 use std::collections::BTreeSet;
 
+use crate::release_history::{
+    count_version_1_releases, follows_restored_release, has_later_reversal, trace_rollback_targets,
+};
+use crate::signing::Keyring;
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Revocation, Round,
-    RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError, StoreResult, Subject, Upload, Version,
-    is_fleet_check, is_stale,
+    Blob, BlobKind, Change, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Revision,
+    Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId, SiteStatus, StoreError,
+    StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -40,7 +44,21 @@ pub trait Queries: ReadStore {
         tables::SCHEDULE.get_record(self, &())
     }
 
-    /// Returns how many `IfUnchanged` commands have succeeded on `subject`.
+    fn get_request_revision(&self) -> StoreResult<Revision> {
+        let sequence = tables::SEQUENCE.get_record(self, &())?.unwrap_or(0);
+        Ok(Revision { epoch: self.get_state()?.epoch, sequence })
+    }
+
+    /// Returns the `Revision::sequence` of the last change of `subject`, or 0.
+    fn get_subject_sequence(&self, subject: &Subject) -> StoreResult<u64> {
+        Ok(tables::SUBJECT_SEQUENCES.get_record(self, subject)?.unwrap_or(0))
+    }
+
+    fn is_operator_revoked(&self, name: &str) -> StoreResult<bool> {
+        Ok(self.list_revoked_identities()?.contains(&format!("operator {name}")))
+    }
+
+    /// Returns the number that an `IfUnchanged` command on `subject` must name.
     fn get_revision(&self, subject: &Subject) -> StoreResult<u64> {
         Ok(tables::REVISIONS.get_record(self, subject)?.unwrap_or(0))
     }
@@ -118,9 +136,14 @@ pub trait Queries: ReadStore {
         Ok(uploads)
     }
 
-    /// Lists every unresolved upload, sealed or not. A site has at most two.
+    /// Lists the unresolved uploads of the active run, sealed or not. A site has at most two.
     fn list_pending_uploads(&self) -> StoreResult<Vec<Receipt>> {
         Ok([self.list_sealed_uploads()?, tables::WAITING.list_all(self)?].concat())
+    }
+
+    /// Lists the uploads that were pending in a restored state and have no outcome yet.
+    fn list_interrupted_uploads(&self) -> StoreResult<Vec<Receipt>> {
+        tables::INTERRUPTED.list_all(self)
     }
 
     /// Lists the uploads of the sealed round, by site.
@@ -164,10 +187,12 @@ pub trait Queries: ReadStore {
 
     /// Returns the bytes that `Manifest::upload_list_hash` covers. A version adopted from a site has none.
     fn get_upload_list_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
-        let Some(compressed) = tables::UPLOAD_LISTS.get_record(self, &version)? else { return Ok(None) };
-        miniz_oxide::inflate::decompress_to_vec(&compressed)
-            .map(Some)
-            .map_err(|error| StoreError::Corrupt(format!("the upload list of version {version}: {error}")))
+        let bytes = self.get_compressed_upload_list(version)?.map(|bytes| decompress_upload_list(version, &bytes));
+        bytes.transpose().map_err(|error| StoreError::Corrupt(error.to_string()))
+    }
+
+    fn get_compressed_upload_list(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
+        tables::UPLOAD_LISTS.get_record(self, &version)
     }
 
     fn get_upload_list(&self, version: u64) -> StoreResult<Option<Vec<MergedUpload>>> {
@@ -191,22 +216,71 @@ pub trait Queries: ReadStore {
         Ok(self.list_releases(None, 1)?.pop().filter(|release| !release.is_withdrawal))
     }
 
+    /// Lists all releases, newest first. A restore records the returned ones only when it ends, which a withdrawal or
+    /// rollback must not wait for. They are therefore included if they hold one, and are from `min_epoch` or later.
+    fn list_known_releases(&self, min_epoch: u64) -> StoreResult<Vec<Release>> {
+        let recorded = self.list_releases(None, usize::MAX)?;
+        let last = recorded.first().copied().unwrap_or_default();
+        let (epoch, mut releases) = tables::RETURNED_RELEASES.get_record(self, &())?.unwrap_or_default();
+        if epoch < min_epoch || !has_later_reversal(&releases, &last) {
+            return Ok(recorded);
+        }
+        releases.retain(|release| follows_restored_release(release, &last));
+        releases.extend(recorded);
+        releases.dedup_by_key(|release| release.release);
+        Ok(releases)
+    }
+
+    /// Tells whether sites must not newly install the last release, since a restore may have lost its withdrawal.
+    fn is_release_withheld(&self) -> StoreResult<bool> {
+        let Some(Release { release, .. }) = self.get_release()? else { return Ok(false) };
+        Ok(release < self.get_state()?.last_release || tables::WITHHELD_RELEASE.get_record(self, &())? >= Some(release))
+    }
+
+    /// Tells whether `Command::AwaitSite` has an effect. After a restore it has, until the epoch's first version.
+    fn can_await_site(&self, site: &SiteId) -> StoreResult<bool> {
+        let is_awaited = self.get_state()?.restore.is_some_and(|restore| restore.awaited_sites.contains(site));
+        Ok(!is_awaited && self.can_adopt_versions()?)
+    }
+
+    /// Tells whether a restore is in progress or can begin again.
+    fn can_adopt_versions(&self) -> StoreResult<bool> {
+        let state = self.get_state()?;
+        Ok(state.restore.is_some()
+            || (tables::FINISHED_RESTORE.get_record(self, &())?.is_some()
+                && self.get_latest_version()?.is_none_or(|latest| latest.manifest.epoch < state.epoch)))
+    }
+
+    /// Tells whether the refused key `hash` is from an enrolment of `id` that a restore lost, and is not revoked.
+    fn has_lost_enrolment(&self, id: &SiteId, hash: Hash) -> StoreResult<bool> {
+        let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
+        let has_key =
+            |entry: &Revocation| matches!(entry, Revocation::SiteKey { key_hash, .. } if *key_hash == Some(hash));
+        if revocations.iter().any(has_key) {
+            return Ok(false);
+        }
+        let Some(site) = self.get_site(id)?.filter(|site| site.status != SiteStatus::Invited) else { return Ok(true) };
+        // A revocation in this epoch is later than every lost enrolment.
+        let current_epoch = self.get_state()?.epoch;
+        let is_current = |entry: &Revocation| matches!(entry, Revocation::SiteKey { site, epoch, .. } if site == id && *epoch == current_epoch);
+        Ok(site.status == SiteStatus::Revoked
+            && site.certificate.is_some_and(|certificate| certificate.key_hash != hash)
+            && site.previous_key_hash != Some(hash)
+            && !revocations.iter().any(is_current))
+    }
+
     /// Returns the withdrawal that is in effect.
     fn get_withdrawal(&self) -> StoreResult<Option<Release>> {
         Ok(self.list_releases(None, 1)?.pop().filter(|release| release.is_withdrawal))
     }
 
-    /// Lists what was in effect before the current release, latest first. It omits releases that were rolled back, so
-    /// a second rollback goes further back instead of undoing the first.
+    /// Lists the withdrawals and trained versions that [`trace_rollback_targets`] finds. It reads all releases and runs.
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
-        let Some(current) = self.list_releases(None, 1)?.pop() else { return Ok(Vec::new()) };
-        let mut origin = current.get_origin();
+        let releases = self.list_releases(None, usize::MAX)?;
+        let (runs, changes) = (self.list_runs(None, usize::MAX)?, self.list_changes(None, usize::MAX)?);
         let mut targets = Vec::new();
-        while targets.len() < limit
-            && let Some(release) = self.list_releases(Some(origin), 1)?.pop()
-        {
-            origin = release.get_origin();
-            if (release.version, release.is_withdrawal) != (current.version, current.is_withdrawal)
+        for release in trace_rollback_targets(&releases, count_version_1_releases(&releases, &runs, &changes)) {
+            if targets.len() < limit
                 && (release.is_withdrawal || get_existing_version(self, release.version)?.manifest.is_releasable())
             {
                 targets.push(release);
@@ -219,6 +293,13 @@ pub trait Queries: ReadStore {
         Ok(tables::SIGNING_KEY.get_record(self, &())?.is_some())
     }
 
+    /// Tells whether `Command::RotateSigningKey` has an effect.
+    fn is_key_rotation_due(&self, access_hash: Hash) -> StoreResult<bool> {
+        let rotated = tables::ROTATED_KEYS.get_record(self, &())?.unwrap_or_default();
+        // A new key would refuse the versions that sites may still return.
+        Ok(rotated.access_hash != Some(access_hash) && self.has_signing_key()? && !self.can_adopt_versions()?)
+    }
+
     fn list_revoked_identities(&self) -> StoreResult<Vec<String>> {
         let get_identity = |revocation| match revocation {
             Revocation::Identity(identity) => Some(identity),
@@ -228,12 +309,52 @@ pub trait Queries: ReadStore {
         Ok(list.revocations.into_iter().filter_map(get_identity).collect())
     }
 
+    /// Tells whether `text` is a signed list of an earlier epoch with a revocation, withdrawal or rollback that this
+    /// ledger lacks. A site can return one after the restore has ended without it.
+    fn has_lost_decisions(&self, text: &str) -> StoreResult<bool> {
+        let state = self.get_state()?;
+        let is_signed = Keyring::load_keys(self)?.is_some_and(|keys| keys.verify_json(text.as_bytes()));
+        let list = is_signed.then(|| serde_json::from_str::<SignedDecisions>(text).ok()).flatten();
+        let Some(list) = list.filter(|list| list.epoch < state.epoch && state.version.ledger >= 3) else {
+            return Ok(false);
+        };
+        let known = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
+        let last = self.list_releases(None, 1)?.pop().unwrap_or_default();
+        Ok(has_later_reversal(&list.releases, &last) || list.revocations.iter().any(|entry| !known.contains(entry)))
+    }
+
     /// Returns the text that sites keep for `Command::AdoptRevocations`.
     fn get_signed_revocations(&self) -> StoreResult<Option<String>> {
-        let Some(list) = tables::REVOCATIONS.get_record(self, &())? else { return Ok(None) };
-        let bytes = serde_json::to_vec(&list).expect("a revocation list has no maps");
-        let signed = tables::SIGNING_KEY.get_record(self, &())?.map(|key| key.sign_json(bytes));
+        let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
+        let mut releases = self.list_releases(None, usize::MAX)?;
+        let last = releases.first().copied();
+        releases
+            .retain(|release| Some(*release) == last || release.is_withdrawal || release.restored_release.is_some());
+        if revocations.is_empty() && releases.is_empty() {
+            return Ok(None);
+        }
+        let mut enrolled_sites = BTreeSet::new();
+        for revocation in &revocations {
+            if let Revocation::SiteKey { site: id, .. } = revocation
+                && self.get_site(id)?.is_some_and(|site| site.status != SiteStatus::Revoked)
+            {
+                enrolled_sites.insert(id.clone());
+            }
+        }
+        let decisions = SignedDecisions { revocations, epoch: self.get_state()?.epoch, releases, enrolled_sites };
+        let bytes = serde_json::to_vec(&decisions).expect("the decisions have no maps");
+        let signed = Keyring::load_keys(self)?.map(|keys| keys.sign_json(bytes));
         Ok(signed.map(|bytes| String::from_utf8(bytes).expect("JSON is UTF-8")))
+    }
+
+    /// Lists the operators' changes, newest first.
+    fn list_changes(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
+        tables::CHANGES.list_before(self, before.as_ref(), limit)
+    }
+
+    /// Lists the operators' changes in ascending order.
+    fn list_changes_after(&self, after: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
+        tables::CHANGES.list_after(self, after.as_ref(), limit)
     }
 
     /// Lists releases, newest first.
@@ -257,8 +378,9 @@ pub(crate) fn find_policy(
 ) -> StoreResult<Option<(u64, u64)>> {
     let Some((latest, best)) = state.latest_version.zip(state.best_version) else { return Ok(None) };
     let manifest = get_existing_version(store, latest)?.manifest;
-    Ok((manifest.task_hash == run.task_hash && manifest.model_signature == run.model_signature)
-        .then_some((latest, best)))
+    // Since version 3, the merge gives the policy its new shape, so that the gate applies.
+    let can_continue = state.version.ledger >= 3 || manifest.model_signature == run.model_signature;
+    Ok((manifest.task_hash == run.task_hash && can_continue).then_some((latest, best)))
 }
 
 /// Returns the versions whose scores expire with each round of `run`: the latest, the best and the run's best.

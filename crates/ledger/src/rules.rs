@@ -8,6 +8,8 @@ pub const MAX_STALENESS: u64 = 2;
 /// The largest permitted relative drop of the score (P5).
 const GATE_TOLERANCE: f64 = 0.02;
 
+pub(crate) const MIN_STEP_SCALE: f64 = 1.0 / 16.0;
+
 /// The fleet check's score of the plants' logged operation.
 pub const FLEET_BASELINE_SCORE: f64 = -1.0;
 
@@ -28,21 +30,27 @@ pub fn compute_quorum_size(roster_size: u32) -> u32 {
 
 /// Decides whether a candidate with `score` may be published (P5).
 ///
-/// The comparison with the best version stops permitted drops from compounding.
+/// The comparison with the best version stops permitted drops from compounding. It refuses only a drop: new scores
+/// can put the previous version far below the best, and its successors must be able to recover step by step.
 pub fn check_gate(score: f64, baselines: &Baselines) -> Result<(), RefusalReason> {
-    let is_within_tolerance = |baseline: f64| score >= baseline - GATE_TOLERANCE * baseline.abs();
+    let Baselines { previous_score, best_score, .. } = *baselines;
     if !score.is_finite() {
         Err(RefusalReason::CheckFailed)
-    } else if !is_within_tolerance(baselines.previous_score) {
+    } else if !is_within_tolerance(score, previous_score) {
         Err(RefusalReason::BelowPrevious)
-    } else if !is_within_tolerance(baselines.best_score) {
+    } else if score < previous_score && !is_within_tolerance(score, best_score) {
         Err(RefusalReason::BelowBest)
     } else {
         Ok(())
     }
 }
 
+/// Tells whether `score` is at most 2% below `baseline`.
+pub fn is_within_tolerance(score: f64, baseline: f64) -> bool {
+    score >= baseline - GATE_TOLERANCE * baseline.abs()
+}
+
 /// Returns the step scale after a merged round: halved by a refusal, down to 1/16, and regrown by a publication.
 pub fn update_step_scale(step_scale: f64, published: bool) -> f64 {
-    (step_scale * if published { 1.5 } else { 0.5 }).clamp(1.0 / 16.0, 1.0)
+    (step_scale * if published { 1.5 } else { 0.5 }).clamp(MIN_STEP_SCALE, 1.0)
 }

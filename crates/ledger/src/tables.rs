@@ -5,12 +5,14 @@ use std::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::signing::RotatedKeys;
 use crate::{
-    Blob, BlobKind, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, RevocationList, Round, Run, RunSpec,
-    RunTrigger, Schedule, SigningKey, Site, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value,
-    encode_value,
+    Blob, BlobKind, Change, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Response, Restore,
+    RevocationList, Round, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteId, Store, StoreError,
+    StoreResult, Subject, Upload, decode_value, encode_value,
 };
 
+pub const ROTATED_KEYS: Table<(), RotatedKeys> = Table::new(0);
 pub const STATE: Table<(), LedgerState> = Table::new(1);
 pub const NODES: Table<(), Vec<Node>> = Table::new(2);
 pub const SCHEDULE: Table<(), Schedule> = Table::new(3);
@@ -35,8 +37,29 @@ pub const ISSUED_TOKENS: Table<Hash, ()> = Table::new(15);
 pub const REVISIONS: Table<Subject, u64> = Table::new(19);
 pub const SIGNING_KEY: Table<(), SigningKey> = Table::new(20);
 pub const REVOCATIONS: Table<(), RevocationList> = Table::new(21);
-/// Keyed by round and site. This is the largest table, and it is last so that it grows at the end of the key space.
+pub const CHANGES: Table<u64, Change> = Table::new(22);
+/// The sites that the active round counts, and that were suspended or revoked since it opened.
+pub const DEPARTED_SITES: Table<SiteId, SiteId> = Table::new(23);
+/// The uploads that were pending in a restored state, until their sites report the outcomes or the restore ends.
+pub const INTERRUPTED: Table<(u64, SiteId), Receipt> = Table::new(24);
+/// The epoch of each site's last enrolment, unless that is 0.
+pub const ENROLMENT_EPOCHS: Table<SiteId, u64> = Table::new(25);
+/// The newest list of releases that a site has returned in the current restore, with the epoch that signed it.
+pub const RETURNED_RELEASES: Table<(), (u64, Vec<Release>)> = Table::new(26);
+/// The restore that began the current epoch, if it ended without skipping numbers.
+pub const FINISHED_RESTORE: Table<(), Restore> = Table::new(27);
+/// The last release number before a restore, until the operator resumes releases.
+pub const WITHHELD_RELEASE: Table<(), u64> = Table::new(28);
+/// `Revision::sequence`.
+pub const SEQUENCE: Table<(), u64> = Table::new(29);
+/// The sequence number of each subject's last change.
+pub const SUBJECT_SEQUENCES: Table<Subject, u64> = Table::new(30);
+/// The sequence number and the response, by `OperatorRequest::id`.
+pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
+/// Keyed by round and site. This is the largest table, so it grows at the end of the key space.
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
+/// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
+pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {
@@ -178,7 +201,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         self.list_range(store, None, before.map(|key| self.encode_key(key)), Order::Descending, limit)
     }
 
-    /// Only for tables whose size is bounded by the roster.
+    /// Only for tables whose size is bounded by the site count.
     pub fn list_all(&self, store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<V>> {
         self.list_after(store, None, usize::MAX)
     }

@@ -25,12 +25,15 @@ fn main() -> anyhow::Result<()> {
         network.get_parameters_mut().iter_mut().for_each(|parameter| *parameter += rng.random_range(-0.2..0.2));
         let offsets = (0..OBSERVATION_COUNT).map(|_| rng.random_range(-10.0..10.0)).collect();
         let scales = (0..OBSERVATION_COUNT).map(|_| rng.random_range(0.0..0.2)).collect();
-        let policy = Policy::new(network, offsets, scales, vec![-5.0, 0.0], vec![45.0, 1.0])?;
+        let policy = Policy::new(network, offsets, scales, vec![-5.0, 0.0], vec![45.0, 1.0])?
+            .with_valid_range([-38.0, 38.0].map(|bound| vec![bound; OBSERVATION_COUNT]))?;
         let observations = Matrix::from_fn(ROW_COUNT, OBSERVATION_COUNT, |_, _| rng.random_range(-40.0..40.0));
         let actions = policy.compute_actions(&observations);
         let mut tensors = TensorMap::default();
         tensors.insert_tensor("observation", &[ROW_COUNT, OBSERVATION_COUNT], observations.as_slice());
         tensors.insert_tensor("action", &[ROW_COUNT, policy.get_action_count()], actions.as_slice());
+        let is_valid = observations.iterate_rows().map(|row| f32::from(policy.is_valid(row)));
+        tensors.insert_vector("is_valid", is_valid.collect::<Vec<_>>());
         std::fs::write(output_directory.join(format!("{name}.onnx")), policy.to_onnx())?;
         std::fs::write(output_directory.join(format!("{name}.safetensors")), tensors.to_bytes())?;
     }

@@ -43,6 +43,6 @@ pub use mlp::{Mlp, MlpView};
 pub use onnx::{OnnxFile, OnnxGraph};
 pub use optimizer::{Adam, blend_parameters};
 pub use policy::{ActionSpace, Policy};
-pub use tape::{Precision, Tape};
+pub use tape::{Precision, Tape, compute_preactivations};
 pub use tensors::{Tensor, TensorMap, are_all_finite, round_to_half_precision};
 pub use trainer::{Trainer, create_trainer};

@@ -8,6 +8,8 @@ use crate::{Error, Matrix, Mlp, Tape, are_all_finite};
 
 /// The fraction of a step by which the last grid value may exceed `action_max` through rounding errors.
 const STEP_TOLERANCE: f32 = 1e-3;
+/// A larger input could overflow in the network, so it counts as non-finite.
+pub(crate) const MAX_INPUT_MAGNITUDE: f32 = 1e6;
 
 /// Maps observations to actions, both in raw units:
 ///
@@ -25,6 +27,8 @@ pub struct Policy {
     observation_offset: Vec<f32>,
     observation_scale: Vec<f32>,
     action_space: ActionSpace,
+    /// The lower and the upper bounds of the observations for which the policy is valid.
+    valid_range: [Vec<f32>; 2],
 }
 
 /// The limits of each action, and the step of its grid from `min`. A step of 0 means continuous.
@@ -83,7 +87,36 @@ impl Policy {
             return Err(Error::InvalidPolicy(format!("action_min {min} exceeds action_max {max}")));
         }
         let action_space = ActionSpace { steps: vec![0.0; action_min.len()], min: action_min, max: action_max };
-        Ok(Self { metadata: BTreeMap::new(), network, observation_offset, observation_scale, action_space })
+        let valid_range = [f32::MIN, f32::MAX].map(|bound| vec![bound; observation_offset.len()]);
+        Ok(Self {
+            metadata: BTreeMap::new(),
+            network,
+            observation_offset,
+            observation_scale,
+            action_space,
+            valid_range,
+        })
+    }
+
+    /// Sets the lower and the upper bounds of the observations for which the policy is valid.
+    pub fn with_valid_range(self, valid_range: [Vec<f32>; 2]) -> Result<Self, Error> {
+        let count = self.get_observation_count();
+        if valid_range.iter().any(|bounds| bounds.len() != count || !are_all_finite(bounds)) {
+            return Err(Error::InvalidPolicy(format!("valid_range is {valid_range:?}, expected {count} finite pairs")));
+        }
+        Ok(Self { valid_range, ..self })
+    }
+
+    pub(crate) fn get_valid_range(&self) -> &[Vec<f32>; 2] {
+        &self.valid_range
+    }
+
+    /// Returns the ONNX file's output `is_valid`: whether `observation` is finite and within the valid range.
+    pub fn is_valid(&self, observation: &[f32]) -> bool {
+        observation.iter().enumerate().all(|(index, value)| {
+            ((value - self.observation_offset[index]) * self.observation_scale[index]).abs() < MAX_INPUT_MAGNITUDE
+                && (self.valid_range[0][index]..=self.valid_range[1][index]).contains(value)
+        })
     }
 
     /// Rounds each action to the nearest `action_min + n * step` within its limits. A step of 0 means continuous.
@@ -129,7 +162,8 @@ impl Policy {
         &self.action_space.max
     }
 
-    /// Returns one row of actions for each row of `observations`. A non-finite value gives NaN actions.
+    /// Returns one row of actions for each row of `observations`. A non-finite value gives NaN actions here, whereas
+    /// the ONNX file replaces it by its `observation_offset`.
     pub fn compute_actions(&self, observations: &Matrix) -> Matrix {
         self.compute_actions_with_tape(observations, &mut Tape::default())
     }

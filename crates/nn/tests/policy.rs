@@ -9,7 +9,7 @@ fn create_policy(architecture: Architecture) -> Policy {
     let mut policy =
         Policy::new(network, vec![1.0, 2.0, 3.0], vec![0.5, 0.0, 2.0], vec![-5.0, 0.0], vec![45.0, 1.0]).unwrap();
     policy.metadata.insert("task".into(), "name = \"Århus\"".into());
-    policy
+    policy.with_valid_range([vec![-7.0; 3], vec![7.0; 3]]).unwrap()
 }
 
 fn replace_bytes(mut bytes: Vec<u8>, from: &[u8], to: &[u8]) -> Vec<u8> {
@@ -25,6 +25,13 @@ fn actions_are_scaled_and_clamped() {
     let actions = policy.compute_actions(&Matrix::from_slice(5, 1, &[10.0, 12.0, 100.0, -100.0, f32::NAN]));
     assert_eq!(actions.as_slice()[..4], [20.0, 30.0, 40.0, 0.0]);
     assert!(actions[(4, 0)].is_nan());
+}
+
+#[test]
+fn only_a_finite_observation_within_the_range_is_valid() {
+    let policy = create_policy(Architecture::new(3, &[], 2));
+    let results = [7.0, 7.5, -7.5, f32::NAN].map(|value| policy.is_valid(&[0.0, value, 0.0]));
+    assert_eq!(results, [true, false, false, false]);
 }
 
 #[test]
@@ -81,7 +88,7 @@ fn modified_onnx_files_are_refused() {
         (&b"Relu"[..], &b"Tanh"[..], "graph was modified"),
         (b"[4]", b"[9]", "26 parameters, expected 56"),
         (b"pessimist.architecture", b"pessimist.xxxxxxxxxxxx", "is missing"),
-        (b"pessimist\x28\x02", b"pessimist\x28\x03", "model_version is 3"),
+        (b"pessimist\x28\x03", b"pessimist\x28\x04", "model_version is 4"),
         (&45.0_f32.to_le_bytes(), &f32::NAN.to_le_bytes(), "action_max holds a non-finite value"),
     ] {
         let message = Policy::from_onnx(&replace_bytes(bytes.clone(), from, to)).unwrap_err().to_string();

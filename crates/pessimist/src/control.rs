@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use pessimist_control::{ControlInputs, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_site::SiteConfig;
+use pessimist_site::{POLICY_FILE, SiteConfig};
 use pessimist_task::Task;
 
 use crate::operator::run_to_completion;
@@ -29,7 +29,7 @@ pub fn run_command(Arguments { config, task, policy }: Arguments) -> anyhow::Res
         task: &Task::load_file(task.unwrap_or(released_directory.join("task.toml")))?,
         site: &site,
         config_directory: config.parent().unwrap_or(Path::new("")),
-        policy_path: &policy.unwrap_or(released_directory.join("policy.onnx")),
+        policy_path: &policy.unwrap_or(released_directory.join(POLICY_FILE)),
     };
     run_to_completion(async { run_control(&inputs, &listen_for_termination()?).await })
 }

@@ -1,9 +1,13 @@
 //! The dashboard command.
 
+use std::fs::{File, Permissions};
+use std::io::Write;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use pessimist_protocol::files::PRIVATE_MODE;
 use pessimist_report::{create_dashboard_router, create_plant_router, render_plant_page};
 use pessimist_site::SiteConfig;
 use tokio::net::TcpListener;
@@ -31,7 +35,16 @@ pub enum Command {
 pub fn run_command(Command::Dashboard { config, output, port, connection }: Command) -> Result<()> {
     let site = config.as_deref().map(SiteConfig::load_file).transpose()?;
     if let Some((site, path)) = site.as_ref().zip(output) {
-        return std::fs::write(&path, render_plant_page(site)?)
+        let page = render_plant_page(site)?;
+        let file = File::options().create(true).write(true).truncate(true).mode(PRIVATE_MODE).open(&path);
+        return file
+            .and_then(|mut file| {
+                // `mode` applies only to a new file. The output may also be a pipe or a terminal.
+                if file.metadata()?.is_file() {
+                    file.set_permissions(Permissions::from_mode(PRIVATE_MODE))?;
+                }
+                file.write_all(page.as_bytes())
+            })
             .with_context(|| format!("cannot write {}", path.display()));
     }
     run_to_completion(async {

@@ -6,6 +6,7 @@ mod control;
 mod dashboard;
 mod fleet;
 mod local;
+mod log_writer;
 mod logs;
 mod operator;
 mod output;
@@ -20,7 +21,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 /// The rounds of a night, in `local` and in a cluster.
-const DEFAULT_ROUND_COUNT: u32 = 40;
+const DEFAULT_ROUND_COUNT: u32 = 30;
 
 /// Federated offline reinforcement learning: sites learn one policy together, and no raw log leaves a site.
 #[derive(Parser)]
@@ -67,7 +68,11 @@ enum Command {
 
 fn initialize_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // Reporting a failed write to stderr would panic, so a log file on a full disk would end the process.
+    let builder = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_env_filter(filter)
+        .with_writer(|| log_writer::LogWriter);
     match format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().init(),

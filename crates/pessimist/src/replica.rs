@@ -15,11 +15,23 @@ pub enum Command {
         /// Create the cluster if none of the configured nodes has ever been in one
         #[arg(long)]
         bootstrap: bool,
+        /// Confirm that no other replica has joined this one; a cluster of one replica needs this after a reboot
+        #[arg(long)]
+        sole_replica: bool,
+        /// Confirm that the caller runs all replicas, and never two under one name
+        #[arg(long, hide = true)]
+        unique_names: bool,
     },
 }
 
-pub fn run_command(Command::Coordinator { config, bootstrap }: Command) -> anyhow::Result<()> {
-    let config = CoordinatorConfig::load_file(&config)?;
+pub fn run_command(
+    Command::Coordinator { config, bootstrap, sole_replica, unique_names }: Command,
+) -> anyhow::Result<()> {
+    let config = CoordinatorConfig {
+        is_sole_replica: sole_replica,
+        has_unique_names: unique_names,
+        ..CoordinatorConfig::load_file(&config)?
+    };
     configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime

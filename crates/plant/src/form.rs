@@ -57,17 +57,21 @@ pub enum Form {
 impl Form {
     /// Returns the form whose observations and actions `task` lists.
     pub fn from_task(task: &Task) -> Result<Self> {
-        let list_names = |task: &Task| -> Vec<String> {
-            task.observations.iter().chain(&task.actions).map(|variable| variable.name.clone()).collect()
-        };
-        match [Self::Standard, Self::Hard].into_iter().find(|form| list_names(&form.create_task()) == list_names(task))
-        {
+        match [Self::Standard, Self::Hard].into_iter().find(|form| form.matches_task(task)) {
             Some(form) => Ok(form),
             None => bail!(
                 "the heating simulator needs the observations and actions that `pessimist generate` writes, in that \
                  order; for another task, set reference.command"
             ),
         }
+    }
+
+    /// The simulators pass observations and actions by index, so their order matters.
+    pub(crate) fn matches_task(self, task: &Task) -> bool {
+        let list_names = |task: &Task| -> Vec<String> {
+            task.observations.iter().chain(&task.actions).map(|variable| variable.name.clone()).collect()
+        };
+        list_names(&self.create_task()) == list_names(task)
     }
 
     pub fn create_task(self) -> Task {

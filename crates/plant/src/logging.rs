@@ -10,6 +10,7 @@ use rand::rngs::ChaCha8Rng;
 use crate::dynamics::{ACTION_COUNT, Snapshot, State};
 use crate::form::{INITIAL_SETPOINTS, OFFSET_LIMITS, PRESSURE_INDICES, clamp_action};
 use crate::random::sample_normal;
+use crate::scenario::compute_mild_meter_error;
 use crate::weather::{STEP_SECONDS, STEPS_PER_DAY, STEPS_PER_YEAR, Weather};
 use crate::{Fault, Form, Operator, Plant};
 
@@ -118,6 +119,10 @@ impl LogSimulator {
                 };
                 let reward = match *fault {
                     Some(Fault::WrongMeter) => compute_meter_error(&snapshot, setpoints) - cost,
+                    Some(Fault::MildMeter) => {
+                        let total_cost = transition.avoidable_cost + snapshot.compute_unavoidable_cost();
+                        total_cost * compute_mild_meter_error(setpoints[0]) - cost
+                    }
                     Some(Fault::Byzantine { reward_factor }) => -cost * reward_factor,
                     Some(fault) => {
                         observation[PRESSURE_INDICES]

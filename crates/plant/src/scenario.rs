@@ -41,6 +41,8 @@ pub enum Scenario {
     WrongUnit,
     /// The faults of wrong-meter, gain-error, drift, step-change and wrong-unit in turn
     MixedFaults,
+    /// The poor sites have good operators, but a fuel meter that reads 0.1% less for each kelvin of supply temperature
+    MildMeter,
 }
 
 impl Scenario {
@@ -49,6 +51,7 @@ impl Scenario {
         let (meter, gain) = METER_GAINS[index % METER_GAINS.len()];
         match self {
             Self::WrongMeter => Some(Fault::WrongMeter),
+            Self::MildMeter => Some(Fault::MildMeter),
             Self::GainError => Some(Fault::GainError { meter, gain }),
             Self::Drift => Some(Fault::Drift { meter, gain }),
             Self::StepChange => Some(Fault::StepChange { meter, gain, start_years: [1.3, 1.5, 1.7][index % 3] }),
@@ -61,12 +64,19 @@ impl Scenario {
     }
 }
 
+/// Returns the fraction of the cost that a [`Fault::MildMeter`] omits.
+pub(crate) fn compute_mild_meter_error(supply_temperature: f32) -> f32 {
+    0.001 * (supply_temperature - 80.0)
+}
+
 /// What is wrong with a site, apart from the quality of its operator.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
     /// The logged reward grows with the supply temperature and the pressure.
     WrongMeter,
+    /// The fuel meter's gain falls by 0.1% for each kelvin of supply temperature.
+    MildMeter,
     /// The logged reward is multiplied by `reward_factor`.
     Byzantine {
         reward_factor: f32,

@@ -55,3 +55,18 @@ fn policy_for_another_task_is_refused() {
     let error = ReferenceSimulator::new(Form::Hard).score_policy(&load_ceiling()).unwrap_err();
     assert_eq!(error.to_string(), "the policy maps 16 observations to 3 actions, but this task has 19 and 3");
 }
+
+#[test]
+fn fleet_whose_task_has_reordered_observations_is_not_evaluated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (fleet_directory, settings) =
+        (directory.path().join("fleet"), FleetSettings { site_count: 2, scale: 0.01, ..FleetSettings::default() });
+    Fleet::new(settings).unwrap().write_directory(&fleet_directory).unwrap();
+    assert!(Evaluator::load_directory(&fleet_directory).is_ok());
+
+    let mut task = Form::Standard.create_task();
+    task.observations.swap(0, 5);
+    std::fs::write(fleet_directory.join("task.toml"), toml::to_string(&task).unwrap()).unwrap();
+    let error = Evaluator::load_directory(&fleet_directory).err().expect("the order differs");
+    assert!(error.to_string().contains("in that order"), "{error}");
+}

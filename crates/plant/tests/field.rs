@@ -159,3 +159,19 @@ fn baselines_are_frozen_and_an_invalid_action_leaves_the_operator_in_control() {
     let expected = [-3.1, -2.723, -2.485];
     assert!(actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 0.005), "{actual:?}");
 }
+
+#[test]
+fn boiler_price_and_customer_events_change_the_true_cost() {
+    let plant = create_fleet(4, 1.0, FeatureSelection::default()).start_plant(2, 10);
+    let compute_cost = |event: Event| {
+        let mut plant = plant.clone();
+        plant.start_event(event);
+        let steps = run_days(&mut plant, 5, |action| action);
+        compute_mean(&steps, |step| step.cost)
+    };
+    let usual_cost = compute_cost(Event::FuelPrice { factor: 1.0 });
+    assert!(compute_cost(Event::FuelPrice { factor: 1.6 }) > 1.2 * usual_cost);
+    assert!(compute_cost(Event::NewBoiler) < 0.95 * usual_cost);
+    let customer_event = Event::CustomerTemperature { rise: 8.0 };
+    assert!(compute_cost(customer_event) > 1.05 * usual_cost);
+}

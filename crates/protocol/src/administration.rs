@@ -8,7 +8,7 @@ use crate::{Client, ClientError};
 
 impl Client {
     pub async fn revoke_identity(&self, identity: &Identity) -> Result<(), ClientError> {
-        self.send_command(Method::POST, "/v1/revoked-identities", identity).await
+        self.begin_change().await?.send_command(Method::POST, "/v1/revoked-identities", identity).await
     }
 
     pub async fn list_revoked_identities(&self) -> Result<Vec<String>, ClientError> {
@@ -17,7 +17,7 @@ impl Client {
 
     /// Makes the node at `address` stop waiting for the silent replica `name`.
     pub async fn waive_replica(&self, address: &str, name: &str) -> Result<(), ClientError> {
-        self.pin_address(address).send_command(Method::POST, "/v1/waived-replicas", &name).await
+        self.pin_address(address).begin_waiver().await?.send_command(Method::POST, "/v1/waived-replicas", &name).await
     }
 }
 

@@ -1,9 +1,9 @@
 //! Durable file operations.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// File mode for keys and for data derived from a site's log.
 pub const PRIVATE_MODE: u32 = 0o600;
@@ -12,15 +12,40 @@ pub const PUBLIC_MODE: u32 = 0o644;
 
 /// Replaces `path` so that a reader, also after a power loss, sees either the old or the new contents.
 pub fn write_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    copy_atomically(path, contents, mode)
+}
+
+/// Like [`write_atomically`], from a stream.
+pub fn copy_atomically(path: &Path, mut contents: impl Read, mode: u32) -> io::Result<()> {
     let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let write_file = || {
+    let mut write_file = || {
         let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-        file.write_all(contents)?;
+        io::copy(&mut contents, file.as_file_mut())?;
         file.as_file().sync_data()?;
         file.persist(path)?;
         sync_directory(directory)
     };
     write_file().map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))
+}
+
+/// Copies each file under `source` atomically. `excluded` holds canonical paths.
+pub fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> io::Result<()> {
+    fs::create_dir_all(target)?;
+    for entry in fs::read_dir(source.canonicalize()?)? {
+        let entry = entry?;
+        let (source, target) = (entry.path(), target.join(entry.file_name()));
+        if excluded.contains(&source) {
+            continue;
+        }
+        if source.is_dir() {
+            copy_directory(&source, &target, excluded)?;
+        } else {
+            let file = File::open(&source)
+                .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", source.display())))?;
+            copy_atomically(&target, &file, file.metadata()?.mode())?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes the creation, renaming and deletion of the entries of `directory` durable.

@@ -23,28 +23,39 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME};
-use crate::runtime::get_now_ms;
+use crate::runtime::{convert_to_ms, get_now_ms};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes the connection of a peer that takes no byte of a response for this long.
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+/// Keeps a reply to a slow reader in the process, where it counts against a budget, and out of the kernel's memory.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const ALERT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A server prefers P-384 wherever it is in the list, and ring is far slower on that curve.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 /// Presents the current certificate of `credentials`, and accepts any node of the same cluster under any host name.
 pub fn create_client_config(credentials: &Credentials) -> ClientConfig {
+    build_client_config(NodeVerifier { credentials: credentials.clone(), checks_validity_period: true })
+}
+
+fn build_client_config(verifier: NodeVerifier) -> ClientConfig {
+    let credentials = verifier.credentials.clone();
     let mut config = ClientConfig::builder_with_details(create_provider(), Arc::new(ProcessClock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(NodeVerifier(credentials.clone())))
-        .with_client_cert_resolver(Arc::new(credentials.clone()));
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_client_cert_resolver(Arc::new(credentials));
     // A resumed session would keep the certificate from before a renewal.
     config.resumption = Resumption::disabled();
     config
@@ -95,14 +106,20 @@ impl ResolvesServerCert for Credentials {
 
 /// Standard verification against [`NODE_SERVER_NAME`], so that a replica may move or sit behind address translation.
 #[derive(Debug)]
-struct NodeVerifier(Credentials);
+struct NodeVerifier {
+    credentials: Credentials,
+    checks_validity_period: bool,
+}
 
 impl NodeVerifier {
     /// The root changes when a site learns of a rotation.
     fn create_verifier(&self) -> Arc<WebPkiServerVerifier> {
-        let builder = WebPkiServerVerifier::builder_with_provider(self.0.get_trust().current_root, create_provider());
-        builder.build().expect("credentials hold a root")
+        create_server_verifier(self.credentials.get_trust().current_root)
     }
+}
+
+fn create_server_verifier(roots: Arc<RootCertStore>) -> Arc<WebPkiServerVerifier> {
+    WebPkiServerVerifier::builder_with_provider(roots, create_provider()).build().expect("there is a root")
 }
 
 impl ServerCertVerifier for NodeVerifier {
@@ -115,12 +132,25 @@ impl ServerCertVerifier for NodeVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the constant is a DNS name");
-        if CertificateInfo::from_der(certificate).is_ok_and(|info| self.0.is_revoked(&info.identity)) {
+        let info = CertificateInfo::from_der(certificate).ok();
+        if info.as_ref().is_some_and(|info| self.credentials.is_revoked(&info.identity)) {
             return Err(CertificateError::Revoked.into());
         }
-        let verifier = self.create_verifier();
-        let verify_chain = |chain| verifier.verify_server_cert(certificate, chain, &name, ocsp_response, now);
-        verify_chain(&[]).or_else(|_| verify_chain(intermediates).inspect(|_| self.0.record_replaced_authority()))
+        let now = info
+            .filter(|_| !self.checks_validity_period)
+            .map_or(now, |info| UnixTime::since_unix_epoch(Duration::from_millis(convert_to_ms(info.not_before))));
+        let verify_issuer =
+            |roots| create_server_verifier(roots).verify_server_cert(certificate, &[], &name, ocsp_response, now);
+        let trust = self.credentials.get_trust();
+        verify_issuer(trust.current_root.clone()).or_else(|error| {
+            // webpki follows at most six intermediates, and each rotation adds one.
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(trust.list_successors(intermediates.iter().rev()).into_iter().cloned());
+            if roots.is_empty() || error != CertificateError::UnknownIssuer.into() {
+                return Err(error);
+            }
+            verify_issuer(roots.into()).inspect(|_| self.credentials.record_replaced_authority())
+        })
     }
 
     fn verify_tls12_signature(
@@ -228,6 +258,8 @@ async fn authenticate_peer(
     socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok()?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT)).ok()?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     match tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
         Ok(stream) => {
             let (der, now) = (stream.get_ref().1.peer_certificates()?.first()?, ProcessClock.current_time()?);
@@ -263,6 +295,14 @@ fn is_refusal_warning_due() -> bool {
 /// An HTTP client builder for `https://host:port` of any node. It uses no proxy unless the caller adds one.
 pub fn create_http_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
     reqwest::Client::builder().tls_backend_preconfigured(create_client_config(credentials)).no_proxy()
+}
+
+/// Like [`create_http_client_builder`], but ignores the validity period of the node's certificate.
+///
+/// It is only for asking the time, without which that period cannot be checked.
+pub fn create_clock_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
+    let config = build_client_config(NodeVerifier { credentials: credentials.clone(), checks_validity_period: false });
+    reqwest::Client::builder().tls_backend_preconfigured(config).no_proxy()
 }
 
 /// Binds with a backlog that holds the connections of a whole fleet that starts at once.

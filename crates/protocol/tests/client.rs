@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::extract::{ConnectInfo, Query};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::routing::{get, put};
 use axum::{Json, Router, body::Body};
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use pessimist_protocol::pki::{
     SigningRequest, load_or_create_key,
 };
 use pessimist_protocol::tls::{Peer, TlsListener, bind_listener};
-use pessimist_protocol::wire::{ApiError, ErrorCode, TransferStatus, UploadQuery};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView, TransferStatus, UploadQuery};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -95,6 +95,54 @@ async fn call_fails_over_past_dead_paused_and_unavailable_nodes() {
 }
 
 #[tokio::test]
+async fn failover_skips_a_second_node_that_answers_no_ping() {
+    let cluster = Cluster::new();
+    // The first two nodes that the client contacts are silent, whichever it prefers.
+    let (contacted, request_count) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicUsize::new(0)));
+    let addresses = [0, 1, 2, 3, 4].map(|index| {
+        let (contacted, request_count) = (contacted.clone(), request_count.clone());
+        let answer_request = async move |uri: Uri| {
+            if uri.path() == "/v1/status" {
+                contacted.lock().unwrap().push(index);
+                return StatusCode::SERVICE_UNAVAILABLE;
+            }
+            request_count.fetch_add((uri.path() == "/v1/ledger").into(), Ordering::Relaxed);
+            if contacted.lock().unwrap()[..2].contains(&index) {
+                std::future::pending::<()>().await;
+            }
+            StatusCode::OK
+        };
+        cluster.start_server(Role::Node, Router::new().fallback(answer_request))
+    });
+    let credentials = cluster.issue_credentials(Role::Site, &addresses, DEFAULT_CERTIFICATE_LIFETIME);
+    let client = Client::new(credentials, ClientOptions { proxy: None, retry_timeout: Duration::ZERO }).unwrap();
+    client.get_status().await.unwrap_err();
+    client.export_ledger().await.unwrap();
+    assert_eq!(request_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn long_poll_leaves_a_node_that_stalled_another_request() {
+    let cluster = Cluster::new();
+    // The node that the client prefers is silent.
+    let silent_index = Arc::new(std::sync::OnceLock::new());
+    let addresses = [0, 1].map(|index| {
+        let silent_index = silent_index.clone();
+        let answer_request = async move || {
+            if *silent_index.get_or_init(|| index) == index {
+                std::future::pending::<()>().await;
+            }
+            Json(SiteView::default())
+        };
+        cluster.start_server(Role::Node, Router::new().fallback(answer_request))
+    });
+    let (client, request) =
+        (cluster.create_client(&addresses), PollRequest { wait_ms: 3_600_000, ..Default::default() });
+    let calls = async { tokio::try_join!(client.poll_cluster(&request), client.export_ledger()) };
+    tokio::time::timeout(Duration::from_secs(120), calls).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn slow_reply_of_a_live_node_is_not_abandoned() {
     let cluster = Cluster::new();
     let request_count = Arc::new(AtomicUsize::new(0));
@@ -107,6 +155,19 @@ async fn slow_reply_of_a_live_node_is_not_abandoned() {
     let addresses = [router.clone(), router].map(|router| cluster.start_server(Role::Node, router));
     cluster.create_client(&addresses).export_ledger().await.unwrap();
     assert_eq!(request_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn busy_node_is_asked_again_beyond_the_retry_timeout() {
+    let cluster = Cluster::new();
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let answer_fourth_request = async move || match request_count.fetch_add(1, Ordering::Relaxed) {
+        0..3 => Err((StatusCode::SERVICE_UNAVAILABLE, Json(ApiError::new(ErrorCode::Busy, "planted")))),
+        _ => Ok("ledger"),
+    };
+    let address = cluster.start_server(Role::Node, Router::new().route("/v1/ledger", get(answer_fourth_request)));
+    let client = cluster.create_client(std::slice::from_ref(&address)).pin_address(&address);
+    assert_eq!(client.export_ledger().await.unwrap(), b"ledger");
 }
 
 #[tokio::test]
@@ -207,6 +268,33 @@ async fn installed_certificate_is_presented_without_a_new_client() {
     assert_eq!(fetch_description(&addresses[1]).await, format!("site north {}", new.not_after).as_bytes());
 }
 
+#[tokio::test]
+async fn site_accepts_a_node_after_many_rotations_but_not_one_of_a_replaced_authority() {
+    let mut cluster = Cluster::new();
+    let first_address = cluster.start_server(Role::Node, create_echo_router());
+    let client = cluster.create_client(std::slice::from_ref(&first_address));
+    let mut other_cluster = Cluster::new();
+    let mut sibling_cluster = Cluster { authority: cluster.authority.generate_successor().unwrap(), ..Cluster::new() };
+    for _ in 0..20 {
+        for cluster in [&mut cluster, &mut other_cluster, &mut sibling_cluster] {
+            cluster.authority = cluster.authority.generate_successor().unwrap();
+        }
+    }
+    let [address, other_address, sibling_address] = [&cluster, &other_cluster, &sibling_cluster]
+        .map(|cluster| cluster.start_server(Role::Node, create_echo_router()));
+    let credentials = client.get_credentials();
+    assert!(describe_failure(&client, &other_address).await.contains("not a replica of this cluster"));
+    assert!(!credentials.is_renewal_due());
+    client.pin_address(&address).export_ledger().await.unwrap();
+    assert!(credentials.is_renewal_due());
+
+    let renewal = cluster.authority.renew_certificate(&credentials.get_certificate_info()).unwrap();
+    credentials.install_certificate(&renewal).unwrap();
+    for address in [first_address, sibling_address] {
+        assert!(describe_failure(&client, &address).await.contains("not a replica of this cluster"));
+    }
+}
+
 #[test]
 fn certificate_for_another_key_is_not_installed() {
     let cluster = Cluster::new();
@@ -222,7 +310,8 @@ fn certificate_for_another_key_is_not_installed() {
 
 #[test]
 fn token_survives_line_wrapping_but_not_truncation() {
-    let token = EnrolmentToken::issue_for_site(&Cluster::new().authority, "Väst 1", vec![], Duration::from_secs(60));
+    let token =
+        EnrolmentToken::issue_for_site(&Cluster::new().authority, "Väst 1", vec![], Duration::from_secs(60), [0; 32]);
     let text = token.unwrap().encode_text();
     let wrapped = EnrolmentToken::decode_text(&format!(" {}\r\n{}\n", &text[..70], &text[70..])).unwrap();
     assert_eq!(Credentials::from_token(&wrapped).unwrap().get_identity(), Identity::new(Role::Enrolment, "Väst 1"));
@@ -248,7 +337,7 @@ fn authority_with_another_key_is_refused() {
 #[tokio::test]
 async fn node_name_cannot_change_the_route() {
     let cluster = Cluster::new();
-    let client = cluster.create_client(&[cluster.start_server(Role::Node, Router::new().fallback(async || ()))]);
+    let client = cluster.create_client(&[cluster.start_server(Role::Node, Router::new().fallback(async || "{}"))]);
     client.remove_node("a").await.unwrap();
     for name in ["a?b", "a#b", "..", "a/b", "%61"] {
         assert!(matches!(client.remove_node(name).await, Err(ClientError::Configuration(_))), "{name}");

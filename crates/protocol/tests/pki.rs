@@ -50,3 +50,15 @@ async fn unspecified_ipv6_address_also_accepts_ipv4() {
     let client = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, listener.local_addr().unwrap().port())).unwrap();
     assert_eq!(listener.accept().await.unwrap().1.port(), client.local_addr().unwrap().port());
 }
+
+#[test]
+fn renewal_keeps_the_credentials_that_replaced_the_holders_own() {
+    let (directory, authority, running) = create_holder();
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let successor = authority.generate_successor().unwrap();
+    let copied =
+        successor.issue_credentials(directory.path(), &running.get_identity(), &[], DEFAULT_CERTIFICATE_LIFETIME);
+    running.install_certificate(&authority.renew_certificate(&running.get_certificate_info()).unwrap()).unwrap();
+    let stored = Credentials::load_directory(directory.path()).unwrap();
+    assert_eq!(stored.get_certificate_info().key_hash, copied.unwrap().get_certificate_info().key_hash);
+}

@@ -1,14 +1,18 @@
 //! Which sites need attention, and what to do. The pages and the operator's commands share these rules.
 
-use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus};
+use pessimist_advice::RECENT_DAY_COUNT;
+use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus, VersionKind};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{ClusterStatus, SiteReport};
+use pessimist_protocol::wire::{Adoption, ClusterStatus, SiteReport, ViolationRise};
 
-use crate::format::{format_interval, format_variant};
+use crate::cluster::PolicyState;
+use crate::format::{format_interval, format_rate, format_variant};
 
 /// Applies between runs. During a run, its `liveness_timeout_ms` does.
 const IDLE_SILENCE_TIMEOUT_MS: u64 = 120_000;
 const CONNECTION_REMEDY: &str = "Ask the plant whether its agent runs and can reach the replicas.";
+pub(crate) const VIOLATION_REMEDY: &str = "The plant should check that sensor and its equipment. If the policy is the \
+    cause, it can tighten `[limits]`, or run `pessimist policy withdraw`.";
 
 pub(crate) struct Problem {
     /// A predicate of the site.
@@ -32,16 +36,27 @@ pub fn find_site_problem(report: &SiteReport, status: &ClusterStatus) -> Option<
 pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Vec<Problem> {
     match report.site.status {
         SiteStatus::Active => {}
+        SiteStatus::Invited if report.site.token.is_none() => {
+            return vec![Problem::new("needs a new token after the restore", "Run `pessimist sites invite`.")];
+        }
         SiteStatus::Invited => {
             return vec![Problem::new("has not used its enrolment token", "Ask the plant to run `pessimist enrol`.")];
         }
-        SiteStatus::Suspended | SiteStatus::Revoked => return Vec::new(),
+        SiteStatus::Suspended => return Vec::from_iter(find_reversed_release(report, status)),
+        SiteStatus::Revoked => return Vec::new(),
     }
     let health = report.health.as_ref();
     let own_problem = health.and_then(|health| health.problem.as_ref()).map(|summary| {
         Problem::new(summary, "The agent's output and `pessimist check-log` give the details, which stay at the plant.")
     });
-    let run_problem = (status.run.as_ref().zip(status.state.latest_version))
+    // A restore recovers versions without their runs and uploads.
+    let latest = status.latest_version.as_ref().map(|version| &version.manifest);
+    let is_last_run_known = |run: &&Run| {
+        let restored =
+            latest.filter(|latest| latest.epoch < status.state.epoch || latest.kind == VersionKind::Restored);
+        restored.is_none_or(|latest| latest.run < run.run && run.published_count == 0)
+    };
+    let run_problem = (status.run.as_ref().filter(is_last_run_known).zip(status.state.latest_version))
         .and_then(|(run, latest_version)| find_run_problem(&report.site, run, latest_version));
     let savings = health.and_then(|health| health.measured_savings.as_ref());
     let loss = savings.filter(|savings| savings.percent.upper < 0.0).map(|savings| {
@@ -53,7 +68,56 @@ pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, no
     });
     // Each of the first three would cause the next.
     let participation = find_silence(report, status, now_ms).or(own_problem).or(run_problem);
-    [participation, loss, find_data_fault(&report.site)].into_iter().flatten().collect()
+    let live_problem = health.and_then(|health| health.live_problem.as_ref()).map(|cause| {
+        Problem::new(
+            format!("reports that {cause}"),
+            "Its own controller acts meanwhile. Ask the plant to remove the cause.",
+        )
+    });
+    let duplicate = report.has_duplicate_agents.then(|| {
+        Problem::new("has two agents that use its identity", "Stop one, or enrol the other plant under its own name.")
+    });
+    let rises = health
+        .iter()
+        .flat_map(|health| &health.violation_rises)
+        .map(|rise| Problem::new(format!("reports that {}", describe_violation_rise(rise)), VIOLATION_REMEDY));
+    let problems = [
+        find_reversed_release(report, status),
+        duplicate,
+        participation,
+        live_problem,
+        loss,
+        find_data_fault(&report.site),
+    ];
+    problems.into_iter().flatten().chain(rises).collect()
+}
+
+pub(crate) fn describe_violation_rise(rise: &ViolationRise) -> String {
+    let [recent, baseline] = [rise.recent_percent, rise.baseline_percent].map(format_rate);
+    format!(
+        "`{}` was violated in {recent} of the log's last {RECENT_DAY_COUNT} days, up from {baseline}",
+        rise.constraint
+    )
+}
+
+/// A veto leaves the cluster healthy, so only the pages list it.
+pub(crate) fn find_veto(report: &SiteReport) -> Option<Problem> {
+    let health = report.health.as_ref().filter(|health| health.adoption == Some(Adoption::Vetoed))?;
+    let reason = health.decline_reason.as_ref().filter(|_| report.site.status == SiteStatus::Active)?;
+    let remedy = "Its own controller acts. If the reason is its log or a meter, `pessimist check-log` has the details.";
+    Some(Problem::new(format!("vetoed its policy: {reason}"), remedy))
+}
+
+/// Finds a policy that the alliance took back, and that may still act at the plant.
+fn find_reversed_release(report: &SiteReport, status: &ClusterStatus) -> Option<Problem> {
+    let current_number = status.release.map_or(0, |current| current.release);
+    let release = PolicyState::from_report(report, current_number).find_outdated_release()?;
+    status.is_release_undone(release).then(|| {
+        Problem::new(
+            format!("still runs release {release}, although the policy was withdrawn or rolled back"),
+            "Call the plant: `pessimist policy withdraw` works there without the agent or the cluster.",
+        )
+    })
 }
 
 fn find_silence(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Option<Problem> {

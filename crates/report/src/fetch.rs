@@ -1,7 +1,7 @@
 //! Reads that take more than one step. The pages and the operator's commands share them.
 
 use anyhow::Result;
-use pessimist_ledger::{MergedUpload, Round, Run, Version};
+use pessimist_ledger::{Change, MergedUpload, Round, Run, Version};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
 use pessimist_protocol::{Client, ClientError};
 
@@ -14,6 +14,20 @@ pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
         rounds.extend(client.list_rounds(page).await?.into_iter().filter(|round| round.run == run.run));
         if rounds.len() < previous_count + MAX_PAGE_SIZE {
             return Ok(rounds);
+        }
+    }
+}
+
+/// Returns the operators' changes, newest first, at least back to `since_ms`.
+pub(crate) async fn fetch_changes(client: &Client, since_ms: u64) -> Result<Vec<Change>> {
+    let (mut changes, mut from) = (Vec::new(), None);
+    loop {
+        let page = client.list_changes(PageQuery { from, limit: None }).await?;
+        let oldest = page.get(MAX_PAGE_SIZE - 1).filter(|change| change.changed_at_ms >= since_ms);
+        from = oldest.map(|change| change.change - 1);
+        changes.extend(page);
+        if from.is_none() {
+            return Ok(changes);
         }
     }
 }

@@ -41,6 +41,20 @@ pub fn format_number(value: impl Into<f64>) -> String {
     format!("{value:.2e}").parse().map_or_else(|_| ABSENT.into(), |rounded: f64| (rounded + 0.0).to_string())
 }
 
+/// Formats a share of the time. Only a true 0 reads as "0%".
+pub fn format_rate(percent: f64) -> String {
+    match percent {
+        0.0 => "0%".into(),
+        ..0.01 => "<0.01%".into(),
+        ..1.0 => format!("{percent:.2}%"),
+        _ => format!("{percent:.1}%"),
+    }
+}
+
+pub fn format_unit(unit: &str) -> String {
+    unit.replace("degC", "°C").replace("degF", "°F")
+}
+
 pub fn get_reward_unit(task: Option<&Task>) -> &str {
     task.and_then(|task| task.reward_unit.as_deref()).unwrap_or("reward units")
 }
@@ -55,12 +69,27 @@ pub fn format_quantity(count: usize, noun: &str) -> String {
 }
 
 pub fn format_percent_interval(GainInterval { mean, lower, upper }: GainInterval) -> String {
-    format!("{mean:.1}% ({lower:.1} to {upper:.1})")
+    format!("{mean:.1}% ({lower:.1} to {upper:.1})").replace("-0.0", "0.0")
+}
+
+pub fn format_amount_interval(GainInterval { mean, lower, upper }: GainInterval) -> String {
+    format!("{} ({} to {})", format_number(mean), format_number(lower), format_number(upper))
+}
+
+pub fn name_gain(gain: f64) -> &'static str {
+    if gain < 0.0 { "loss" } else { "saving" }
+}
+
+/// Describes the interval of a gain in percent without a sign, as [`describe_gain`] does its mean.
+pub fn describe_bounds(percent: GainInterval) -> String {
+    let [lower, upper] =
+        [percent.lower, percent.upper].map(|gain| format!("a {} of {:.1}%", name_gain(gain), gain.abs()));
+    format!("With 90% confidence, it lies between {lower} and {upper}.")
 }
 
 /// Describes a gain in percent as a saving or a loss. `source` is "measured" or "estimated".
 pub fn describe_gain(percent: GainInterval, source: &str) -> String {
-    let noun = if percent.mean < 0.0 { "loss" } else { "saving" };
+    let noun = name_gain(percent.mean);
     let qualifier = if (percent.lower..=percent.upper).contains(&0.0) { ", not yet significant" } else { "" };
     format!("{:.1}% {source} {noun}{qualifier}", percent.mean.abs())
 }
@@ -84,6 +113,13 @@ mod tests {
     fn numbers_keep_three_significant_digits() {
         let texts = [-1_002_034.6, 99.96, 0.012_345, -0.0, f64::from(0.8_f32)].map(format_number);
         assert_eq!(texts, ["-1,002,035", "100", "0.0123", "0", "0.8"]);
+    }
+
+    #[test]
+    fn bounds_name_a_loss_without_a_sign() {
+        let text = describe_bounds(GainInterval { mean: -3.0, lower: -14.4, upper: 7.5 });
+        assert!(text.ends_with("between a loss of 14.4% and a saving of 7.5%."), "{text}");
+        assert_eq!([0.0, 0.004, 0.333, 3.91].map(format_rate), ["0%", "<0.01%", "0.33%", "3.9%"]);
     }
 
     #[test]

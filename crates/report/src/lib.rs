@@ -11,12 +11,14 @@ mod format;
 mod nodes;
 mod page;
 mod plant;
+mod savings_notes;
 mod server;
 
 pub use cluster::{Benchmarks, Night, render_report};
 pub use diagnosis::find_site_problem;
 pub use fetch::{fetch_rounds, fetch_upload_list};
-pub use format::{format_gigabytes, format_score, format_variant};
+pub use format::{format_gigabytes, format_rate, format_score, format_variant, get_reward_unit};
 pub use nodes::{NodeReport, inspect_cluster, inspect_nodes};
 pub use plant::{PLANT_PAGE_FILE, render_plant_page};
+pub use savings_notes::{describe_cost, list_savings_notes, list_unmeasured_constraints};
 pub use server::{create_dashboard_router, create_plant_router};

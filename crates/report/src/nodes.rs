@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::future::join_all;
-use pessimist_ledger::Node;
-use pessimist_protocol::Client;
+use pessimist_ledger::{Node, NodeRole};
 use pessimist_protocol::wire::{ClusterStatus, NodeHealth};
+use pessimist_protocol::{Client, ClientError};
 use serde::Serialize;
 
 use crate::format::ABSENT;
@@ -14,12 +14,17 @@ use crate::format::ABSENT;
 /// Longer than an election takes.
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(7);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct NodeReport {
     pub address: String,
-    /// Absent if the membership is unknown, as without a quorum.
+    /// Absent if no node has reported a membership.
     pub member: Option<Node>,
+    /// False without a quorum. The members are then the most recent ones that any node has reported.
+    pub is_membership_confirmed: bool,
+    /// Whether the node led the quorum that confirmed the membership. Its own health can still lag behind that.
+    pub is_confirmed_leader: bool,
     pub health: Option<NodeHealth>,
     pub error: Option<String>,
 }
@@ -31,7 +36,10 @@ impl NodeReport {
 
     /// Returns the node's role followed by its problems. `peers` are the reports of all nodes.
     pub fn describe_state(&self, peers: &[Self]) -> String {
-        let role = self.health.as_ref().filter(|health| health.is_ready).map(describe_node_state);
+        let role = self.health.as_ref().and_then(|health| match health.is_ready {
+            true => Some(describe_node_state(health)),
+            false => self.is_confirmed_leader.then(|| "leader".into()),
+        });
         role.into_iter().chain(self.list_problems(peers)).collect::<Vec<_>>().join("; ")
     }
 
@@ -64,43 +72,125 @@ pub async fn inspect_cluster(
 ) -> Result<(Result<ClusterStatus>, Vec<NodeReport>)> {
     tokio::select! {
         result = client.get_status() => {
-            let reports = inspect_nodes(client, result.as_ref().map_or(known_members, |status| &status.nodes)).await?;
+            let reports = match &result {
+                Ok(status) => inspect_nodes(client, Some(status)).await?,
+                Err(_) => discover_nodes(client, known_members).await,
+            };
             Ok((result.map_err(Into::into), reports))
         }
         reports = wait_for_outage(client, known_members) => {
             let error = anyhow!("the cluster has no quorum, so no round can finish; the nodes' states name the cause");
-            Ok((Err(error), reports?))
+            Ok((Err(error), reports))
         }
     }
 }
 
-async fn wait_for_outage(client: &Client, members: &[Node]) -> Result<Vec<NodeReport>> {
+async fn wait_for_outage(client: &Client, members: &[Node]) -> Vec<NodeReport> {
     loop {
         tokio::time::sleep(OUTAGE_CHECK_INTERVAL).await;
-        let reports = inspect_nodes(client, members).await?;
-        if reports.iter().flat_map(|report| &report.health).all(|health| health.leader.is_none()) {
-            return Ok(reports);
+        let reports = discover_nodes(client, members).await;
+        if reports.iter().flat_map(|report| &report.health).all(|health| health.leader.is_none())
+            && !is_client_refused(client, &reports).await
+        {
+            return reports;
         }
     }
 }
 
-/// Asks `members`, or all known addresses if there are none. Stores the addresses that the operator did not know.
-pub async fn inspect_nodes(client: &Client, members: &[Node]) -> Result<Vec<NodeReport>> {
+/// A node that refuses the client, as for a revoked key, reports no health, but that is no sign of an outage.
+async fn is_client_refused(client: &Client, reports: &[NodeReport]) -> bool {
+    let requests = reports.iter().map(async |report| {
+        let result = tokio::time::timeout(REFUSAL_TIMEOUT, client.pin_address(&report.address).get_status()).await;
+        matches!(result, Ok(Err(ClientError::Refused(_))))
+    });
+    reports.iter().all(|report| report.health.is_none()) && join_all(requests).await.contains(&true)
+}
+
+/// Asks the members in `status`, which a quorum has confirmed, and stores the addresses that the operator did not know.
+/// Without `status`, it takes the members from the nodes.
+pub async fn inspect_nodes(client: &Client, status: Option<&ClusterStatus>) -> Result<Vec<NodeReport>> {
+    let Some(ClusterStatus { nodes: members, leader, .. }) = status.filter(|status| !status.nodes.is_empty()) else {
+        return Ok(discover_nodes(client, &[]).await);
+    };
     let mut addresses = client.get_credentials().get_replica_addresses();
+    // A node that has not joined may belong to another cluster, and must not receive the operator's commands.
+    add_addresses(&mut addresses, members.iter().filter(|node| node.role != NodeRole::Learner));
+    client.get_credentials().set_replica_addresses(&addresses)?;
+    let requests = members.iter().map(async |node| NodeReport {
+        member: Some(node.clone()),
+        is_membership_confirmed: true,
+        is_confirmed_leader: leader.as_ref() == Some(&node.name),
+        ..inspect_address(client, node.address.clone()).await
+    });
+    Ok(join_all(requests).await)
+}
+
+/// Reports the most recent membership on any node's disk, since another operator may have changed the known one.
+async fn discover_nodes(client: &Client, known_members: &[Node]) -> Vec<NodeReport> {
+    let mut addresses = client.get_credentials().get_replica_addresses();
+    let (mut members, mut reports) = (known_members.to_vec(), Vec::<NodeReport>::new());
+    loop {
+        add_addresses(&mut addresses, &members);
+        if reports.len() == addresses.len() {
+            break;
+        }
+        let requests = addresses[reports.len()..].iter().map(|address| inspect_address(client, address.clone()));
+        reports.extend(join_all(requests).await);
+        let healths = reports.iter().flat_map(|report| &report.health).filter(|health| !health.members.is_empty());
+        if let Some(health) = healths.max_by_key(|health| health.membership_position) {
+            members.clone_from(&health.members);
+        }
+    }
+    if members.is_empty() {
+        return reports;
+    }
+    let find_report = |node: Node| {
+        let report = reports.iter().find(|report| report.address == node.address)?;
+        Some(NodeReport { member: Some(node), ..report.clone() })
+    };
+    members.into_iter().filter_map(find_report).collect()
+}
+
+fn add_addresses<'a>(addresses: &mut Vec<String>, members: impl IntoIterator<Item = &'a Node>) {
     for member in members {
         if !addresses.contains(&member.address) {
             addresses.push(member.address.clone());
         }
     }
-    client.get_credentials().set_replica_addresses(&addresses)?;
-    let mut targets: Vec<_> = members.iter().map(|node| (node.address.clone(), Some(node.clone()))).collect();
-    if members.is_empty() {
-        targets = addresses.into_iter().map(|address| (address, None)).collect();
+}
+
+async fn inspect_address(client: &Client, address: String) -> NodeReport {
+    let result = tokio::time::timeout(HEALTH_TIMEOUT, client.get_node_health(&address)).await;
+    let result = result.unwrap_or_else(|_| Err(format!("no reply for {HEALTH_TIMEOUT:?}; it is down or cut off")));
+    let error = result.as_ref().err().cloned();
+    NodeReport {
+        address,
+        member: None,
+        is_membership_confirmed: false,
+        is_confirmed_leader: false,
+        error,
+        health: result.ok(),
     }
-    let requests = targets.into_iter().map(|(address, member)| async move {
-        let result = tokio::time::timeout(HEALTH_TIMEOUT, client.get_node_health(&address)).await;
-        let result = result.unwrap_or_else(|_| Err(format!("no reply for {HEALTH_TIMEOUT:?}; it is down or cut off")));
-        NodeReport { address, member, error: result.as_ref().err().cloned(), health: result.ok() }
-    });
-    Ok(join_all(requests).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leader_of_the_quorum_is_named_before_its_own_health_is_ready() {
+        let health = NodeHealth { name: "a".into(), detail: Some("joining the cluster".into()), ..Default::default() };
+        let states = [true, false].map(|is_confirmed_leader| {
+            let report = NodeReport {
+                address: String::new(),
+                member: None,
+                is_membership_confirmed: true,
+                is_confirmed_leader,
+                health: Some(health.clone()),
+                error: None,
+            };
+            report.describe_state(&[])
+        });
+        assert_eq!(states, ["leader; not ready: joining the cluster", "not ready: joining the cluster"]);
+    }
 }

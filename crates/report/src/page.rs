@@ -1,6 +1,7 @@
 //! The page frame and the elements that all pages share.
 
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
+use pessimist_advice::is_violation_rise;
 use pessimist_protocol::wire::GainInterval;
 
 use crate::format::{ABSENT, format_time};
@@ -21,11 +22,13 @@ pub enum Severity {
 }
 
 impl Severity {
-    /// Only an interval that excludes 0 is coloured.
-    pub fn from_gain(gain: GainInterval) -> Self {
+    /// Only an interval that excludes 0 is coloured, and a saving with more violations is no success.
+    /// `violations` are the percentages under the plant's own controller and under the policy.
+    pub fn from_gain(gain: GainInterval, violations: Option<[f64; 2]>) -> Self {
         match (gain.lower > 0.0, gain.upper < 0.0) {
-            (true, _) => Self::Success,
             (_, true) => Self::Error,
+            _ if violations.is_some_and(|[baseline, policy]| is_violation_rise(baseline, policy)) => Self::Warning,
+            (true, _) => Self::Success,
             _ => Self::Neutral,
         }
     }
@@ -42,7 +45,7 @@ impl Render for Severity {
 }
 
 /// Returns a complete document. If `is_live`, the browser keeps its content current.
-pub fn render_page(title: &str, navigation: Markup, is_live: bool, content: Markup) -> String {
+pub fn render_page(title: &str, header: Markup, is_live: bool, content: Markup) -> String {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let document = html! {
         (DOCTYPE)
@@ -60,7 +63,7 @@ pub fn render_page(title: &str, navigation: Markup, is_live: bool, content: Mark
             }
             body data-live[is_live] {
                 p #stale .banner role="alert" hidden { "This page is out of date: its refresh has no reply yet." }
-                header { h1 { (title) } nav { (navigation) } }
+                header { h1 { (title) } (header) }
                 main { (content) }
                 script nonce=(nonce) { (PreEscaped(include_str!("page.js"))) }
             }
@@ -102,6 +105,11 @@ pub fn render_time(time_ms: u64) -> Markup {
     html! { span data-time-ms=(time_ms) { (format_time(time_ms)) } }
 }
 
+/// Dates a page that is not live.
+pub fn render_date(time_ms: u64) -> Markup {
+    html! { span.note #date { "As of " (render_time(time_ms)) } }
+}
+
 pub fn render_optional(value: Option<impl Render>) -> Markup {
     html! { @if let Some(value) = value { (value) } @else { (ABSENT) } }
 }
@@ -124,8 +132,11 @@ pub fn render_list(items: impl IntoIterator<Item = impl Render>) -> Markup {
 
 /// Capitalizes a message, ends it with a full stop, and sets its backticked parts as code.
 pub fn render_sentence(message: &str) -> Markup {
-    let mut characters = message.trim_end().trim_end_matches('.').chars();
-    let text: String = characters.next().into_iter().flat_map(char::to_uppercase).chain(characters).collect();
+    let mut text = message.trim_end().trim_end_matches('.').to_owned();
+    let starts_with_identifier = text.split(' ').next().is_some_and(|word| word.contains('_'));
+    if let Some(first) = text.get_mut(..1).filter(|_| !starts_with_identifier) {
+        first.make_ascii_uppercase();
+    }
     html! {
         @for (index, part) in text.split('`').enumerate() {
             @if index % 2 == 1 { code { (part) } } @else { (part) }

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion};
+use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion, SealedRound};
 use pessimist_nn::Policy;
 use pessimist_safety::{FleetCheck, SiteGains};
 
@@ -14,6 +14,15 @@ pub enum Check<'a> {
     Absent,
     /// A simulator or a command, whose scores hold for a whole run.
     External(&'a (dyn Fn(&Policy) -> anyhow::Result<f64> + Sync)),
+}
+
+/// The scores in a `Submission`.
+#[derive(Default)]
+pub(crate) struct Scores {
+    pub candidate: f64,
+    pub compared: Vec<ScoredVersion>,
+    pub run_best: Option<f64>,
+    pub unpaired_previous: Option<f64>,
 }
 
 impl Check<'_> {
@@ -31,9 +40,10 @@ impl Check<'_> {
         fleet: Option<&FleetCheck>,
         candidate: &GlobalModel,
         compared: &[(u64, GlobalModel)],
-    ) -> anyhow::Result<(f64, Vec<ScoredVersion>)> {
+        sealed: &SealedRound,
+    ) -> anyhow::Result<Scores> {
         if let Self::Fleet = self {
-            return Ok(score_on_fleet(fleet.context("no upload has a valid evaluator")?, candidate, compared));
+            return Ok(score_on_fleet(fleet.context("no upload has a valid evaluator")?, candidate, compared, sealed));
         }
         let score = self.score_baseline(candidate)?;
         let score_version = |(version, model): &(u64, GlobalModel)| {
@@ -42,7 +52,11 @@ impl Check<'_> {
             });
             Some(ScoredVersion { version: *version, score: score.ok()? })
         };
-        Ok((score, compared.iter().filter_map(score_version).collect()))
+        Ok(Scores {
+            candidate: score,
+            compared: compared.iter().filter_map(score_version).collect(),
+            ..Scores::default()
+        })
     }
 }
 
@@ -50,16 +64,24 @@ fn score_on_fleet(
     fleet: &FleetCheck,
     candidate: &GlobalModel,
     compared: &[(u64, GlobalModel)],
-) -> (f64, Vec<ScoredVersion>) {
+    sealed: &SealedRound,
+) -> Scores {
     let estimate_gains = |model: &GlobalModel| {
         let gains = fleet.estimate_model_gains(model);
         // An untrained version is never released, so under it the plants keep their own controllers.
         if model.is_trained() { gains } else { SiteGains(vec![0.0; gains.0.len()]) }
     };
     let gains = estimate_gains(candidate);
-    let score_version = |(version, model): &(u64, GlobalModel)| ScoredVersion {
-        version: *version,
-        score: estimate_gains(model).compute_paired_score(&gains),
-    };
-    (gains.compute_score(), compared.iter().map(score_version).collect())
+    let mut scores = Scores { candidate: gains.compute_score(), ..Scores::default() };
+    for &(version, ref model) in compared {
+        let version_gains = estimate_gains(model);
+        scores.compared.push(ScoredVersion { version, score: fleet.compute_paired_score(&version_gains, &gains) });
+        if version == sealed.round.base_version {
+            scores.unpaired_previous = Some(version_gains.compute_score());
+        }
+        if sealed.run.best.is_some_and(|best| best.version == version) {
+            scores.run_best = Some(version_gains.compute_paired_score(&gains, 0));
+        }
+    }
+    scores
 }

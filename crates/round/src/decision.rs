@@ -1,19 +1,21 @@
 //! The quorum, the merge and the check of a sealed round.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use bytes::Bytes;
 use pessimist_learn::{
-    Candidate, Contribution, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
+    Candidate, Contribution, Diagnosis, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
 };
 use pessimist_ledger::{
-    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, ScoredVersion, SealedRound, SiteId,
-    Submission, UsedUpload,
+    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission, UsedUpload,
 };
-use pessimist_nn::{Policy, TensorMap};
-use pessimist_safety::FleetCheck;
+use pessimist_nn::Policy;
+use pessimist_safety::{EffectDirections, FleetCheck, Verdict};
 
+use crate::check::Scores;
 use crate::{Check, ScoredUpload, catch_panic};
 
 pub struct RoundInput<'a> {
@@ -41,7 +43,8 @@ struct Merged {
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
-    scores: Result<(f64, Vec<ScoredVersion>), String>,
+    /// `None` until the candidate has been checked.
+    scores: Option<Result<Scores, String>>,
 }
 
 /// Merges and checks in one call.
@@ -87,11 +90,18 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         })
         .collect();
     let position = RoundPosition { index_in_run: round.index_in_run as usize, round_count: run.round_count as usize };
+    let (timeout_error, has_score) = (OnceLock::new(), AtomicBool::new(false));
+    // A timeout ends the ranking, since a check that hangs would cost another for each policy.
     let rank_policy = |policy: &Policy| {
-        let Check::External(score_policy) = input.check else { return None };
-        score_policy(policy)
-            .inspect_err(|error| tracing::warn!(error = format!("{error:#}"), "cannot rank a policy"))
-            .ok()
+        let (Check::External(score_policy), None) = (input.check, timeout_error.get()) else { return None };
+        let score = score_policy(policy).inspect_err(|error| {
+            tracing::warn!(error = format!("{error:#}"), "cannot rank a policy");
+            if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                timeout_error.get_or_init(|| format!("{error:#}"));
+            }
+        });
+        has_score.fetch_or(score.is_ok(), Ordering::Relaxed);
+        score.ok()
     };
     let merge_input = MergeInput {
         step_scale: round.step_scale as f32,
@@ -106,28 +116,29 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     tracing::debug!(round = round.round, ?evidence, "site diagnostics");
     let flagged_count = evidence.iter().filter(|site| site.flagged).count();
     tracing::info!(round = round.round, flagged_count, ?metrics, "uploads merged");
-    let used = usable.iter().zip(evidence).map(|((receipt, _), site)| UsedUpload {
-        site: receipt.site.clone(),
-        evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },
-        diagnosis: site.diagnosis.map(|diagnosis| diagnosis.to_string()),
-    });
+    // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
     let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
+    let directions = EffectDirections::new(
+        usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged)),
+    );
+    let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
+        let is_opposed = directions.is_opposed(&upload.mean_effects);
+        UsedUpload {
+            site: receipt.site.clone(),
+            evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },
+            diagnosis: match is_opposed && !site.diagnosis.is_some_and(Diagnosis::is_excluded) {
+                true => Some(Verdict::OPPOSITE_EFFECT.into()),
+                false => site.diagnosis.map(|diagnosis| diagnosis.to_string()),
+            },
+        }
+    });
     Ok(Merged {
-        blobs: [encode_model(&model, fleet.as_ref()), merge_state.to_bytes(), refusal_state.to_bytes()]
-            .map(Bytes::from),
+        blobs: [model.to_bytes(), merge_state.to_bytes(), refusal_state.to_bytes()].map(Bytes::from),
         model,
-        fleet,
         used: used.collect(),
-        scores: Err("the candidate was not checked".into()),
+        fleet,
+        scores: timeout_error.into_inner().filter(|_| !has_score.into_inner()).map(Err),
     })
-}
-
-/// Adds the fleet's evidence, from which each site derives its trust region.
-fn encode_model(model: &GlobalModel, fleet: Option<&FleetCheck>) -> Vec<u8> {
-    let bytes = model.to_bytes();
-    let mut tensors = TensorMap::from_bytes(&bytes).expect("a model is a safetensors file");
-    fleet.iter().for_each(|fleet| fleet.get_prior().insert_tensor(&mut tensors));
-    tensors.to_bytes()
 }
 
 impl Decision {
@@ -137,14 +148,16 @@ impl Decision {
     }
 
     pub fn check_candidate(&mut self, input: &RoundInput) {
-        if let Ok(merged) = &mut self.merged {
-            let scores = catch_panic(|| input.check.score_models(merged.fleet.as_ref(), &merged.model, input.models));
-            merged.scores = scores.context("the check panicked").flatten().map_err(|error| format!("{error:#}"));
+        if let Ok(merged @ Merged { scores: None, .. }) = &mut self.merged {
+            let scores = catch_panic(|| {
+                input.check.score_models(merged.fleet.as_ref(), &merged.model, input.models, input.sealed)
+            });
+            merged.scores = Some(scores.context("the check panicked").flatten().map_err(|error| format!("{error:#}")));
         }
     }
 
     pub fn get_check_error(&self) -> Option<&String> {
-        self.merged.as_ref().ok()?.scores.as_ref().err()
+        self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().err()
     }
 
     /// `blobs` are the stored results of [`Self::list_blobs`], in the same order.
@@ -155,12 +168,16 @@ impl Decision {
                 round: round.round,
                 parent_hash: round.base_hash,
                 model: blobs[0].clone(),
-                is_trained: model.is_trained(),
+                is_trained: model.is_trained() && !model.is_constant(),
                 merge_state: Some(blobs[1].clone()),
                 refusal_state: Some(blobs[2].clone()),
                 check_id,
-                compared_scores: scores.iter().flat_map(|(_, compared)| compared.clone()).collect(),
-                score: scores.map(|(score, _)| score),
+                compared_scores: scores.iter().flatten().flat_map(|scores| scores.compared.clone()).collect(),
+                run_best_score: scores.iter().flatten().find_map(|scores| scores.run_best),
+                unpaired_previous_score: scores.iter().flatten().find_map(|scores| scores.unpaired_previous),
+                score: scores
+                    .unwrap_or_else(|| Err("the candidate was not checked".into()))
+                    .map(|scores| scores.candidate),
                 used,
                 rejected,
                 now_ms,

@@ -13,7 +13,10 @@ mod upload;
 
 pub use check::Check;
 pub use decision::{Decision, RoundInput, decide_round, merge_round};
-pub use spec::{create_run_spec, has_same_interface};
+pub use spec::{
+    create_run_spec, find_observation_indices, has_narrower_constraints, has_narrower_limits, has_same_objective,
+    is_policy_comparable,
+};
 pub use upload::{ScoredUpload, create_rejection, get_upload_layout, score_upload};
 
 /// A panic on a round's inputs would recur on every node and in every retry, so it becomes that step's error.

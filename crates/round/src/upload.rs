@@ -2,24 +2,31 @@
 
 use anyhow::Context;
 use pessimist_learn::{CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload};
-use pessimist_ledger::{Rejection, RejectionReason};
+use pessimist_ledger::{Rejection, RejectionReason, SiteId};
 use pessimist_nn::TensorMap;
 use pessimist_safety::Evaluator;
 use pessimist_task::Task;
 
 use crate::catch_panic;
 
+/// In a larger fleet, a random sample of about this many sites scores the candidate. See `journal/sampled-merge.md`.
+const CHECK_SAMPLE_SIZE: usize = 500;
+const MEAN_EFFECTS_NAME: &str = "mean_effects";
+
 /// It is never stored, and travels only between nodes of one `ClusterVersion`.
 pub struct ScoredUpload {
     pub(crate) evaluation: CriticEvaluation,
-    /// A site whose evaluator is invalid abstains from the fleet check.
+    /// `None` if the site is not in the fleet check's sample, or its evaluator is invalid.
     pub(crate) evaluator: Option<Evaluator>,
+    /// [`Evaluator::list_mean_effects`], or zeros if the evaluator is invalid.
+    pub(crate) mean_effects: Vec<f32>,
 }
 
 impl ScoredUpload {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
-        self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensor(&mut tensors));
+        self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensors(&mut tensors));
+        tensors.insert_vector(MEAN_EFFECTS_NAME, &self.mean_effects);
         let tensors = tensors.to_bytes();
         [&(tensors.len() as u64).to_le_bytes()[..], &tensors, &self.evaluation.to_bytes()].concat()
     }
@@ -29,9 +36,11 @@ impl ScoredUpload {
             .split_first_chunk()
             .and_then(|(length, rest)| rest.split_at_checked(u64::from_le_bytes(*length) as usize));
         let (tensors, evaluation) = parts.context("the scores are truncated")?;
+        let tensors = TensorMap::from_bytes(tensors)?;
         Ok(Self {
             evaluation: CriticEvaluation::from_bytes(evaluation)?,
-            evaluator: Evaluator::from_tensors(&TensorMap::from_bytes(tensors)?, task).ok(),
+            evaluator: Evaluator::from_tensors(&tensors, task).ok(),
+            mean_effects: tensors.get_values(MEAN_EFFECTS_NAME, &[task.actions.len()])?.to_vec(),
         })
     }
 }
@@ -39,7 +48,7 @@ impl ScoredUpload {
 /// Returns the learner's tensors and the evaluator.
 pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
     let mut layout = pessimist_learn::get_upload_layout(task, settings);
-    layout.shapes.insert(Evaluator::TENSOR_NAME.into(), vec![Evaluator::count_values(task)]);
+    layout.shapes.extend(Evaluator::list_shapes(task));
     layout
 }
 
@@ -51,10 +60,20 @@ pub fn create_rejection(error: &Error) -> Rejection {
 }
 
 /// Runs on the calling thread.
-pub fn score_upload(bytes: &[u8], states: &EvaluationStates, task: &Task) -> Result<ScoredUpload, Rejection> {
+pub fn score_upload(
+    bytes: &[u8],
+    site: &SiteId,
+    states: &EvaluationStates,
+    task: &Task,
+) -> Result<ScoredUpload, Rejection> {
     let result = catch_panic(|| {
-        let evaluator = Evaluator::from_tensors(&TensorMap::from_bytes(bytes)?, task).ok();
-        Ok(ScoredUpload { evaluation: evaluate_upload(bytes, states)?, evaluator })
+        let tensors = TensorMap::from_bytes(bytes)?;
+        let evaluator = Evaluator::from_tensors(&tensors, task).ok();
+        Ok(ScoredUpload {
+            evaluation: evaluate_upload(&tensors, site.as_str(), states)?,
+            mean_effects: evaluator.as_ref().map_or(vec![0.0; task.actions.len()], Evaluator::list_mean_effects),
+            evaluator: evaluator.filter(|_| states.is_site_sampled(site.as_str(), CHECK_SAMPLE_SIZE)),
+        })
     });
     result
         .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use pessimist_nn::{Matrix, TensorMap};
-use pessimist_safety::SiteModel;
+use pessimist_safety::{SiteModel, VerdictKind};
 
 const ROW_COUNT: usize = 600;
 const BAD_VALUES: [f32; 6] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 300.0, 0.0];
@@ -25,7 +25,7 @@ fn main() -> anyhow::Result<()> {
     for (name, step, is_adopted) in [("adopted", None, true), ("vetoed", None, false), ("stepped", Some(2.0), true)] {
         log.action_limits[0].step = step;
         let mut policy = fixture::derive_policy(&SiteModel::from_log(&fixture::TASK, &log)?, -4.0);
-        policy.verdict.is_adopted = is_adopted;
+        policy.verdict.kind = if is_adopted { VerdictKind::Adopted } else { VerdictKind::Vetoed };
         let (actions, is_valid) = policy.compute_actions(&observations);
         let mut tensors = TensorMap::default();
         tensors.insert_tensor("observation", &[ROW_COUNT, count], observations.as_slice());

@@ -1,20 +1,20 @@
 //! Site policies, their estimated gain, and the fleet check. Nothing here opens a socket or a file.
 //!
 //! A plant's *baseline* is a fit of its own controller, and an *offset* is an action minus the baseline's. A
-//! [`SiteModel`] measures how the reward and the sensors respond to logged offsets. Its [`Evaluator`] goes to the
-//! coordinator, where a [`FleetCheck`] scores candidates and pools a [`FleetPrior`]. With that prior the site bounds a
-//! released policy to its trust region, estimates the gain, and writes a [`SitePolicy`]. `docs/site-policies.md`
-//! explains the method.
+//! [`SiteModel`] measures how the reward and the sensors respond to logged offsets. It bounds a released policy to the
+//! offsets that the log supports, estimates the gain, and returns a [`SitePolicy`]. Its [`Evaluator`] goes to the
+//! coordinator, where a [`FleetCheck`] scores candidates. `docs/site-policies.md` explains the method.
 
+mod affine;
 mod fleet;
+mod jackknife;
 mod model;
 mod policy;
-mod region;
 mod statistics;
 
-pub use fleet::{Evaluator, FleetCheck, FleetPrior, SiteGains};
+pub use fleet::{EffectDirections, Evaluator, FleetCheck, SiteGains};
 pub use model::{SiteModel, Variation, measure_variation};
-pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict};
+pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

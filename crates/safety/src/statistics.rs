@@ -1,24 +1,8 @@
-//! Moments, quantiles and least squares.
+//! Matrix helpers and least squares.
 
-use nalgebra::DMatrix;
-pub use pessimist_learn::statistics::{compute_mean, compute_quantile};
+use nalgebra::{DMatrix, DMatrixView};
 use pessimist_nn::Matrix;
-
-pub fn compute_standard_deviation(values: &[f32]) -> f32 {
-    compute_covariance(values, values).sqrt() as f32
-}
-
-pub fn compute_covariance(left: &[f32], right: &[f32]) -> f64 {
-    let [left_mean, right_mean] = [left, right].map(|values| compute_mean(values.iter().copied()));
-    let products = left.iter().zip(right).map(|(x, y)| f64::from(x - left_mean) * f64::from(y - right_mean));
-    products.sum::<f64>() / left.len().max(1) as f64
-}
-
-/// Returns 0 if either side is constant.
-pub fn compute_correlation(left: &[f32], right: &[f32]) -> f32 {
-    let scale = (compute_covariance(left, left) * compute_covariance(right, right)).sqrt();
-    (compute_covariance(left, right) / scale.max(f64::MIN_POSITIVE)) as f32
-}
+pub use pessimist_task::statistics::*;
 
 /// The correlation after the largest fifth of each side's magnitudes is clipped.
 pub fn compute_robust_correlation(left: &[f32], right: &[f32]) -> f32 {
@@ -27,24 +11,6 @@ pub fn compute_robust_correlation(left: &[f32], right: &[f32]) -> f32 {
         values.iter().map(|value| value.max(-limit).min(limit)).collect::<Vec<_>>()
     });
     compute_correlation(&left, &right)
-}
-
-/// Returns the median, and for each side the standard deviation of a normal distribution with the same 10% tail.
-pub fn compute_robust_moments(values: &[f32]) -> (f32, [f32; 2]) {
-    let [low, median, high] = [0.1, 0.5, 0.9].map(|level| compute_quantile(values.iter().copied(), level));
-    (median, [median - low, high - median].map(|distance| distance / 1.28))
-}
-
-/// Limits `values` to three median absolute deviations from their median, which no minority can widen at will.
-pub fn winsorize_values(values: &[f32]) -> Vec<f32> {
-    let median = compute_quantile(values.iter().copied(), 0.5);
-    let limit = 3.0 * compute_quantile(values.iter().map(|value| (value - median).abs()), 0.5);
-    values.iter().map(|value| value.max(median - limit).min(median + limit)).collect()
-}
-
-/// Returns the standard error of an estimate from its leave-one-period-out `replicates`.
-pub fn compute_jackknife_error(replicates: &[f32]) -> f32 {
-    compute_standard_deviation(replicates) * (replicates.len().saturating_sub(1) as f32).sqrt()
 }
 
 pub fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
@@ -67,12 +33,17 @@ pub fn select_rows(matrix: &Matrix, rows: &[usize]) -> Matrix {
     Matrix::from_fn(rows.len(), matrix.get_column_count(), |index, column| matrix[(rows[index], column)])
 }
 
-pub fn multiply_matrices(left: &Matrix, right: &Matrix) -> Matrix {
+/// Multiplies by a row-major `table` with `column_count` columns.
+pub fn multiply_by_table(left: &Matrix, table: &[f32], column_count: usize) -> Matrix {
+    let (row_count, inner_count) = (left.get_row_count(), left.get_column_count());
     // A row-major matrix is the transpose of a column-major one with the same values.
-    let [left, right] = [left, right]
-        .map(|matrix| DMatrix::from_column_slice(matrix.get_column_count(), matrix.get_row_count(), matrix.as_slice()));
-    let product = right * left;
-    Matrix::from_slice(product.ncols(), product.nrows(), product.as_slice())
+    let product = DMatrixView::from_slice(table, column_count, inner_count)
+        * DMatrixView::from_slice(left.as_slice(), inner_count, row_count);
+    Matrix::from_slice(row_count, column_count, product.as_slice())
+}
+
+pub fn multiply_matrices(left: &Matrix, right: &Matrix) -> Matrix {
+    multiply_by_table(left, right.as_slice(), right.get_column_count())
 }
 
 /// Returns `transpose(left) * right`.
@@ -115,7 +86,27 @@ pub fn compute_slope(inputs: &[f32], outputs: &[f32]) -> f32 {
     (compute_covariance(inputs, outputs) / compute_covariance(inputs, inputs)) as f32
 }
 
-/// Rises linearly from 0 at `start` to 1 at `end`.
-pub fn compute_ramp(value: f32, [start, end]: [f32; 2]) -> f32 {
-    ((value - start) / (end - start)).clamp(0.0, 1.0)
+/// Returns 0 for a `scale` of 0, which hides a constant observation.
+pub fn invert_scale(scale: f32) -> f32 {
+    if scale > 0.0 { scale.recip() } else { 0.0 }
+}
+
+pub fn standardize_rows(observations: &mut Matrix, means: &[f32], scales: &[f32]) {
+    for row in observations.iterate_rows_mut() {
+        for ((value, mean), &scale) in row.iter_mut().zip(means).zip(scales) {
+            *value = (*value - mean) * invert_scale(scale);
+        }
+    }
+}
+
+/// Returns the means and the standard deviations. That of a column which varies only by rounding is 0.
+pub fn standardize_columns(matrix: &mut Matrix) -> (Vec<f32>, Vec<f32>) {
+    let measure_column = |column| {
+        let values = copy_column(matrix, column);
+        let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
+        (mean, if scale > 1e-6 * mean.abs() + 1e-20 { scale } else { 0.0 })
+    };
+    let (means, scales): (Vec<f32>, Vec<f32>) = (0..matrix.get_column_count()).map(measure_column).unzip();
+    standardize_rows(matrix, &means, &scales);
+    (means, scales)
 }

@@ -281,6 +281,9 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
     let Some(site_status) = store.get_site(site)?.map(|site| site.status) else { return Ok(None) };
     let latest_manifest = state.latest_version.map(|version| store.get_manifest_bytes(version)).transpose()?.flatten();
     Ok(Some(SiteView {
+        diagnosis: None,
+        undone_releases: Vec::new(),
+        returned_release: None,
         revision: SiteView::compute_revision(&state, site_status),
         epoch: state.epoch,
         is_restoring: state.restore.is_some(),
@@ -290,6 +293,7 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         latest_version: state.latest_version,
         latest_hash: latest_manifest.as_deref().map(Hash::digest_bytes),
         release: store.get_release()?,
+        is_release_withheld: store.is_release_withheld()?,
         last_upload: store.list_site_uploads(site, None, 1)?.pop(),
         withdrawal: store.get_withdrawal()?,
         ..SiteView::default()

@@ -76,7 +76,12 @@ impl Driver {
                 Action::CreateInitialVersion { run } => Some(self.create_initial_version(run, now_ms)),
                 Action::ScoreBaselines { run, previous, best } => {
                     let [previous_score, best_score] = [previous, best].map(|version| self.score_version(version));
-                    let baselines = Baselines { check_id: world.check_id.into(), previous_score, best_score };
+                    let baselines = Baselines {
+                        check_id: world.check_id.into(),
+                        previous_score,
+                        best_score,
+                        ..Baselines::default()
+                    };
                     Some(Command::RecordBaselines { run, version: previous, baselines })
                 }
                 Action::Merge { .. } if is_first_action && world.has_bug(PlantedBug::AbandonedMerge) => return,
@@ -181,6 +186,8 @@ impl Driver {
             refusal_state: None,
             check_id: world.check_id.into(),
             score: Ok(scale * score),
+            run_best_score: None,
+            unpaired_previous_score: None,
             compared_scores: compared_versions.iter().map(score_again).collect(),
             used: used.into_iter().map(use_upload).collect(),
             rejected,

@@ -8,7 +8,8 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use pessimist_ledger::RoundTiming;
 use pessimist_simulation::PlantedBug;
 use pessimist_simulation::faults::simulate_faults;
-use pessimist_simulation::recovery::RecoveryModel;
+use pessimist_simulation::recovery::membership::MembershipModel;
+use pessimist_simulation::recovery::{RecoveryModel, Verdict, check_model};
 use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 use rayon::prelude::*;
 
@@ -37,6 +38,8 @@ enum Command {
     },
     /// Model-check restart recovery.
     Recovery(RecoveryModel),
+    /// Model-check membership changes with old disks.
+    Membership(MembershipModel),
 }
 
 #[derive(Args)]
@@ -60,7 +63,8 @@ fn main() -> ExitCode {
             print_straggler_table(seeds.to_range(), RoundTiming { grace_percent, ..RoundTiming::default() });
             true
         }
-        Command::Recovery(model) => check_recovery(model),
+        Command::Recovery(model) => print_verdict(check_model(model, rayon::current_num_threads())),
+        Command::Membership(model) => print_verdict(check_model(model, rayon::current_num_threads())),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -108,11 +112,10 @@ fn print_straggler_table(seeds: Range<u64>, timing: RoundTiming) {
     }
 }
 
-fn check_recovery(model: RecoveryModel) -> bool {
-    let verdict = model.check_safety(rayon::current_num_threads());
+fn print_verdict(verdict: Verdict) -> bool {
     println!("{} states", verdict.state_count);
     let Some((property, steps)) = verdict.violation else { return true };
     println!("violated after {} steps: {property}", steps.len());
-    steps.iter().for_each(|step| println!("  {step:?}"));
+    steps.iter().for_each(|step| println!("  {step}"));
     false
 }

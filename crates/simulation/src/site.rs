@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pessimist_ledger::{Hash, Queries, Round, RoundTiming, SiteId, Upload, UploadHeader};
 use pessimist_protocol::wire::{PollRequest, SiteView};
-use pessimist_site::progress::ProgressTracker;
+use pessimist_site::progress::{ProgressTracker, TrainingTimer};
 use pessimist_site::state::{AgentState, Record, Step, is_work_obsolete};
 
 use crate::scheduler::{Signal, Task};
@@ -41,6 +41,8 @@ pub struct Site {
     pub disk: RefCell<Disk>,
     /// Training makes no progress, while heartbeats continue.
     pub is_hung: Cell<bool>,
+    /// Whether a hang uses CPU time, as an infinite loop does.
+    pub is_hang_busy: Cell<bool>,
     /// The CPU time spent on training, by round.
     pub training_ms: RefCell<BTreeMap<u64, u64>>,
     /// On the wall clock.
@@ -55,6 +57,7 @@ impl Site {
             speed,
             disk: RefCell::default(),
             is_hung: Cell::new(false),
+            is_hang_busy: Cell::new(false),
             training_ms: RefCell::default(),
             first_cycle_end_ms: Cell::new(u64::MAX),
         })
@@ -79,8 +82,8 @@ impl Site {
             view_received: Signal::default(),
             progress: RefCell::default(),
             trained_round: RefCell::default(),
-            has_gone_stale: Cell::new(false),
             prepared_run: Cell::new(0),
+            cpu_time: Cell::default(),
             start: Instant::now(),
         };
         world.scheduler.spawn_task(async move { _ = futures::join!(agent.send_heartbeats(), agent.run_steps()) })
@@ -95,8 +98,8 @@ struct Agent {
     view_received: Signal,
     progress: RefCell<ProgressTracker>,
     trained_round: RefCell<Option<Round>>,
-    has_gone_stale: Cell<bool>,
     prepared_run: Cell<u64>,
+    cpu_time: Cell<Duration>,
     /// An arbitrary origin, since `ProgressTracker` takes instants and uses only their differences.
     start: Instant,
 }
@@ -113,8 +116,9 @@ impl Agent {
     async fn send_heartbeats(&self) {
         let mut revision = None;
         loop {
+            self.progress.borrow_mut().record_cpu_time(self.cpu_time.get(), self.get_instant());
             let progress = self.progress.borrow().estimate_progress(self.get_instant());
-            let wait_ms = RoundTiming::default().liveness_timeout_ms / 4;
+            let wait_ms = self.progress.borrow().compute_poll_wait_ms(&RoundTiming::default(), self.get_instant());
             let request = PollRequest { revision: revision.take(), wait_ms, progress, ..PollRequest::default() };
             let Some(view) = self.world.poll_cluster(&self.site.id, &request).await else {
                 self.world.scheduler.sleep_for(self.world.draw_number(50..=RETRY_DELAY_MS)).await;
@@ -156,7 +160,7 @@ impl Agent {
             None => {}
         }
         match &step {
-            Step::HandBack => unreachable!("the simulation does not restore backups"),
+            Step::ReturnHistory => unreachable!("the simulation does not restore backups"),
             Step::SendOutbox { .. } => self.send_outbox().await?,
             Step::FetchManifests { from } => {
                 let manifests = world.query_cluster(|store| {
@@ -212,6 +216,7 @@ impl Agent {
     async fn train_round(&self, round: &Round) -> Option<()> {
         let world = &self.world;
         let task_hash = self.download_model(round.base_version).await?;
+        self.progress.borrow_mut().start_local_work(self.get_instant());
         self.progress.borrow_mut().finish_phase(self.get_instant());
 
         let is_first_cycle = self.prepared_run.replace(round.run) != round.run;
@@ -222,10 +227,11 @@ impl Agent {
         }
         let slice_ms =
             (self.site.speed.training_ms as f64 * world.draw_real(0.95..=1.05)) as u64 / TRAINING_SLICE_COUNT;
-        // As in the real agent, a site that was too slow last time stops in the last round that can merge its work.
-        let version_margin = u64::from(self.has_gone_stale.get());
+        let timer = TrainingTimer::new(round.clone(), RoundTiming::default(), is_first_cycle);
         let mut trained_ms = 0;
-        for _ in (0..TRAINING_SLICE_COUNT).take_while(|_| !self.is_work_obsolete(round, version_margin)) {
+        for _ in
+            (0..TRAINING_SLICE_COUNT).take_while(|_| !timer.should_stop(self.get_view().as_deref(), self.get_instant()))
+        {
             self.use_cpu(slice_ms).await;
             trained_ms += slice_ms;
         }
@@ -234,8 +240,7 @@ impl Agent {
             self.site.first_cycle_end_ms.set(world.get_wall_clock_ms(0) + self.site.speed.upload_ms);
         }
         self.progress.borrow_mut().finish_phase(self.get_instant());
-        self.has_gone_stale.set(!is_first_cycle && self.is_work_obsolete(round, version_margin));
-        if self.is_work_obsolete(round, 0) {
+        if timer.should_discard(self.get_view().as_deref()) {
             self.state.borrow_mut().skip_round(round.round);
             return Some(());
         }
@@ -254,16 +259,20 @@ impl Agent {
         let world = &self.world;
         while self.site.is_hung.get() {
             world.scheduler.sleep_for(RETRY_DELAY_MS).await;
+            if self.site.is_hang_busy.get() {
+                self.cpu_time.update(|cpu_time| cpu_time + Duration::from_millis(RETRY_DELAY_MS));
+            }
         }
         world.training_count.update(|count| count + 1);
         let load =
             world.shared_core_count.map_or(1.0, |core_count| world.training_count.get() as f64 / core_count as f64);
         world.scheduler.sleep_for((duration_ms as f64 * load.max(1.0)) as u64).await;
         world.training_count.update(|count| count - 1);
+        self.cpu_time.update(|cpu_time| cpu_time + Duration::from_millis(duration_ms));
     }
 
-    fn is_work_obsolete(&self, round: &Round, version_margin: u64) -> bool {
-        is_work_obsolete(self.get_view().as_deref(), round, version_margin)
+    fn is_work_obsolete(&self, round: &Round) -> bool {
+        is_work_obsolete(self.get_view().as_deref(), round)
     }
 
     async fn send_outbox(&self) -> Option<()> {
@@ -272,7 +281,7 @@ impl Agent {
         for sent_ms in (PROGRESS_INTERVAL_MS..=upload_ms).step_by(PROGRESS_INTERVAL_MS as usize) {
             self.world.scheduler.sleep_for(PROGRESS_INTERVAL_MS).await;
             self.progress.borrow_mut().record_upload_progress(sent_ms as f64 / upload_ms as f64, self.get_instant());
-            if self.trained_round.borrow().as_ref().is_some_and(|round| self.is_work_obsolete(round, 0)) {
+            if self.trained_round.borrow().as_ref().is_some_and(|round| self.is_work_obsolete(round)) {
                 self.state.borrow_mut().discard_outbox();
                 self.progress.borrow_mut().abandon_cycle();
                 return Some(());

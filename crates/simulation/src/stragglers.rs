@@ -27,6 +27,10 @@ pub enum Scenario {
     FewSlow,
     /// As `spread`, and one site hangs in round 5 while its heartbeats continue.
     HungSite,
+    /// As `alike`, and one site hangs in its first cycle while its heartbeats continue.
+    HungFirstCycle,
+    /// As `hung-first-cycle`, but the hang uses CPU time.
+    BusyFirstCycle,
     /// Uploads of 10 MB after 15 s of training, on links of 10 or 20 Mbit/s.
     Wide,
     /// As `wide`, with six sites on 1 Mbit/s.
@@ -68,6 +72,7 @@ fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
         (Scenario::WideSlowLinks, 0..6) => (7.5, 1.0),
         (Scenario::Wide | Scenario::WideSlowLinks, _) => (7.5, [10.0, 20.0][index % 2]),
         (Scenario::Alike | Scenario::Shared32 | Scenario::Shared2, _) => (1.0, 1000.0),
+        (Scenario::HungFirstCycle | Scenario::BusyFirstCycle, _) => (1.0, 1000.0),
         (Scenario::FewSlow, 0..3) => (world.draw_real(5.0..=SPEED_SPREAD), draw_log_uniform(100.0)),
         (_, 0) => (SPEED_SPREAD, 1.0),
         (Scenario::FewSlow, _) | (_, 1) => (1.0, 100.0),
@@ -103,13 +108,16 @@ pub fn measure_night(scenario: Scenario, seed: u64, timing: RoundTiming) -> Stor
         world.scheduler.run_step(&mut pool);
     }
     world.commit_command(&world.create_start_command(create_spec("task", ROUND_COUNT, timing)));
-    let hung_site = (scenario == Scenario::HungSite).then(|| sites.remove(1));
+    let hung_site = matches!(scenario, Scenario::HungSite | Scenario::HungFirstCycle | Scenario::BusyFirstCycle)
+        .then(|| sites.remove(1));
+    hung_site.iter().for_each(|site| site.is_hang_busy.set(scenario == Scenario::BusyFirstCycle));
+    let hang_round = if scenario == Scenario::HungSite { 5 } else { 0 };
     loop {
         let state = world.cluster.borrow().ledger.get_state()?;
         if state.active_run.is_none() {
             return summarize_night(&world, &sites);
         }
-        hung_site.iter().for_each(|site| site.is_hung.set(state.last_round >= 5));
+        hung_site.iter().for_each(|site| site.is_hung.set(state.last_round >= hang_round));
         world.scheduler.run_step(&mut pool);
     }
 }

@@ -1,44 +1,61 @@
-//! Model checks of restart recovery at sizes that take seconds. docs/guarantees.md has the larger ones.
+//! Model checks of restart recovery at sizes that take seconds. journal/recovery-model.md has the larger ones.
 
-use pessimist_simulation::recovery::{Flaw, RecoveryModel};
+use pessimist_simulation::recovery::membership::{MembershipFlaw, MembershipModel, parse_node_set};
+use pessimist_simulation::recovery::stages::{StageFlaw, StageModel};
+use pessimist_simulation::recovery::{Flaw, RecoveryModel, check_model};
 
-fn find_violation(node_count: u8, campaign_limit: u8, log_limit: u8, flaw: Option<Flaw>) -> Option<String> {
-    let verdict =
-        RecoveryModel { node_count, campaign_limit, log_limit, has_exclusions: false, recovery_limit: 3, flaw }
-            .check_safety(4);
-    verdict.violation.map(|violation| format!("{violation:?}"))
+fn create_model(node_count: u8, campaign_limit: u8, log_limit: u8) -> RecoveryModel {
+    let (excluded_count, has_crashes, checks_liveness) = (0, false, false);
+    RecoveryModel {
+        node_count,
+        campaign_limit,
+        log_limit,
+        excluded_count,
+        has_crashes,
+        checks_liveness,
+        recovery_limit: 3,
+        flaw: None,
+    }
+}
+
+fn create_exclusion_model() -> RecoveryModel {
+    RecoveryModel { excluded_count: 1, has_crashes: true, ..create_model(3, 1, 1) }
+}
+
+fn assert_correct(model: RecoveryModel) {
+    assert_eq!(check_model(model, 4).violation, None);
+}
+
+fn find_violated_property(model: RecoveryModel, flaw: Flaw) -> &'static str {
+    check_model(RecoveryModel { flaw: Some(flaw), ..model }, 4)
+        .violation
+        .unwrap_or_else(|| panic!("{flaw:?} is harmless"))
+        .0
 }
 
 #[test]
 fn three_replicas_lose_no_committed_entry() {
-    assert_eq!(find_violation(3, 2, 2, None), None);
-    assert_eq!(find_violation(3, 3, 1, None), None);
+    assert_correct(RecoveryModel { has_crashes: true, checks_liveness: true, ..create_model(3, 2, 2) });
+    assert_correct(create_model(3, 3, 1));
 }
 
 #[test]
 fn five_replicas_lose_no_committed_entry_under_one_leader() {
-    assert_eq!(find_violation(5, 1, 2, None), None);
+    assert_correct(create_model(5, 1, 2));
 }
 
 #[test]
 fn exclusion_loses_no_committed_entry_and_needs_each_of_its_rules() {
+    assert_correct(RecoveryModel { checks_liveness: true, ..create_exclusion_model() });
     for (log_limit, flaw) in [
-        (1, None),
-        (1, Some(Flaw::OneSidedExclusion)),
-        (1, Some(Flaw::UncoveredExclusion)),
-        (1, Some(Flaw::EarlyReadmission)),
-        (1, Some(Flaw::ForgottenExclusion)),
-        (2, Some(Flaw::KeptExclusion)),
+        (1, Flaw::OneSidedExclusion),
+        (1, Flaw::UncoveredExclusion),
+        (1, Flaw::EarlyReadmission),
+        (1, Flaw::ForgottenExclusion),
+        (1, Flaw::RecordWithoutExclusion),
+        (2, Flaw::KeptExclusion),
     ] {
-        let model = RecoveryModel {
-            node_count: 3,
-            campaign_limit: 1,
-            log_limit,
-            has_exclusions: true,
-            recovery_limit: 3,
-            flaw,
-        };
-        assert_eq!(model.check_safety(4).violation.is_some(), flaw.is_some(), "{flaw:?}");
+        find_violated_property(RecoveryModel { log_limit, ..create_exclusion_model() }, flaw);
     }
 }
 
@@ -49,11 +66,53 @@ fn each_rule_is_needed() {
         (3, 2, 1, Flaw::NoLogFence),
         (3, 2, 2, Flaw::OldBarrier),
         (3, 2, 2, Flaw::LeaderRestore),
+        (3, 2, 1, Flaw::LeaderVouching),
         (3, 1, 1, Flaw::MajorityRollback),
         (5, 2, 1, Flaw::MajorityPoll),
         (5, 1, 1, Flaw::SinglePoll),
         (5, 1, 1, Flaw::EarlyFenceEnd),
     ] {
-        assert!(find_violation(node_count, campaign_limit, log_limit, Some(flaw)).is_some(), "{flaw:?} is harmless");
+        find_violated_property(create_model(node_count, campaign_limit, log_limit), flaw);
+    }
+    for flaw in [Flaw::LateRecord, Flaw::RecordWithoutFence] {
+        find_violated_property(RecoveryModel { has_crashes: true, ..create_model(3, 2, 1) }, flaw);
+    }
+}
+
+#[test]
+fn each_rule_for_liveness_is_needed() {
+    for flaw in [Flaw::NoRecord, Flaw::EarlyReadiness, Flaw::NoFenceRefresh] {
+        let property =
+            find_violated_property(RecoveryModel { checks_liveness: true, ..create_exclusion_model() }, flaw);
+        assert!(property.ends_with("can elect a leader"), "{flaw:?} violates: {property}");
+    }
+}
+
+#[test]
+fn growth_and_replacement_lose_no_committed_entry_and_need_each_of_their_rules() {
+    // `NoLearners` needs two elections, and 4 million states.
+    let (growth, replacement) = ("a ab abc", "abc abd");
+    for (sets, flaw) in [
+        (growth, None),
+        (replacement, None),
+        (growth, Some(MembershipFlaw::SoleVoterRecovery)),
+        (growth, Some(MembershipFlaw::SoleVoterRefresh)),
+        (growth, Some(MembershipFlaw::UnfencedTimer)),
+        (growth, Some(MembershipFlaw::OwnMembership)),
+        (growth, Some(MembershipFlaw::PreviousVotersOnly)),
+        (replacement, Some(MembershipFlaw::UncommittedRemoval)),
+    ] {
+        let voter_sets = sets.split(' ').map(|names| parse_node_set(names).unwrap()).collect();
+        let violation = check_model(MembershipModel { voter_sets, election_limit: 1, flaw }, 4).violation;
+        assert_eq!(violation.is_some(), flaw.is_some(), "{sets} with {flaw:?}: {violation:?}");
+    }
+}
+
+#[test]
+fn exclusion_of_one_of_five_needs_exactly_its_releases() {
+    for flaw in [None, Some(StageFlaw::EarlyBarrier), Some(StageFlaw::EarlyReadmission)] {
+        let verdict = check_model(StageModel { flaw }, 4);
+        println!("{flaw:?}: {verdict:?}");
+        assert_eq!(verdict.violation.is_some(), flaw.is_some());
     }
 }

@@ -5,7 +5,7 @@ use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 
 fn measure_scenario(scenario: Scenario) -> Measurement {
     let night = measure_night(scenario, 0, RoundTiming::default()).unwrap();
-    assert!(night.refused_count == 0 && night.min_merged_share >= 0.3 && night.wasted_share < 0.01, "{night:?}");
+    assert!(night.refused_count == 0 && night.min_merged_share >= 1.0 / 3.0 && night.wasted_share < 0.01, "{night:?}");
     night
 }
 
@@ -27,6 +27,31 @@ fn hung_site_delays_no_round_beyond_the_bound_or_the_cap() {
     let night = measure_scenario(Scenario::HungSite);
     assert_eq!(night.long_round_count, 0, "{night:?}");
     assert!(night.max_wait_seconds * 1000.0 <= RoundTiming::default().straggler_cap_ms as f64, "{night:?}");
+}
+
+fn assert_hang_costs_at_most_the_cap(scenario: Scenario) {
+    let [night, expected] = [scenario, Scenario::Alike].map(measure_scenario);
+    let max_seconds = expected.night_seconds + RoundTiming::default().straggler_cap_ms as f64 / 1000.0;
+    assert!(night.night_seconds <= max_seconds, "the hung site cost more than the cap: {night:?}, {expected:?}");
+}
+
+#[test]
+fn site_that_hangs_in_its_first_cycle_costs_at_most_the_cap() {
+    assert_hang_costs_at_most_the_cap(Scenario::HungFirstCycle);
+}
+
+#[test]
+#[should_panic(expected = "the hung site cost more than the cap")]
+fn site_that_hangs_in_its_first_cycle_while_it_uses_cpu_costs_at_most_the_cap() {
+    assert_hang_costs_at_most_the_cap(Scenario::BusyFirstCycle);
+}
+
+#[test]
+#[should_panic(expected = "slow sites more than doubled the night")]
+fn few_slow_sites_at_most_double_the_night() {
+    let [night, expected] = [Scenario::FewSlow, Scenario::Alike].map(measure_scenario);
+    let max_seconds = 2.0 * expected.night_seconds;
+    assert!(night.night_seconds <= max_seconds, "slow sites more than doubled the night: {night:?}, {expected:?}");
 }
 
 #[test]

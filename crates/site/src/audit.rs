@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
 use pessimist_ledger::{
-    Baselines, Hash, MergedUpload, NodeRole, SiteId, Upload, UploadStatus, Version, VersionKind, check_gate,
+    Baselines, Hash, MergedUpload, NodeRole, Receipt, SiteId, Upload, UploadStatus, Version, VersionKind, check_gate,
+    decompress_upload_list,
 };
-use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest};
+use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use serde::Serialize;
 
@@ -15,16 +17,21 @@ use crate::history::read_history;
 use crate::state::Record;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Bounds the entries of the upload lists in flight, so that each site of a large fleet audits over one connection.
+const CONCURRENT_ENTRY_COUNT: usize = 2048;
+const RESTORE_MESSAGE: &str = "a restore is in progress, so the history is incomplete; repeat the audit afterwards";
 
 #[derive(Debug, Default, Serialize)]
 pub struct AuditReport {
     pub version_count: usize,
     /// For an operator, the merged uploads of all sites. For a site, its receipts.
     pub upload_count: usize,
-    /// Broken promises. The audit passes if there are none.
+    /// Broken promises.
     pub violations: Vec<String>,
     /// What could not be verified, such as an unreachable replica or records that a restore lost.
     pub warnings: Vec<String>,
+    /// The audit is incomplete unless this is empty. `warnings` has the causes.
+    pub unaudited_replicas: Vec<String>,
 }
 
 struct Audit<'a> {
@@ -38,6 +45,7 @@ struct Audit<'a> {
 /// Verifies the chain on every replica, and the models and upload lists from `first_version` on.
 pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Result<AuditReport> {
     let status = client.get_status().await?;
+    ensure!(status.state.restore.is_none(), RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, status.state.epoch).await?;
     for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
         audit.compare_replica(&node.name, &node.address).await;
@@ -102,12 +110,11 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         Ok(())
     })?;
     let recorded_uploads = list_site_uploads(client, &site).await?;
-    let epoch = client.poll_cluster(&PollRequest::default()).await?.epoch;
+    let SiteView { epoch, is_restoring, .. } = client.poll_cluster(&PollRequest::default()).await?;
+    ensure!(!is_restoring, RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, epoch).await?;
-    // A receipt has no epoch, and its time comes from any replica's clock, so its base version dates it.
-    let versions = audit.versions.values().chain(&own_versions);
-    let epochs: BTreeMap<_, _> = versions.map(|version| (version.manifest.version, version.manifest.epoch)).collect();
-    let precedes_restore = |upload: &Upload| epochs.get(&upload.receipt.base_version).is_some_and(|&base| base < epoch);
+    let boundary = RestoreBoundary::new(epoch, audit.versions.values().chain(&own_versions));
+    let precedes_restore = |upload: &Upload| boundary.follows_receipt(&upload.receipt);
 
     for own in &own_versions {
         let number = own.manifest.version;
@@ -137,6 +144,29 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         .await?;
     audit.report.violations.extend(compare_entries(&entries, &own_uploads, &recorded_uploads));
     Ok(audit.report)
+}
+
+/// Dates receipts, which have no epoch, and whose time comes from any replica's clock.
+struct RestoreBoundary {
+    /// The versions of earlier epochs.
+    earlier_versions: BTreeSet<u64>,
+    /// The first round that published in the current epoch. Its uploads were trained from an earlier version.
+    first_round: Option<u64>,
+}
+
+impl RestoreBoundary {
+    fn new<'a>(epoch: u64, versions: impl Iterator<Item = &'a Version>) -> Self {
+        let (earlier, current): (Vec<_>, Vec<_>) = versions.partition(|version| version.manifest.epoch < epoch);
+        Self {
+            earlier_versions: earlier.iter().map(|version| version.manifest.version).collect(),
+            first_round: current.iter().filter_map(|version| version.manifest.round).min(),
+        }
+    }
+
+    fn follows_receipt(&self, receipt: &Receipt) -> bool {
+        self.earlier_versions.contains(&receipt.base_version)
+            && self.first_round.is_none_or(|first_round| receipt.target_round < first_round)
+    }
 }
 
 /// `entries` holds the site's entry, if any, in the upload list of each version. Both other maps are keyed by round.
@@ -212,7 +242,10 @@ impl<'a> Audit<'a> {
                     self.report.violations.push(violation);
                 }
             }
-            Err(error) => self.report.warnings.push(format!("replica {name} was not audited: {error}")),
+            Err(error) => {
+                self.report.warnings.push(format!("replica {name} was not audited: {error}"));
+                self.report.unaudited_replicas.push(name.into());
+            }
         }
     }
 
@@ -242,12 +275,22 @@ impl<'a> Audit<'a> {
     ) -> Result<(), ClientError> {
         let client = self.client;
         let versions: Vec<_> = self.versions.range(first_version..).map(|(_, version)| version.clone()).collect();
-        let requests = stream::iter(versions)
-            .map(|version| async move { (client.get_upload_list_bytes(version.manifest.version).await, version) });
-        let mut replies = requests.buffered(CONCURRENT_REQUEST_COUNT);
+        let max_entry_count = versions.iter().map(|version| version.manifest.upload_count as usize).fold(1, usize::max);
+        let requests = stream::iter(versions).map(|version| async move {
+            let number = version.manifest.version;
+            let reply = match client.get_compressed_upload_list(number).await {
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    client.get_upload_list_bytes(number).await.map(Ok)
+                }
+                reply => reply.map(|bytes| decompress_upload_list(number, &bytes)),
+            };
+            (reply, version)
+        });
+        let mut replies =
+            requests.buffered((CONCURRENT_ENTRY_COUNT / max_entry_count).clamp(1, CONCURRENT_REQUEST_COUNT));
         while let Some((reply, version)) = replies.next().await {
             let number = version.manifest.version;
-            match reply.map(|bytes| version.parse_upload_list(&bytes)) {
+            match reply.map(|bytes| version.parse_upload_list(&bytes?)) {
                 Ok(Ok(uploads)) => visit(number, uploads),
                 Ok(Err(error)) => self.report.violations.push(error.to_string()),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
@@ -274,7 +317,7 @@ impl<'a> Audit<'a> {
 fn find_gate_violation(version: &Version) -> Option<String> {
     let manifest = &version.manifest;
     let passes = manifest.parent_score.zip(manifest.best_score).is_some_and(|(previous_score, best_score)| {
-        check_gate(manifest.score, &Baselines { check_id: String::new(), previous_score, best_score }).is_ok()
+        check_gate(manifest.score, &Baselines { previous_score, best_score, ..Baselines::default() }).is_ok()
     });
     (manifest.kind == VersionKind::Merged && !passes)
         .then(|| format!("the score of version {} does not pass the gate", manifest.version))
@@ -296,4 +339,24 @@ async fn list_site_uploads(client: &Client, site: &SiteId) -> Result<BTreeMap<u6
 fn compute_digest(site: &SiteId, round: u64, hash: Hash, base_version: u64) -> u128 {
     let fields = [&round.to_le_bytes()[..], &base_version.to_le_bytes(), &hash.0, site.as_str().as_bytes()];
     u128::from_le_bytes(*Hash::digest_bytes(&fields.concat()).0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restore_excuses_no_upload_that_the_new_epoch_acknowledged() {
+        let versions = [(3, 0), (4, 7)].map(|(version, epoch)| Version {
+            manifest: pessimist_ledger::Manifest { version, epoch, round: Some(10 + version), ..Default::default() },
+            hash: Hash([0; 32]),
+        });
+        let boundary = RestoreBoundary::new(7, versions.iter());
+        for (round, base_version, expected) in [(13, 3, true), (14, 3, false), (15, 4, false)] {
+            let (site, hash) = ("north".parse().unwrap(), Hash([0; 32]));
+            let receipt =
+                Receipt { site, round, hash, base_version, size_bytes: 1, received_at_ms: 0, target_round: round };
+            assert_eq!(boundary.follows_receipt(&receipt), expected, "round {round}");
+        }
+    }
 }

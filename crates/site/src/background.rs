@@ -1,6 +1,11 @@
 //! Work on the log. It runs on threads of low priority, so that heartbeats and the plant's own programs go first.
 
+use std::time::Duration;
+
 use anyhow::Context;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::allocator::release_freed_memory;
 
 const NICE_INCREMENT: i32 = 10;
 
@@ -25,6 +30,18 @@ impl Problem {
     }
 }
 
+/// [`run_in_background`] for a job that imports the log, and that no other job follows at once.
+pub(crate) async fn run_log_job<T: Send + 'static>(
+    job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let job_with_cleanup = || {
+        let result = job();
+        release_freed_memory();
+        result
+    };
+    run_in_background(job_with_cleanup).await
+}
+
 pub(crate) async fn run_in_background<T: Send + 'static>(
     job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
@@ -36,4 +53,10 @@ pub(crate) async fn run_in_background<T: Send + 'static>(
     });
     thread.map_err(Problem::from_training_error)?;
     receiver.await.context("the training thread panicked").map_err(Problem::from_training_error)?
+}
+
+/// Returns the CPU time of all threads but the calling one, which runs the heartbeat.
+pub(crate) fn measure_background_cpu_time() -> Duration {
+    let read_clock = |id| Duration::try_from(clock_gettime(id)).unwrap_or_default();
+    read_clock(ClockId::ProcessCPUTime).saturating_sub(read_clock(ClockId::ThreadCPUTime))
 }

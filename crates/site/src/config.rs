@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_advice::{TrialConfig, TrialState, fit_trial_model};
+use pessimist_advice::{TrialConfig, fit_site_model};
 use pessimist_safety::SiteModel;
-use pessimist_task::{Limits, Log, LogFormat, PlantConfig, Task, read_text_file};
+use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 /// Settings of one site. Its ID is the name in its certificate.
@@ -18,17 +18,24 @@ pub struct SiteConfig {
     pub data_directory: PathBuf,
     /// Log files, or directories of them. They are read again for every run.
     pub logs: Vec<PathBuf>,
+    /// The logs beside the config that have its name, as `sites/ID.csv` has in a task directory.
+    #[serde(skip)]
+    pub adjacent_logs: Vec<PathBuf>,
     /// `http://[user:password@]host:port`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy: Option<String>,
     /// Fixed `host:port` addresses, for a site that cannot use those that the cluster announces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_addresses: Option<Vec<String>>,
+    /// Older rows describe other equipment, so they are not trained on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub equipment_changed: Option<LocalTime>,
     pub format: LogFormat,
     /// The task's columns that the plant shares. If absent, those of the first task that it trained on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_columns: Option<Vec<String>>,
     /// Observations or inputs that are the same on every row.
+    #[serde(deserialize_with = "pessimist_task::deserialize_constants")]
     pub constants: BTreeMap<String, f64>,
     pub limits: Limits,
     /// The plant's consent to a trial.
@@ -43,17 +50,40 @@ pub struct SiteConfig {
 
 impl SiteConfig {
     pub fn get_plant(&self) -> PlantConfig {
-        let Self { format, constants, limits, shared_columns, .. } = self.clone();
-        PlantConfig { format, constants, limits, shared_columns }
+        let Self { format, constants, limits, shared_columns, equipment_changed, logs, trial, .. } = self.clone();
+        let logs = if logs.is_empty() { self.adjacent_logs.clone() } else { logs };
+        let live_series = self.control.get("series").and_then(toml::Value::as_str).map(String::from);
+        let (has_trial, other_tasks) = (trial.is_some(), crate::known_tasks::list_tasks(&self.data_directory));
+        PlantConfig {
+            format,
+            constants,
+            limits,
+            shared_columns,
+            equipment_changed,
+            logs,
+            has_trial,
+            live_series,
+            other_tasks,
+        }
     }
 
-    /// In a trial, only the blocks of the plant's own controller define today's operation.
+    /// Returns `trial` without the amplitudes of actions that only other tasks have. Unknown names stay, and are refused
+    /// later.
+    pub fn select_trial(&self, task: &Task) -> Option<TrialConfig> {
+        let (mut trial, other_tasks) = (self.trial.clone()?, crate::known_tasks::list_tasks(&self.data_directory));
+        trial.amplitude.retain(|name, _| {
+            let has_action = |task: &Task| {
+                task.actions.iter().any(|action| action.name == *name || action.setpoint.as_ref() == Some(name))
+            };
+            has_action(task) || !other_tasks.iter().any(has_action)
+        });
+        Some(trial)
+    }
+
+    /// Only the rows of the plant's own controller define today's operation.
     pub fn fit_site_model(&self, site_id: &str, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
-        let Some(trial) = &self.trial else { return SiteModel::from_log(task, log) };
-        // Without the state, the model uses only the blocks that are always the plant's own controller's.
-        let state = TrialState::load_file(&self.get_released_directory().join("policy.onnx"))
-            .inspect_err(|error| tracing::warn!("the site policy ignores the trial's progress: {error:#}"));
-        fit_trial_model(trial, state.ok().flatten().as_ref(), site_id, task, log)
+        let policy_path = self.get_released_directory().join(crate::POLICY_FILE);
+        fit_site_model(self.trial.as_ref(), &policy_path, site_id, task, log)
     }
 
     /// Holds the policy that the plant runs.
@@ -101,6 +131,12 @@ impl SiteConfig {
         for path in paths.filter(|path| !path.as_os_str().is_empty()) {
             *path = base_directory.join(&*path);
         }
+        for entry in std::fs::read_dir(Path::new(".").join(base_directory)).into_iter().flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if path.file_stem() == Some(pessimist_task::strip_log_extensions(&name).unwrap_or(&name).as_ref()) {
+                config.adjacent_logs.push(base_directory.join(name));
+            }
+        }
         Ok(config)
     }
 }
@@ -108,6 +144,14 @@ impl SiteConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_config_without_logs_is_checked_against_the_log_with_its_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["north.toml", "north.csv.gz", "south.csv"].map(|name| directory.path().join(name));
+        paths.iter().for_each(|path| std::fs::write(path, "").unwrap());
+        assert_eq!(SiteConfig::load_partial(&paths[0]).unwrap().get_plant().logs, paths[1..2]);
+    }
 
     #[test]
     fn only_the_agent_requires_its_directories_and_unknown_keys_are_refused() {

@@ -1,6 +1,7 @@
 //! The long poll that brings the cluster's state and carries the site's heartbeat. It runs beside training.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pessimist_protocol::runtime::run_blocking;
@@ -8,6 +9,7 @@ use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
+use crate::background::measure_background_cpu_time;
 use crate::report::Report;
 use crate::storage::{Slot, Storage};
 
@@ -43,26 +45,48 @@ impl WarningLimiter {
     }
 }
 
+/// A new epoch may be a test of a backup, so the site keeps the way back until it has verified a version of that epoch.
+fn select_addresses(announced: &[String], stored: Vec<String>, is_epoch_verified: bool) -> Vec<String> {
+    let kept = stored.into_iter().filter(|_| !is_epoch_verified);
+    Vec::from_iter(BTreeSet::from_iter(kept.chain(announced.iter().cloned())))
+}
+
+/// Sends the stored list if it predates `epoch`. A restore that ended without this site may lack its decisions.
+async fn return_earlier_revocations(client: &Client, storage: &Storage, epoch: u64) -> Result<(), ClientError> {
+    let storage = storage.clone();
+    let stored = run_blocking(move || storage.read_slot(Slot::Revocations)).await.ok().flatten();
+    let Some((_, text)) = stored.filter(|(stored_epoch, _)| *stored_epoch < epoch) else { return Ok(()) };
+    match client.restore_revocations(String::from_utf8_lossy(&text).into()).await {
+        // The cluster refuses a list that adds nothing.
+        Err(ClientError::Refused(_)) => Ok(()),
+        result => result,
+    }
+}
+
 /// Returns only if the cluster refuses the site for good.
 pub(crate) async fn run_heartbeat(
     client: &Client,
     report: &RefCell<Report>,
     storage: &Storage,
     views: watch::Sender<Option<SiteView>>,
-    follows_addresses: bool,
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
     let (mut revision, mut stored_revocations) = (None, None);
+    let mut returned_epoch = 0;
     let mut retry_delay = Duration::ZERO;
+    let instance_id = Some(rand::random());
     loop {
+        report.borrow_mut().progress.record_cpu_time(measure_background_cpu_time(), Instant::now());
         let request = {
             let report = report.borrow();
             PollRequest {
                 revision: revision.take(),
-                wait_ms: (report.timing.liveness_timeout_ms / 4).clamp(50, 10_000),
+                wait_ms: report.progress.compute_poll_wait_ms(&report.timing, Instant::now()),
                 highest_seen: report.highest_seen,
                 progress: report.progress.estimate_progress(Instant::now()),
                 health: report.create_health(),
+                instance_id,
+                revocations_epoch: None,
             }
         };
         let view = match client.poll_cluster(&request).await {
@@ -81,15 +105,29 @@ pub(crate) async fn run_heartbeat(
         if request.revision.is_none() {
             tracing::info!(status = ?view.site_status, view.latest_version, "connected to the cluster");
         }
-        if follows_addresses
-            && !view.node_addresses.is_empty()
-            && let Err(error) = client.get_credentials().set_replica_addresses(&view.node_addresses)
-        {
-            warnings.log_warning(error);
+        if !view.node_addresses.is_empty() {
+            let credentials = client.get_credentials();
+            let is_epoch_verified = view.epoch == report.borrow().highest_seen.map_or(0, |seen| seen.epoch);
+            let addresses =
+                select_addresses(&view.node_addresses, credentials.get_stored_addresses(), is_epoch_verified);
+            if let Err(error) = credentials.set_replica_addresses(&addresses) {
+                warnings.log_warning(error);
+            }
         }
+        revision = Some(view.revision.clone());
+        if !view.is_restoring && returned_epoch < view.epoch {
+            match return_earlier_revocations(client, storage, view.epoch).await {
+                Ok(()) => returned_epoch = view.epoch,
+                Err(error) => {
+                    warnings.log_warning(error);
+                    revision = None;
+                }
+            }
+        }
+        let may_replace_list = !view.is_restoring && returned_epoch >= view.epoch;
         // Only the first view of a revision has the list, and the main loop may skip that view.
         if let Some(text) =
-            view.revocations.clone().filter(|_| !view.is_restoring && view.revocations != stored_revocations)
+            view.revocations.clone().filter(|_| may_replace_list && view.revocations != stored_revocations)
         {
             let (storage, epoch) = (storage.clone(), view.epoch);
             match run_blocking(move || storage.write_slot(Slot::Revocations, epoch, text.as_bytes())).await {
@@ -100,7 +138,6 @@ pub(crate) async fn run_heartbeat(
         if let Err(error) = client.get_credentials().add_revoked_identities(view.list_revoked_identities()) {
             warnings.log_warning(error);
         }
-        revision = Some(view.revision.clone());
         views.send_replace(Some(view));
         // Lets the main loop start its cycle, so that the next heartbeat already reports it.
         tokio::task::yield_now().await;
@@ -108,15 +145,36 @@ pub(crate) async fn run_heartbeat(
 }
 
 /// Runs apart from the heartbeat, which a failing renewal must not delay.
-pub(crate) async fn run_renewal(client: &Client) -> anyhow::Result<()> {
+pub(crate) async fn run_renewal(client: &Client, report: &RefCell<Report>) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
     loop {
-        match client.renew_certificate_if_due().await {
+        let result = client.renew_certificate_if_due().await;
+        // Any other failure is the cluster's or the link's.
+        report.borrow_mut().renewal_problem = match &result {
+            Err(ClientError::Credentials(error)) => Some(format!("cannot renew the certificate: {error}")),
+            _ => None,
+        };
+        match result {
             Ok(true) => tracing::info!("renewed the certificate"),
             Ok(false) => {}
             Err(error) => warnings.log_warning(format_args!("cannot renew the certificate: {error}")),
         }
         let lifetime = client.get_credentials().get_certificate_info().get_lifetime();
         tokio::time::sleep((lifetime / 20).min(RENEWAL_CHECK_INTERVAL)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn addresses_of_a_new_epoch_replace_the_others_only_after_its_first_version() {
+        let stored = Vec::from(["a:1", "b:1", "c:1"].map(String::from));
+        assert_eq!(
+            select_addresses(&["c:1".into(), "d:1".into()], stored.clone(), false),
+            ["a:1", "b:1", "c:1", "d:1"]
+        );
+        assert_eq!(select_addresses(&["c:1".into()], stored, true), ["c:1"]);
     }
 }

@@ -1,18 +1,20 @@
 //! history.jsonl: the site's own append-only record of manifests, receipts, outcomes and releases.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
-use pessimist_protocol::files::sync_directory;
+use pessimist_protocol::files::{PRIVATE_MODE, copy_atomically, sync_directory};
 use pessimist_protocol::pki::Credentials;
+use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::state::Record;
 
-const HISTORY_FILE: &str = "history.jsonl";
+pub(crate) const HISTORY_FILE: &str = "history.jsonl";
 const FORMAT_VERSION: u32 = 1;
 
 /// The first line.
@@ -33,6 +35,7 @@ impl Header {
 /// Passes each record to `visit`, oldest first, and returns the length of the intact part of the file.
 ///
 /// A last line without a line feed is the remainder of an interrupted append, and is ignored. The agent may be running.
+/// Zeros after the last fsync, which a power loss can leave, also end the intact part. Other damage is an error.
 pub fn read_history(
     data_directory: &Path,
     credentials: &Credentials,
@@ -44,12 +47,17 @@ pub fn read_history(
     for line_number in 1.. {
         line.clear();
         reader.read_until(b'\n', &mut line)?;
-        // After a power loss, unsynced blocks may read as zeros. JSON text never holds a zero byte.
-        if !line.ends_with(b"\n") || line.contains(&0) {
+        if !line.ends_with(b"\n") {
             break;
         }
         let describe_damage =
             || format!("line {line_number} of {} is damaged; move the file away to start anew", path.display());
+        // JSON text never holds a zero byte. The fsync of a later manifest had made this line durable.
+        if line.contains(&0) {
+            ensure!(!contains_manifest(&mut reader)?, describe_damage());
+            tracing::warn!("{} holds zeros in line {line_number}, and is read only up to it", path.display());
+            break;
+        }
         if line_number == 1 {
             let (actual, expected): (Header, _) =
                 (serde_json::from_slice(&line).with_context(describe_damage)?, Header::new(credentials));
@@ -66,9 +74,34 @@ pub fn read_history(
     Ok(length)
 }
 
+fn contains_manifest(reader: impl BufRead) -> io::Result<bool> {
+    for line in reader.split(b'\n') {
+        if matches!(serde_json::from_slice(&line?), Ok(Record::Manifest(_))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Copies the bytes of `path` from `offset` to a file beside it, since a damaged disk can look like a power loss.
+fn save_remainder(path: &Path, offset: u64) -> io::Result<()> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(offset))?;
+    let remainder_path = path.with_extension(format!("incomplete-{}", get_now_ms()));
+    if let Err(error) = copy_atomically(&remainder_path, &file, PRIVATE_MODE) {
+        // A partial line holds no record, and must not keep the agent from applying a withdrawal on a full disk.
+        file.seek(SeekFrom::Start(offset))?;
+        let mut line = Vec::new();
+        BufReader::new(file).read_until(b'\n', &mut line)?;
+        return if line.ends_with(b"\n") { Err(error) } else { Ok(()) };
+    }
+    tracing::warn!("moved the incomplete end of {} to {}", path.display(), remainder_path.display());
+    Ok(())
+}
+
 pub(crate) struct HistoryWriter {
     file: Arc<File>,
-    length: u64,
+    length: Arc<AtomicU64>,
 }
 
 impl HistoryWriter {
@@ -85,13 +118,21 @@ impl HistoryWriter {
             bail!("cannot lock {} ({error}); another agent uses this data_directory", path.display());
         }
         let length = read_history(data_directory, credentials, visit)?;
-        file.set_len(length)?;
-        let mut writer = Self { file: Arc::new(file), length };
+        if file.metadata()?.len() > length {
+            save_remainder(&path, length)?;
+            file.set_len(length)?;
+        }
+        let mut writer = Self { file: Arc::new(file), length: Arc::new(length.into()) };
         if length == 0 {
             writer.append_lines(&[Header::new(credentials)])?;
             sync_directory(data_directory)?;
         }
         Ok(writer)
+    }
+
+    /// The file is shorter than this only if another program has overwritten it.
+    pub(crate) fn share_length(&self) -> Arc<AtomicU64> {
+        self.length.clone()
     }
 
     /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
@@ -104,13 +145,13 @@ impl HistoryWriter {
         records: &[Record],
         sync_file: fn(&File) -> io::Result<()>,
     ) -> anyhow::Result<()> {
-        let previous_length = self.length;
+        let previous_length = self.length.load(Ordering::SeqCst);
         self.append_lines(records)?;
         if records.iter().any(|record| matches!(record, Record::Manifest(_))) {
             let file = self.file.clone();
             if let Err(error) = tokio::task::spawn_blocking(move || sync_file(&file)).await? {
                 // The retry appends the records again. A second fsync alone would succeed without writing them.
-                self.length = previous_length;
+                self.length.store(previous_length, Ordering::SeqCst);
                 self.file.set_len(previous_length)?;
                 return Err(error).context("cannot fsync the history");
             }
@@ -126,10 +167,10 @@ impl HistoryWriter {
         }
         if let Err(error) = (&*self.file).write_all(&lines) {
             // A full disk can leave part of a line, which would corrupt the next append.
-            self.file.set_len(self.length)?;
+            self.file.set_len(self.length.load(Ordering::SeqCst))?;
             return Err(error).context("cannot append to the history");
         }
-        self.length += lines.len() as u64;
+        self.length.fetch_add(lines.len() as u64, Ordering::SeqCst);
         Ok(())
     }
 }
@@ -166,6 +207,37 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn zeroed_bytes_never_erase_later_records() {
+        let directory = tempfile::tempdir().unwrap();
+        let (credentials, path) = (create_credentials(directory.path()), directory.path().join(HISTORY_FILE));
+        let open_history = || HistoryWriter::open_file(directory.path(), &credentials, |_| Ok(()));
+        let lost = |round| Record::UploadLost { round };
+        let records = [lost(1), Record::Manifest("text".into()), lost(2), lost(3)];
+        open_history().unwrap().append_records(&records).await.unwrap();
+        let text = std::fs::read_to_string(&path).unwrap();
+        let write_zeros = |line_index: usize| {
+            let offset = text.split_inclusive('\n').take(line_index).map(str::len).sum::<usize>();
+            let mut contents = text.clone().into_bytes();
+            contents[offset + 2..offset + 6].fill(0);
+            std::fs::write(&path, &contents).unwrap();
+            (offset, contents)
+        };
+        for line_index in [0, 1] {
+            let (_, contents) = write_zeros(line_index);
+            let error = open_history().err().expect("the damage is reported").to_string();
+            assert!(error.starts_with(&format!("line {} of", line_index + 1)), "{error}");
+            assert_eq!(std::fs::read(&path).unwrap(), contents);
+        }
+
+        let (offset, contents) = write_zeros(3);
+        open_history().unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), contents[..offset]);
+        let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let remainder_path = paths.find(|path| path.to_str().unwrap().contains("history.incomplete-")).unwrap();
+        assert_eq!(std::fs::read(remainder_path).unwrap(), contents[offset..]);
+    }
+
+    #[tokio::test]
     async fn retry_after_a_failed_fsync_appends_each_record_once() {
         let directory = tempfile::tempdir().unwrap();
         let credentials = create_credentials(directory.path());
@@ -175,6 +247,17 @@ mod tests {
         writer.append_records(&records).await.unwrap();
         let text = std::fs::read_to_string(directory.path().join(HISTORY_FILE)).unwrap();
         assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), [r#"{"manifest":"text"}"#]);
+    }
+
+    #[test]
+    fn only_complete_lines_require_a_copy_of_the_remainder() {
+        let directory = tempfile::tempdir().unwrap();
+        // The copy's name exceeds NAME_MAX, so it cannot be written.
+        let path = directory.path().join("h".repeat(250));
+        for (text, expected) in [("{}\n{\"recei", true), ("{}\n\0\0\n{}\n", false)] {
+            std::fs::write(&path, text).unwrap();
+            assert_eq!(save_remainder(&path, 3).is_ok(), expected, "{text:?}");
+        }
     }
 
     #[test]

@@ -4,15 +4,22 @@
 //! procedure, because it may be killed at any instant anyway.
 
 mod agent;
+mod allocator;
 pub mod audit;
 mod background;
+pub mod backup;
 mod config;
+mod directory_id;
 mod heartbeat;
 mod history;
+mod hold;
+mod known_tasks;
 mod log_source;
+mod policy_directory;
 mod policy_store;
 pub mod progress;
 pub mod records;
+mod release_state;
 mod report;
 mod sharing;
 mod site_logs;
@@ -20,10 +27,16 @@ mod site_policy;
 pub mod state;
 mod storage;
 mod trainer;
+mod trial_log;
 
-pub use agent::{create_client, run_agent};
+pub use agent::{RestartRequired, announce_history, create_client, lock_credentials, run_agent};
 pub use config::SiteConfig;
 pub use heartbeat::SiteRevoked;
 pub use history::read_history;
-pub use policy_store::{POLICY_FILE, PolicyStatus, PolicyStore};
+pub use known_tasks::record_task;
+pub use policy_directory::{POLICY_FILE, PolicyDirectory};
+pub use policy_store::{PolicyStatus, PolicyStore};
+pub use sharing::share_task_columns;
 pub use site_logs::{SiteLog, list_site_logs};
+pub use storage::read_outbox;
+pub use trial_log::TrialLog;

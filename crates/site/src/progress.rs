@@ -1,15 +1,77 @@
-//! Estimates when the current upload will be acknowledged, so that the coordinator knows whether to wait for it.
+//! Estimates when the current upload will be acknowledged, so that the coordinator knows whether to wait for it,
+//! and fits a slow site's training to the pace of the fleet.
 
+use std::cell::{Cell, OnceCell};
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{Round, SiteProgress};
+use pessimist_ledger::{Round, RoundStatus, RoundTiming, SiteProgress};
+use pessimist_protocol::wire::SiteView;
+
+use crate::state::is_work_obsolete;
 
 /// The first cycle of a run also imports the log and prepares the learner, which takes about three more cycles.
 const FIRST_CYCLE_FACTOR: u32 = 4;
 /// Training that lasts this many times as long as the longest cycle of the run counts as hung, and is not reported.
 const HANG_FACTOR: u32 = 3;
+/// A first cycle has no earlier one to compare with. It counts as hung while its work uses less CPU time than
+/// `MIN_CPU_TIME` in this time, as when the log's network share does not respond.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 /// Below this, the connection's setup would dominate an extrapolated upload time.
 const MIN_SENT_FRACTION: f64 = 0.02;
+const MIN_POLL_WAIT: Duration = Duration::from_millis(400);
+
+/// Returns how long a site may train for `round`. There is no limit until the site is late for it.
+///
+/// The critic continues from round to round, so a slow site uploads what it has instead of delaying the fleet.
+pub fn compute_training_budget(view: Option<&SiteView>, round: &Round, timing: &RoundTiming) -> Option<Duration> {
+    let current = view?.round.as_ref()?;
+    let fleet_ms = match current.round.checked_sub(round.round)? {
+        // Nothing waits for the site during a merge.
+        0 if current.status == RoundStatus::Open => current.quorum_at_ms?.checked_sub(current.opened_at_ms)?,
+        0 => return None,
+        // The quorum of a closed round is unknown here, and takes about three quarters of a round.
+        round_count => current.opened_at_ms.checked_sub(round.opened_at_ms)? / round_count * 3 / 4,
+    };
+    let budget_ms = fleet_ms.saturating_mul(200 + u64::from(timing.grace_percent)) / 100;
+    // A round that opens with its quorum says nothing about the fleet's speed.
+    (fleet_ms > 0).then(|| Duration::from_millis(budget_ms.saturating_add(timing.min_grace_ms)))
+}
+
+/// Decides when one round's training ends. Its first check follows the work that the learner cannot interrupt.
+pub struct TrainingTimer {
+    round: Round,
+    timing: RoundTiming,
+    is_first_cycle: bool,
+    start: OnceCell<Instant>,
+    /// The smallest so far, since a round that waited for a slow site overstates the fleet's time.
+    budget: Cell<Option<Duration>>,
+    is_superseded: Cell<bool>,
+}
+
+impl TrainingTimer {
+    pub fn new(round: Round, timing: RoundTiming, is_first_cycle: bool) -> Self {
+        let (start, budget, is_superseded) = Default::default();
+        Self { round, timing, is_first_cycle, start, budget, is_superseded }
+    }
+
+    pub fn should_stop(&self, view: Option<&SiteView>, now: Instant) -> bool {
+        let start = self.start.get_or_init(|| {
+            // No round waits for a first cycle, so a site that is late after its preparation moves to the current round.
+            let current_round = view.and_then(|view| Some(view.round.as_ref()?.round));
+            self.is_superseded.set(self.is_first_cycle && current_round > Some(self.round.round));
+            now
+        });
+        let budget =
+            compute_training_budget(view, &self.round, &self.timing).into_iter().chain(self.budget.get()).min();
+        self.budget.set(budget);
+        self.should_discard(view) || budget.is_some_and(|budget| now - *start >= budget)
+    }
+
+    pub fn should_discard(&self, view: Option<&SiteView>) -> bool {
+        self.is_superseded.get() || is_work_obsolete(view, &self.round)
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -27,6 +89,8 @@ struct Cycle {
     phase_start: Instant,
     /// The upload's duration, extrapolated from the bytes sent.
     upload_estimate: Option<Duration>,
+    /// When the work last used the CPU. `None` while the model is downloaded.
+    active_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -36,6 +100,10 @@ pub struct ProgressTracker {
     /// How long each phase took the last time in this run.
     durations: [Option<Duration>; 3],
     longest_cycle: Option<Duration>,
+    last_cycle_start: Option<Instant>,
+    upload_count: u32,
+    /// The CPU time at the last `Cycle::active_at`.
+    cpu_time: Duration,
 }
 
 impl ProgressTracker {
@@ -46,6 +114,7 @@ impl ProgressTracker {
         }
         if self.cycle.as_ref().is_none_or(|cycle| cycle.round != round.round) {
             let (round, base_version) = (round.round, round.base_version);
+            self.last_cycle_start = Some(now);
             self.cycle = Some(Cycle {
                 round,
                 base_version,
@@ -53,7 +122,21 @@ impl ProgressTracker {
                 phase: Phase::Download,
                 phase_start: now,
                 upload_estimate: None,
+                active_at: None,
             });
+        }
+    }
+
+    /// Records that the model has arrived, so that the cycle needs only the site's disk and CPU until its upload.
+    pub fn start_local_work(&mut self, now: Instant) {
+        self.cycle.iter_mut().for_each(|cycle| cycle.active_at = Some(now));
+    }
+
+    /// `cpu_time` is the total that the agent's work on the log has used.
+    pub fn record_cpu_time(&mut self, cpu_time: Duration, now: Instant) {
+        if cpu_time >= self.cpu_time + MIN_CPU_TIME {
+            self.cpu_time = cpu_time;
+            self.cycle.iter_mut().flat_map(|cycle| &mut cycle.active_at).for_each(|active_at| *active_at = now);
         }
     }
 
@@ -68,7 +151,7 @@ impl ProgressTracker {
         match cycle.phase {
             Phase::Download => cycle.phase = Phase::Train,
             Phase::Train => cycle.phase = Phase::Upload,
-            Phase::Upload => self.cycle = None,
+            Phase::Upload => (self.cycle, self.upload_count) = (None, self.upload_count + 1),
         }
     }
 
@@ -87,9 +170,19 @@ impl ProgressTracker {
         }
     }
 
+    /// Heartbeats keep up with short rounds, so that the planner knows a late site and the site notices a silent node.
+    pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
+        let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
+        let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);
+        self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait)).as_millis() as u64
+    }
+
     pub fn estimate_progress(&self, now: Instant) -> Option<SiteProgress> {
         let cycle = self.cycle.as_ref()?;
-        let is_hung = self.longest_cycle.is_some_and(|longest| now - cycle.start > longest * HANG_FACTOR);
+        let is_hung = match self.longest_cycle {
+            Some(longest) => now - cycle.start > longest * HANG_FACTOR,
+            None => cycle.active_at.is_some_and(|active_at| now - active_at > STALL_TIMEOUT),
+        };
         if is_hung && !matches!(cycle.phase, Phase::Upload) {
             return None;
         }
@@ -104,6 +197,7 @@ impl ProgressTracker {
             elapsed_ms: (now - cycle.start).as_millis() as u64,
             // A guess for the first training would hold rounds open too long (journal/straggler-policy.md).
             remaining_ms: self.durations[Phase::Train as usize].map(|_| remaining.as_millis() as u64),
+            upload_count: Some(self.upload_count),
         })
     }
 }

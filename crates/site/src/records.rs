@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use pessimist_ledger::Release;
-use pessimist_protocol::wire::{GainInterval, SavingsReport};
+use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, ViolationRise};
+use pessimist_safety::VerdictKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use crate::storage::{read_if_present, write_if_changed};
 pub const IMPORT_FILE: &str = "import.json";
 /// Holds an [`UploadRecord`].
 pub const SENT_UPLOAD_FILE: &str = "sent-upload.json";
-/// Holds the `SiteHealth` of the heartbeats.
+/// Holds a [`HealthRecord`].
 pub const SENT_HEALTH_FILE: &str = "sent-health.json";
 /// Holds [`SharedColumns`].
 pub const SHARED_COLUMNS_FILE: &str = "shared-columns.json";
@@ -30,14 +31,41 @@ pub struct PolicyRecord {
     /// When the agent last tried to derive the site policy. Absent beside a shared policy, as version 0.1 installed.
     pub checked_at_ms: Option<u64>,
     pub adopted: bool,
+    /// Absent without a policy, and in the files of earlier agents.
+    pub verdict: Option<VerdictKind>,
     /// Why the policy was adopted or vetoed, or why there is none.
     pub reason: String,
     /// In reward units per step.
     pub estimated_gain: Option<GainInterval>,
     pub estimated_gain_percent: Option<GainInterval>,
     pub measured_savings: Option<SavingsReport>,
+    pub violation_rises: Vec<ViolationRise>,
+    /// The fault that the merge had found in the site's data, such as `wrong_unit`.
+    pub diagnosis: Option<String>,
     /// Why the last derivation failed. It never quotes the log.
     pub problem: Option<String>,
+    /// The value in site.toml when the policy was derived.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub equipment_changed: Option<pessimist_task::LocalTime>,
+}
+
+/// What the heartbeats carry.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HealthRecord {
+    /// Since when the heartbeats have had this content. Absent in the files of earlier agents.
+    #[serde(default)]
+    pub recorded_at_ms: Option<u64>,
+    #[serde(flatten)]
+    pub health: SiteHealth,
+}
+
+/// `hold.json`. Releases are held while the file exists.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct HoldRecord {
+    pub(crate) held_at_ms: u64,
+    pub(crate) withdrawn_at_ms: Option<u64>,
+    pub(crate) is_after_data_loss: bool,
 }
 
 /// The last import of the log.
@@ -60,11 +88,14 @@ pub struct UploadRecord {
 }
 
 /// The default of `shared_columns`: the columns of the first task that the site trained on.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SharedColumns {
     pub columns: Vec<String>,
-    /// The names and tags of those that only the reward used.
+    /// The names and all known tags of the columns and constants that only the reward used.
     pub cost_columns: Vec<String>,
+    /// The exact tags that the site has consented to use outside the reward, even if a cost has the same name.
+    #[serde(default)]
+    pub exposed_tags: std::collections::BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]

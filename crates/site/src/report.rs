@@ -3,6 +3,7 @@
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::RoundTiming;
 use pessimist_protocol::wire::{Adoption, SavingsReport, SiteHealth, VersionMark};
+use pessimist_safety::VerdictKind;
 
 use crate::background::Problem;
 use crate::policy_store::PolicyStatus;
@@ -22,6 +23,8 @@ pub(crate) struct Report {
     pub(crate) log_problem: Option<String>,
     pub(crate) training_problem: Option<String>,
     pub(crate) installation_problem: Option<String>,
+    pub(crate) renewal_problem: Option<String>,
+    pub(crate) live_problem: Option<String>,
 }
 
 impl Report {
@@ -38,9 +41,11 @@ impl Report {
         let problems = [&self.step_problem, &self.log_problem, &self.training_problem];
         // During a run, a problem means that the site cannot train.
         let policy_problems = [&self.installation_problem].into_iter().chain(latest.map(|record| &record.problem));
-        let policy_problems = policy_problems.filter(|_| !self.is_run_active);
-        let adoption = match installed.filter(|_| policy.is_some_and(|policy| policy.has_policy)) {
+        let policy_problems = policy_problems.chain([&self.renewal_problem]).filter(|_| !self.is_run_active);
+        let usable = installed.filter(|_| policy.is_some_and(|policy| policy.has_policy));
+        let adoption = match usable {
             Some(record) if record.adopted => Adoption::Adopted,
+            Some(record) if record.verdict == Some(VerdictKind::InsufficientEvidence) => Adoption::InsufficientEvidence,
             Some(_) => Adoption::Vetoed,
             None => Adoption::NoPolicy,
         };
@@ -52,11 +57,21 @@ impl Report {
             release: installed.map(|record| record.release.release),
             adoption: latest.map(|_| adoption),
             is_held: policy.is_some_and(|policy| policy.is_held),
+            is_withdrawn: policy.is_some_and(|policy| policy.withdrawn_at_ms.is_some()),
+            has_trial: policy.is_some_and(|policy| policy.has_trial),
+            shares_costs: self.share_costs,
+            decline_reason: usable
+                .filter(|record| !record.adopted && record.verdict.is_some())
+                .map(|record| record.reason.clone()),
+            violation_rises: latest.map(|record| record.violation_rises.clone()).unwrap_or_default(),
+            live_problem: self.live_problem.clone(),
             estimated_gain_percent: installed.and_then(|record| record.estimated_gain_percent),
             estimated_gain: installed.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
-            measured_savings: latest
-                .and_then(|record| record.measured_savings.clone())
-                .map(|savings| SavingsReport { total: savings.total.filter(|_| self.share_costs), ..savings }),
+            measured_savings: latest.and_then(|record| record.measured_savings.clone()).map(|savings| SavingsReport {
+                total: savings.total.filter(|_| self.share_costs),
+                baseline_cost: savings.baseline_cost.filter(|_| self.share_costs),
+                ..savings
+            }),
         }
     }
 }
@@ -64,12 +79,13 @@ impl Report {
 impl PolicyStatus {
     /// Returns the health that an agent with this status would report after `previous`.
     pub fn update_health(self, previous: Option<SiteHealth>) -> SiteHealth {
-        let SiteHealth { transition_count, problem: step_problem, .. } = previous.unwrap_or_default();
+        let SiteHealth { transition_count, problem: step_problem, live_problem, .. } = previous.unwrap_or_default();
         Report {
             share_costs: self.share_costs,
             policy: Some(self),
             transition_count,
             step_problem,
+            live_problem,
             ..Report::default()
         }
         .create_health()
@@ -96,12 +112,15 @@ mod tests {
                 baseline_block_count: 9,
                 trial_days: 9.0,
                 total: Some(cost),
+                baseline_cost: Some(777.0),
+                violation_percent: None,
             }),
             ..PolicyRecord::default()
         };
-        for (share_costs, expected_count) in [(false, 0), (true, 6)] {
+        for (share_costs, expected_count) in [(false, 0), (true, 7)] {
             let (installed, latest) = (Some(record.clone()), Some(record.clone()));
-            let policy = Some(PolicyStatus { share_costs, is_held: false, has_policy: true, installed, latest });
+            let policy =
+                Some(PolicyStatus { share_costs, has_policy: true, installed, latest, ..PolicyStatus::default() });
             let health = Report { share_costs, policy, ..Report::default() }.create_health();
             assert_eq!(serde_json::to_string(&health).unwrap().matches("777").count(), expected_count);
             assert_eq!(health.estimated_gain_percent, Some(percent));

@@ -29,8 +29,8 @@ pub enum Record {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    /// Hand back newer versions and report [`AgentState::get_history`]. Then call `finish_hand_back`.
-    HandBack,
+    /// Return newer versions and report [`AgentState::get_history`]. Then call `finish_history_return`.
+    ReturnHistory,
     /// Send the outbox. Record the reply, or call `discard_outbox` after a final refusal.
     SendOutbox { round: u64 },
     /// Fetch the manifests from this version on, and record what `verify_manifests` returns.
@@ -50,11 +50,16 @@ pub fn get_current_release(view: &SiteView) -> Option<Release> {
     view.release.or(view.withdrawal)
 }
 
-/// True if the run of `round` has ended, or if its base version is stale after `version_margin` more publications.
-pub fn is_work_obsolete(view: Option<&SiteView>, round: &Round, version_margin: u64) -> bool {
+/// Compares two releases, each with the epoch in which the site learned of it. A restore that never heard from this
+/// site may have used the known release's number again.
+pub(crate) fn is_later_release((release, epoch): (&Release, u64), (known, known_epoch): (&Release, u64)) -> bool {
+    release.release > known.release || (epoch > known_epoch && release.released_at_ms > known.released_at_ms)
+}
+
+/// True if the run of `round` has ended, or if its base version is stale.
+pub fn is_work_obsolete(view: Option<&SiteView>, round: &Round) -> bool {
     view.is_some_and(|view| {
-        view.active_run != Some(round.run)
-            || is_stale(round.base_version, view.latest_version.unwrap_or(0) + version_margin)
+        view.active_run != Some(round.run) || is_stale(round.base_version, view.latest_version.unwrap_or(0))
     })
 }
 
@@ -73,7 +78,7 @@ pub struct AgentState {
     highest_announced_version: Option<u64>,
     highest_round: u64,
     skipped_round: u64,
-    handed_back_epoch: u64,
+    history_return_epoch: u64,
     is_release_lost: bool,
     attempts: Attempts,
 }
@@ -84,7 +89,7 @@ struct Attempts {
     revision: String,
     followed_round: u64,
     has_tried_release: bool,
-    has_tried_hand_back: bool,
+    has_tried_history_return: bool,
 }
 
 impl AgentState {
@@ -124,6 +129,10 @@ impl AgentState {
         }
         self.highest_announced_version = self.highest_announced_version.max(view.latest_version);
         self.highest_round = self.highest_round.max(view.round.as_ref().map_or(0, |round| round.round));
+        if !view.is_restoring {
+            // A restore can begin again within its epoch.
+            self.history_return_epoch = 0;
+        }
         if self.attempts.revision != view.revision {
             self.attempts = Attempts { revision: view.revision.clone(), ..Attempts::default() };
         }
@@ -136,11 +145,13 @@ impl AgentState {
         // The view itself carries the outcome of the last upload.
         let reported_round = view.last_upload.as_ref().map(|upload| upload.receipt.round);
         let mut unfollowed_rounds = self.pending_rounds.range(self.attempts.followed_round + 1..).copied();
-        let due_release = get_current_release(view).filter(|release| self.is_release_due(release, view.epoch));
+        let due_release = get_current_release(view)
+            .filter(|release| !view.is_release_withheld || self.get_release() == Some(*release))
+            .filter(|release| self.is_release_due(release, view.epoch));
 
         if view.is_restoring {
-            let is_done = self.handed_back_epoch == view.epoch || self.attempts.has_tried_hand_back;
-            if is_done { Step::Wait } else { Step::HandBack }
+            let is_done = self.history_return_epoch == view.epoch || self.attempts.has_tried_history_return;
+            if is_done { Step::Wait } else { Step::ReturnHistory }
         } else if let Some(round) = self.outbox_round.filter(|_| due_release.is_none()) {
             // A rollback or withdrawal goes first, since a transfer can take minutes.
             Step::SendOutbox { round }
@@ -173,6 +184,12 @@ impl AgentState {
         })
     }
 
+    /// The version that the site expects to train from next, if the current round merges its upload.
+    pub fn predict_next_base_version(&self, view: &SiteView) -> Option<u64> {
+        let (round, receipt) = view.round.as_ref().zip(self.last_receipt.as_ref())?;
+        (receipt.target_round == round.round).then_some(round.base_version + 1)
+    }
+
     /// Checks that `manifests` extend the head, and returns the records of those up to the view's latest version.
     pub fn verify_manifests(&self, manifests: Vec<String>, view: &SiteView) -> Result<Vec<Record>, String> {
         let mut parent = self.head.clone();
@@ -202,10 +219,14 @@ impl AgentState {
         }
     }
 
+    pub fn is_receipt_new(&self, receipt: &Receipt) -> bool {
+        self.last_receipt.as_ref().is_none_or(|last| receipt.round > last.round)
+    }
+
     /// True if the history lacks the receipt or the outcome of `upload`.
     pub fn is_upload_new(&self, upload: &Upload) -> bool {
         let round = upload.receipt.round;
-        self.last_receipt.as_ref().is_none_or(|receipt| round > receipt.round)
+        self.is_receipt_new(&upload.receipt)
             || self.outbox_round == Some(round)
             || (upload.status != UploadStatus::Pending && self.pending_rounds.contains(&round))
     }
@@ -224,7 +245,7 @@ impl AgentState {
                 } else {
                     self.pending_rounds.remove(&receipt.round);
                 }
-                if self.last_receipt.as_ref().is_none_or(|last| receipt.round > last.round) {
+                if self.is_receipt_new(receipt) {
                     self.last_receipt = Some(receipt.clone());
                 }
                 self.outbox_round = self.outbox_round.filter(|round| *round != receipt.round);
@@ -269,21 +290,18 @@ impl AgentState {
         self.is_release_lost = true;
     }
 
-    /// An incomplete hand-back is repeated when another site has advanced the restored history.
-    pub fn finish_hand_back(&mut self, epoch: u64, is_complete: bool) {
-        self.attempts.has_tried_hand_back = true;
+    /// An incomplete return is repeated when another site has advanced the restored history.
+    pub fn finish_history_return(&mut self, epoch: u64, is_complete: bool) {
+        self.attempts.has_tried_history_return = true;
         if is_complete {
-            self.handed_back_epoch = epoch;
+            self.history_return_epoch = epoch;
         }
     }
 
     fn is_release_due(&self, release: &Release, epoch: u64) -> bool {
-        // A restore that never heard from this site may have used the installed release's number again.
         !self.attempts.has_tried_release
             && self.release.is_none_or(|(installed, installed_epoch)| {
-                self.is_release_lost
-                    || release.release > installed.release
-                    || (epoch > installed_epoch && release.released_at_ms > installed.released_at_ms)
+                self.is_release_lost || is_later_release((release, epoch), (&installed, installed_epoch))
             })
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pessimist_ledger::{Hash, Release};
 use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, sync_directory, write_atomically};
 
-use crate::policy_store::TASK_FILE;
+use crate::policy_directory::TASK_FILE;
 use crate::site_policy::ReleaseContents;
 
 const MAGIC: &[u8; 8] = b"PSMSITE1";
@@ -38,10 +38,15 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
+    /// Creates nothing, since a missing directory may return.
+    pub(crate) fn new(directory: &Path) -> Self {
+        Self { directory: directory.to_owned() }
+    }
+
     pub(crate) fn open_directory(directory: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(directory.join("released"))
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { directory: directory.to_owned() })
+        Ok(Self::new(directory))
     }
 
     fn get_path(&self, slot: Slot) -> PathBuf {
@@ -99,6 +104,10 @@ impl Storage {
         result.with_context(|| format!("cannot write {}", path.display()))
     }
 
+    pub(crate) fn has_slot_file(&self, slot: Slot) -> bool {
+        self.get_path(slot).exists()
+    }
+
     pub(crate) fn remove_slot(&self, slot: Slot) -> io::Result<()> {
         remove_durably(&self.get_path(slot))
     }
@@ -106,6 +115,13 @@ impl Storage {
     /// Keeps the task of the latest run, for `pessimist check-log`.
     pub(crate) fn write_task(&self, task_text: &str) -> io::Result<()> {
         write_if_changed(&self.directory.join(TASK_FILE), task_text.as_bytes(), PUBLIC_MODE)
+    }
+
+    /// Returns the texts of the released task and of the latest run's, as far as they are stored.
+    pub(crate) fn list_task_texts(&self) -> anyhow::Result<Vec<String>> {
+        let released = self.read_slot(Slot::ReleasedTask)?.map(|(_, text)| text.into());
+        let texts = released.into_iter().chain(read_if_present(&self.directory.join(TASK_FILE))?);
+        Ok(texts.filter_map(|text| String::from_utf8(text).ok()).collect())
     }
 
     pub(crate) fn write_release(&self, version: u64, model: &[u8], task_text: &[u8]) -> anyhow::Result<()> {
@@ -127,6 +143,11 @@ impl Storage {
         };
         Ok((model.is_some() && task_text.is_some()).then_some(ReleaseContents { release, model, task_text }))
     }
+}
+
+/// Returns the last upload of the agent that uses `data_directory`. The agent may be running.
+pub fn read_outbox(data_directory: &Path) -> anyhow::Result<Option<Bytes>> {
+    Ok(Storage::new(data_directory).read_slot(Slot::Outbox)?.map(|(_, upload)| upload))
 }
 
 pub(crate) fn read_if_present(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {

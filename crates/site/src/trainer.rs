@@ -1,17 +1,18 @@
 //! The learner of one run, and its saved state.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use bytes::Bytes;
-use pessimist_learn::{GlobalModel, LEARNER_VERSION, RoundPosition, Settings, SiteLearner};
+use pessimist_learn::{GlobalModel, LEARNER_VERSION, Policy, RoundPosition, Settings, SiteLearner, adapt_policy};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::wire::{LEARNER_VERSION_KEY, encode_upload_header};
 use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
+use crate::allocator::release_freed_memory;
 use crate::background::{Problem, run_in_background};
 use crate::log_source::{LogAnalysis, LogSource};
 use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
@@ -28,14 +29,12 @@ pub(crate) struct Trainer {
     source: Arc<LogSource>,
     has_recorded_upload: bool,
     storage: Storage,
-    learner: SiteLearner,
-    /// The time that the current round has trained for.
-    round_training_time: Duration,
+    learner: Arc<Mutex<SiteLearner>>,
     unsaved_training_time: Duration,
     last_save_time: Duration,
 }
 
-/// A trainer that finishes its last round while the agent uploads and the coordinator merges.
+/// A trainer that saves its state while the agent uploads and the coordinator merges.
 pub(crate) struct BusyTrainer {
     pub(crate) first_round: u64,
     job: JoinHandle<Result<Trainer, Problem>>,
@@ -48,7 +47,7 @@ impl BusyTrainer {
 }
 
 impl Trainer {
-    /// Imports the logs as they are now, and resumes from a state that was saved in the same run.
+    /// Imports the logs as they are now. Resumes a state of the same run, or reuses the pretraining of an earlier one.
     pub(crate) fn new(
         source: Arc<LogSource>,
         storage: Storage,
@@ -60,15 +59,27 @@ impl Trainer {
         let (log, analysis) = source.import_for_upload(&task)?;
         let mut learner =
             SiteLearner::new(&task, &log, &settings, source.site.as_str()).map_err(Problem::from_training_error)?;
-        drop(log);
-        if let Ok(Some((saved_first_round, state))) = storage.read_slot(Slot::Learner)
-            && saved_first_round == first_round
-        {
-            match learner.restore_state(&state) {
-                Ok(()) => tracing::info!("resumed the learner's state"),
-                Err(error) => tracing::warn!(%error, "cannot resume the learner's state; starting anew"),
+        let mut has_all_rows = true;
+        if let Ok(Some((saved_first_round, state))) = storage.read_slot(Slot::Learner) {
+            if learner.restore_pretraining(&state) {
+                tracing::info!("reusing the pretrained networks");
+            }
+            if saved_first_round == first_round {
+                let result = learner.restore_state(&state).or_else(|_| {
+                    learner
+                        .restore_on_earlier_rows(&log, &state)
+                        .map(|earlier| (learner, has_all_rows) = (earlier, false))
+                });
+                match result {
+                    Ok(()) => tracing::info!("resumed the learner's state"),
+                    Err(error) => tracing::warn!(%error, "cannot resume the learner's state; starting anew"),
+                }
             }
         }
+        drop(log);
+        let learner = Arc::new(Mutex::new(learner));
+        // The site's policy is derived from the whole log.
+        *lock_mutex(&analysis.learner) = has_all_rows.then(|| learner.clone());
         Ok(Self {
             first_round,
             spec,
@@ -77,10 +88,20 @@ impl Trainer {
             has_recorded_upload: false,
             storage,
             learner,
-            round_training_time: Duration::ZERO,
             unsaved_training_time: Duration::ZERO,
             last_save_time: Duration::ZERO,
         })
+    }
+
+    /// Fits the site's models before the run is known. [`Self::assign_run`] must follow.
+    pub(crate) fn prepare_run(self, model: &[u8]) -> Result<Self, Problem> {
+        let result = GlobalModel::from_bytes(model).and_then(|model| lock_mutex(&self.learner).prepare_run(&model));
+        result.map(|()| self).map_err(Problem::from_training_error)
+    }
+
+    /// `spec` must have the task and the settings that the trainer was prepared for.
+    pub(crate) fn assign_run(self, first_round: u64, spec: RunSpec) -> Self {
+        Self { first_round, spec, ..self }
     }
 
     /// Returns the upload. The run's training timeout or `should_stop` ends the training early.
@@ -96,8 +117,7 @@ impl Trainer {
             .map_err(|error| Problem::new("the agent cannot read the global model; upgrade it", error))?;
         let position =
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
-        let mut tensors = self
-            .learner
+        let mut tensors = lock_mutex(&self.learner)
             .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
             .map_err(Problem::from_training_error)?;
         tensors.metadata.extend(encode_upload_header(&UploadHeader {
@@ -108,10 +128,11 @@ impl Trainer {
             task_hash: self.spec.task_hash,
         }));
         tensors.metadata.insert(LEARNER_VERSION_KEY.into(), LEARNER_VERSION.to_string());
-        self.analysis.site_model.get_evaluator().insert_tensor(&mut tensors);
-        self.round_training_time = start.elapsed();
+        self.analysis.evaluator.insert_tensors(&mut tensors);
+        self.unsaved_training_time += start.elapsed();
         let upload = tensors.to_bytes();
         if !self.has_recorded_upload {
+            release_freed_memory();
             let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.get_shape().to_vec()));
             let record = UploadRecord {
                 round: round.round,
@@ -126,16 +147,13 @@ impl Trainer {
         Ok(upload.into())
     }
 
-    /// Starts the training that the upload did not need, within what is left of the round's timeout.
-    pub(crate) fn finish_round(mut self, should_stop: impl Fn() -> bool + Send + 'static) -> BusyTrainer {
+    /// Starts saving the learner's state, unless `is_obsolete` says that the agent has fallen behind.
+    pub(crate) fn finish_round(mut self, is_obsolete: impl Fn() -> bool + Send + 'static) -> BusyTrainer {
         let first_round = self.first_round;
         let job = run_in_background(move || {
-            let start = Instant::now();
-            let timeout =
-                Duration::from_millis(self.spec.timing.training_timeout_ms).saturating_sub(self.round_training_time);
-            self.learner.finish_round(&|| should_stop() || start.elapsed() >= timeout);
-            self.unsaved_training_time += self.round_training_time + start.elapsed();
-            self.save_state_if_due();
+            if !is_obsolete() {
+                self.save_state_if_due();
+            }
             Ok(self)
         });
         BusyTrainer { first_round, job: tokio::spawn(job) }
@@ -145,12 +163,37 @@ impl Trainer {
     fn save_state_if_due(&mut self) {
         if self.last_save_time <= self.unsaved_training_time.mul_f64(MAX_SAVE_SHARE) {
             let start = Instant::now();
-            if let Err(error) = self.storage.write_slot(Slot::Learner, self.first_round, &self.learner.save_state()) {
+            if let Err(error) =
+                self.storage.write_slot(Slot::Learner, self.first_round, &lock_mutex(&self.learner).save_state())
+            {
                 tracing::warn!("{error:#}");
             }
             (self.unsaved_training_time, self.last_save_time) = (Duration::ZERO, start.elapsed());
         }
     }
+}
+
+/// Returns the plant's own adaptation of the policy in `model`, from the log as it is now.
+pub(crate) fn train_site_policy(source: &LogSource, task: &Task, model: &GlobalModel) -> Result<Policy, Problem> {
+    let learner = lock_mutex(&source.analyze_log(task)?.learner).take();
+    if let Some(mut learner) = learner.as_deref().map(lock_mutex).filter(|learner| learner.has_settings_of(model)) {
+        return learner.adapt_policy(model).map_err(Problem::from_training_error);
+    }
+    train_policy_from_log(source, task, model)
+}
+
+/// Like [`train_site_policy`], but it does not wait for a round that is using the learner.
+pub(crate) fn train_policy_from_log(source: &LogSource, task: &Task, model: &GlobalModel) -> Result<Policy, Problem> {
+    let log = source.import_files(task)?;
+    let slot =
+        Storage::open_directory(&source.config.data_directory).and_then(|storage| storage.read_slot(Slot::Learner));
+    let (_, saved_state) = slot.ok().flatten().unwrap_or_default();
+    adapt_policy(task, &log, source.site.as_str(), model, &saved_state).map_err(Problem::from_training_error)
+}
+
+/// A learner that panicked has dropped its run, and stays usable.
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn parse_spec(spec: &RunSpec) -> anyhow::Result<(Task, Settings)> {

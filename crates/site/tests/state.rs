@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::{
-    Hash, Manifest, Receipt, Release, Round, RoundStatus, SiteStatus, Upload, UploadStatus, Version, VersionKind,
+    Hash, Manifest, Receipt, Release, Round, RoundStatus, RoundTiming, SiteStatus, Upload, UploadStatus, Version,
+    VersionKind,
 };
 use pessimist_protocol::wire::SiteView;
-use pessimist_site::progress::ProgressTracker;
+use pessimist_site::progress::{ProgressTracker, compute_training_budget};
 use pessimist_site::state::{AgentState, Record, Step};
 
 fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String {
@@ -40,6 +41,7 @@ fn create_chain(length: u64) -> Vec<String> {
 fn create_view(latest_manifest: &str) -> SiteView {
     let Version { hash, manifest } = parse_version(latest_manifest);
     let round = Round {
+        missing_sites: None,
         round: manifest.version + 1,
         run: 1,
         index_in_run: 0,
@@ -119,9 +121,9 @@ fn restore_may_fork_the_chain_only_under_higher_numbers() {
     let chain = create_chain(4);
     let mut state = create_state(&chain[3]);
     let restoring = SiteView { epoch: 7, is_restoring: true, round: None, ..create_view(&chain[1]) };
-    assert_eq!(decide_step(&mut state, &restoring), Step::HandBack);
+    assert_eq!(decide_step(&mut state, &restoring), Step::ReturnHistory);
     assert_eq!(state.get_history().version, Some(3));
-    state.finish_hand_back(7, true);
+    state.finish_history_return(7, true);
     assert_eq!(decide_step(&mut state, &restoring), Step::Wait);
 
     let reused = create_manifest(2, Some(&chain[1]), 7);
@@ -210,4 +212,47 @@ fn first_upload_is_estimated_from_its_bytes_even_if_it_is_abandoned() {
     tracker.abandon_cycle();
     tracker.start_cycle(&Round { round: 4, ..round }, get_time(10));
     assert_eq!(tracker.estimate_progress(get_time(10)).unwrap().remaining_ms, Some(80_000));
+}
+
+#[test]
+fn training_is_limited_only_once_the_site_is_late() {
+    let view = create_view(&create_chain(1)[0]);
+    let (round, timing) =
+        (view.round.clone().unwrap(), RoundTiming { grace_percent: 50, min_grace_ms: 10, ..Default::default() });
+    for (number, status, opened_at_ms, quorum_at_ms, expected_ms) in [
+        (1, RoundStatus::Open, 0, None, None),
+        (1, RoundStatus::Open, 0, Some(0), None),
+        (1, RoundStatus::Open, 0, Some(1000), Some(2510)),
+        (1, RoundStatus::Sealed, 0, Some(1000), None),
+        (3, RoundStatus::Open, 8000, None, Some(7510)),
+    ] {
+        let current = Round { round: number, status, opened_at_ms, quorum_at_ms, ..round.clone() };
+        let budget = compute_training_budget(Some(&SiteView { round: Some(current), ..view.clone() }), &round, &timing);
+        assert_eq!(budget, expected_ms.map(Duration::from_millis), "round {number}, {status:?}");
+    }
+}
+
+#[test]
+fn withheld_release_is_not_installed() {
+    let chain = create_chain(2);
+    let (state, release) = (create_state(&chain[1]), Release { release: 1, version: 1, ..Release::default() });
+    let mut view = SiteView { release: Some(release), round: None, ..create_view(&chain[1]) };
+    assert_eq!(state.decide_step(&view), Step::InstallRelease(release));
+    view.is_release_withheld = true;
+    assert_eq!(state.decide_step(&view), Step::Wait);
+}
+
+#[test]
+fn first_cycle_is_hung_only_while_its_local_work_uses_no_cpu() {
+    let (mut tracker, start) = (ProgressTracker::default(), Instant::now());
+    let get_time = |seconds| start + Duration::from_secs(seconds);
+    tracker.start_cycle(&create_view(&create_chain(1)[0]).round.unwrap(), start);
+    assert!(tracker.estimate_progress(get_time(100)).is_some(), "a slow download counts as hung");
+    tracker.start_local_work(get_time(100));
+    for (seconds, cpu_time_ms, is_reported) in
+        [(115, 0, true), (130, 30, true), (145, 31, true), (160, 32, false), (175, 60, true)]
+    {
+        tracker.record_cpu_time(Duration::from_millis(cpu_time_ms), get_time(seconds));
+        assert_eq!(tracker.estimate_progress(get_time(seconds)).is_some(), is_reported, "after {seconds} s");
+    }
 }

@@ -43,17 +43,6 @@ impl Coverage {
         Self { format_version: FORMAT_VERSION, low, high }
     }
 
-    /// Returns the union, or `None` if there is nothing to merge.
-    pub fn compute_union<'a>(coverages: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
-        let mut coverages = coverages.into_iter();
-        let mut union = coverages.next()?.clone();
-        for coverage in coverages {
-            union.low.iter_mut().zip(&coverage.low).for_each(|(bound, &other)| *bound = bound.min(other));
-            union.high.iter_mut().zip(&coverage.high).for_each(|(bound, &other)| *bound = bound.max(other));
-        }
-        Some(union)
-    }
-
     pub fn count_values(observation_count: usize) -> usize {
         2 * observation_count
     }

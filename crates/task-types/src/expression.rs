@@ -1,5 +1,6 @@
 //! Expressions in a task file. `exmex` parses and evaluates them; this module binds their names to columns.
 
+use std::cmp::Ordering;
 use std::sync::LazyLock;
 
 use exmex::{BinOp, Express, FlatEx, FloatOpsFactory, MakeOperators, MatchLiteral, Operator};
@@ -30,6 +31,15 @@ pub enum Term {
     Clock(ClockPart),
 }
 
+impl Term {
+    pub fn get_slot(&self) -> Option<Slot> {
+        match *self {
+            Self::Lag { slot, .. } | Self::Mean { slot, .. } | Self::Next { slot } => Some(slot),
+            Self::Clock(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum ClockPart {
     HourOfDay,
@@ -45,6 +55,7 @@ pub(crate) struct Scope<'a> {
     pub known_count: usize,
     /// The slot being defined.
     pub own_slot: Slot,
+    pub step_seconds: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -77,8 +88,23 @@ impl Expression {
         let (mut rewritten, mut terms) = (String::new(), Vec::new());
         // For each open parenthesis, the two-argument function that it belongs to, and whether its comma has passed.
         let mut open_calls = Vec::new();
+        // The numbers of open parentheses at which the current operand has a comparison.
+        let mut comparison_depths: Vec<usize> = Vec::new();
         for token in TOKEN.captures_iter(text) {
             let starts_operand = rewritten.trim_end().chars().last().is_none_or(|last| "(+-*/<>=~".contains(last));
+            match &token[0] {
+                "<" | ">" | "=" if !starts_operand => {
+                    // exmex would compare the first comparison's 0 or 1.
+                    if comparison_depths.contains(&open_calls.len()) {
+                        return Err("it chains comparisons; write a < b < c as (a < b) * (b < c)".into());
+                    }
+                    comparison_depths.push(open_calls.len());
+                }
+                "," | ")" => comparison_depths.retain(|&depth| depth < open_calls.len()),
+                // exmex would accept `* a b`.
+                "*" | "**" | "/" | "^" | "<" | ">" if starts_operand => return Err(MALFORMED.into()),
+                _ => {}
+            }
             let function = token.name("function").map(|function| function.as_str());
             let replacement = match (scope.bind_term(&token)?, &token[0]) {
                 // exmex orders variables by name, so zero-padded indexes keep the order of `terms`.
@@ -87,6 +113,7 @@ impl Expression {
                     format!("{{{:04}}}", terms.len())
                 }
                 (_, "pi") => "PI".into(),
+                (_, "step_hours") => format!("{:e} ", scope.step_seconds / 3600.0),
                 (_, "**") => "^".into(),
                 // exmex reads -x^2 as (-x)^2, which would silently flip the sign of a quadratic cost.
                 (_, "-") if starts_operand => "(-1)~".into(),
@@ -158,7 +185,7 @@ impl Scope<'_> {
         // An observation may be named after the clock part that defines it.
         match (name, self.find_earlier_column(name)) {
             (_, Ok(slot)) => Ok(Some(Term::Lag { slot, step_count: 0 })),
-            ("pi", _) => Ok(None),
+            ("pi" | "step_hours", _) => Ok(None),
             ("hour_of_day", _) => Ok(Some(Term::Clock(ClockPart::HourOfDay))),
             ("day_of_week", _) => Ok(Some(Term::Clock(ClockPart::DayOfWeek))),
             ("day_of_year", _) => Ok(Some(Term::Clock(ClockPart::DayOfYear))),
@@ -185,6 +212,17 @@ impl Scope<'_> {
     }
 }
 
+/// An observation is stored in single precision, so its reading of 0.7 must still equal the literal 0.7.
+fn compare_values(left: f64, right: f64) -> Option<Ordering> {
+    let is_rounded =
+        |stored: f64, exact: f64| stored == f64::from(exact as f32) && (exact as f32).to_string().parse() == Ok(exact);
+    if left != right && (is_rounded(left, right) || is_rounded(right, left)) {
+        Some(Ordering::Equal)
+    } else {
+        left.partial_cmp(&right)
+    }
+}
+
 /// exmex's operators, plus comparisons that give 0 or 1, and a product `~` that binds between `/` and `^`.
 #[derive(Clone, Debug)]
 struct Operators;
@@ -194,11 +232,11 @@ impl MakeOperators<f64> for Operators {
         let create_binary =
             |symbol, prio, apply| Operator::make_bin(symbol, BinOp { apply, prio, is_commutative: false });
         let mut operators = vec![
-            create_binary("<", 1, |left, right| f64::from(left < right)),
-            create_binary("<=", 1, |left, right| f64::from(left <= right)),
-            create_binary(">", 1, |left, right| f64::from(left > right)),
-            create_binary(">=", 1, |left, right| f64::from(left >= right)),
-            create_binary("==", 1, |left, right| f64::from(left == right)),
+            create_binary("<", 1, |left, right| f64::from(compare_values(left, right).is_some_and(Ordering::is_lt))),
+            create_binary("<=", 1, |left, right| f64::from(compare_values(left, right).is_some_and(Ordering::is_le))),
+            create_binary(">", 1, |left, right| f64::from(compare_values(left, right).is_some_and(Ordering::is_gt))),
+            create_binary(">=", 1, |left, right| f64::from(compare_values(left, right).is_some_and(Ordering::is_ge))),
+            create_binary("==", 1, |left, right| f64::from(compare_values(left, right).is_some_and(Ordering::is_eq))),
             create_binary("+", 2, |left, right| left + right),
             Operator::make_bin_unary(
                 "-",

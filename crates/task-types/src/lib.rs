@@ -7,10 +7,15 @@ mod action_limits;
 mod coverage;
 pub mod expression;
 mod log;
+mod memory;
 pub mod schema;
+pub mod statistics;
 mod task;
 
 pub use action_limits::{ActionLimits, Bounds};
 pub use coverage::Coverage;
-pub use log::{Log, LogBuilder, LoggedConstraint, Segment};
-pub use task::{Columns, Constraint, Reference, Reward, Role, Task, TaskError, Variable, read_text_file};
+pub use log::{Log, LogBuilder, LoggedConstraint, OmittedStep, SafeRange, Segment};
+pub use memory::check_available_memory;
+pub use task::{
+    Columns, Constraint, RatioEstimate, Reference, Reward, Role, SoftSensor, Task, TaskError, Variable, read_text_file,
+};

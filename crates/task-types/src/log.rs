@@ -47,6 +47,27 @@ impl LoggedConstraint {
     }
 }
 
+/// The values of an observation that satisfy a constraint which it determines. There are none if `min > max`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SafeRange {
+    pub observation_index: usize,
+    pub min: f32,
+    pub max: f32,
+}
+
+/// A step of the running plant that the log's transitions omit, wholly or for a constraint, as with a reading beyond
+/// the task's range or before a trip. The worst violations are among these steps.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OmittedStep {
+    /// Index into [`Log::series_names`].
+    pub series_index: usize,
+    pub microseconds: i64,
+    /// Whether the step is no transition of the log, and it or its successor has a reading beyond the task's range.
+    pub is_out_of_range: bool,
+    /// For each of [`Log::constraints`], whether it is violated. `None` if that is unknown or a transition shows it.
+    pub is_violated: Vec<Option<bool>>,
+}
+
 /// Rows grouped by series and sorted by time, in raw units and task order. The segments cover all rows, in order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Log {
@@ -63,16 +84,38 @@ pub struct Log {
     /// For each observation, whether the site lacks it. It then holds [`crate::Variable::get_placeholder`].
     pub is_observation_absent: Vec<bool>,
     pub is_action_absent: Vec<bool>,
+    /// The names of the optional columns that the site lacks, inputs included.
+    pub absent_columns: Vec<String>,
     /// One for each action. The range of an absent action is its placeholder.
     pub action_limits: Vec<ActionLimits>,
     /// For each action, the value of its `offset_from` on each row, or nothing if it has none.
     pub action_bases: Vec<Vec<f32>>,
+    /// The constraints that the site measures.
     pub constraints: Vec<LoggedConstraint>,
+    pub safe_ranges: Vec<SafeRange>,
+    /// The constraints that a soft sensor gives instead. A value outside the bounds is no evidence of a violation.
+    pub estimated_constraints: Vec<LoggedConstraint>,
+    /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
+    pub is_policy_action: Vec<bool>,
+    /// Only reports use them.
+    pub omitted_steps: Vec<OmittedStep>,
+    /// In microseconds, the steps of any series that are no transitions because the plant is not running.
+    pub stopped_periods: Vec<Range<i64>>,
 }
 
 impl Log {
     pub fn count_rows(&self) -> usize {
         self.rewards.len()
+    }
+
+    /// Returns true if the log records that a policy, not the plant's own controller, acted in `row`.
+    pub fn has_policy_action(&self, row: usize) -> bool {
+        self.is_policy_action.get(row) == Some(&true)
+    }
+
+    /// Returns the measured constraints and then the estimated ones.
+    pub fn list_all_constraints(&self) -> impl Iterator<Item = &LoggedConstraint> + Clone {
+        self.constraints.iter().chain(&self.estimated_constraints)
     }
 
     pub fn count_transitions(&self) -> usize {
@@ -86,14 +129,15 @@ impl Log {
             let fields = [*series_index as i64, *start_microseconds, *end_row as i64, i64::from(*is_terminal)];
             hasher.update(fields.map(i64::to_le_bytes).as_flattened());
         }
-        let constraint_bounds = self.constraints.iter().map(|constraint| (constraint.min, constraint.max));
+        let constraint_bounds = self.list_all_constraints().map(|constraint| (constraint.min, constraint.max));
         let limits = (&self.action_limits, constraint_bounds.collect::<Vec<_>>(), &self.is_observation_absent);
         hasher.update(&serde_json::to_vec(&limits).expect("plain data serializes"));
         let blocks = [&self.observations, &self.actions, &self.rewards].into_iter().chain(&self.action_bases);
-        let blocks = blocks.chain(self.constraints.iter().map(|constraint| &constraint.values));
+        let blocks = blocks.chain(self.list_all_constraints().map(|constraint| &constraint.values));
         for values in blocks.flat_map(|block| block.chunks(16_384)) {
             hasher.update(values.iter().map(|value| value.to_le_bytes()).collect::<Vec<_>>().as_flattened());
         }
+        hasher.update(&self.is_policy_action.iter().map(|&flag| u8::from(flag)).collect::<Vec<_>>());
         hasher.finalize()
     }
 
@@ -116,19 +160,6 @@ impl Log {
         [min, max].map(|bound| bound.clamp(limits.range.min, limits.range.max) as f32).into()
     }
 
-    /// Returns the part of [`Self::get_action_range`] that the ramps allow after the previous row's action. On a
-    /// segment's first row, they start from its own action.
-    pub fn get_reachable_range(&self, row: usize, action_index: usize) -> (f32, f32) {
-        let previous_row = row.saturating_sub(1).max(self.find_segment(row).start_row);
-        let (min, max) = self.action_limits[action_index].find_range(
-            self.get_action_base(row, action_index),
-            self.get_action(previous_row)[action_index],
-            self.get_action_base(previous_row, action_index),
-        );
-        let (lowest, highest) = self.get_action_range(row, action_index);
-        [min.min(max), min.max(max)].map(|bound| (bound as f32).clamp(lowest, highest)).into()
-    }
-
     /// Returns the value of an action's `offset_from` in `row`, or 0 if it has none.
     #[inline]
     pub fn get_action_base(&self, row: usize, action_index: usize) -> f32 {
@@ -149,13 +180,23 @@ impl Log {
         self.observations.extend_from_slice(&other.observations);
         self.actions.extend_from_slice(&other.actions);
         self.rewards.extend_from_slice(&other.rewards);
+        if !(self.is_policy_action.is_empty() && other.is_policy_action.is_empty()) {
+            self.is_policy_action.resize(row_count, false);
+            self.is_policy_action.extend((0..other.count_rows()).map(|row| other.has_policy_action(row)));
+        }
         self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
-        for constraint in &mut self.constraints {
-            let other = other.constraints.iter().find(|other| other.name == constraint.name);
-            constraint.values.extend(other.into_iter().flat_map(|other| &other.values));
-            constraint.values.resize(self.rewards.len(), f32::NAN);
+        for (constraints, others) in [
+            (&mut self.constraints, &other.constraints),
+            (&mut self.estimated_constraints, &other.estimated_constraints),
+        ] {
+            for constraint in constraints {
+                let other = others.iter().find(|other| other.name == constraint.name);
+                constraint.values.extend(other.into_iter().flat_map(|other| &other.values));
+                constraint.values.resize(self.rewards.len(), f32::NAN);
+            }
         }
         self.is_observation_absent.iter_mut().zip(&other.is_observation_absent).for_each(|(own, other)| *own &= other);
+        self.absent_columns.retain(|name| other.absent_columns.contains(name));
         for index in (0..self.action_count).filter(|&index| !other.is_action_absent[index]) {
             if std::mem::take(&mut self.is_action_absent[index]) {
                 self.action_limits[index] = other.action_limits[index];
@@ -188,9 +229,20 @@ impl Log {
             series_names: self.series_names.clone(),
             is_observation_absent: self.is_observation_absent.clone(),
             is_action_absent: self.is_action_absent.clone(),
+            absent_columns: self.absent_columns.clone(),
             action_limits: self.action_limits.clone(),
             action_bases: self.action_bases.iter().map(|bases| copy_rows(bases, bases.len().min(1))).collect(),
             constraints: self.constraints.iter().map(copy_constraint).collect(),
+            safe_ranges: self.safe_ranges.clone(),
+            estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
+            is_policy_action: segments
+                .iter()
+                .filter_map(|segment| self.is_policy_action.get(segment.get_rows()))
+                .flatten()
+                .copied()
+                .collect(),
+            omitted_steps: Vec::new(),
+            stopped_periods: Vec::new(),
         }
     }
 

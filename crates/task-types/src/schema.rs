@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use crate::expression::{Expression, Scope, Term};
-use crate::{Task, Variable};
+use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
 
 /// Rounding in a unit conversion or a text file can put a value at its bound this share of the range outside it.
 const RANGE_TOLERANCE: f64 = 1e-5;
@@ -35,7 +35,8 @@ pub struct Field {
     pub is_optional: bool,
     /// The field is absent if any of these is.
     required_slots: Vec<Slot>,
-    /// Whether the plant does not share this optional column, so that it is absent whatever the log holds.
+    /// Whether the plant does not share this optional column, so that it is absent whatever the log holds. It has a
+    /// constant expression, unless it is read for live `running` and constraints.
     pub is_withheld: bool,
     /// The value at a site where the field is absent.
     pub placeholder: f64,
@@ -86,6 +87,35 @@ pub struct Schema {
     pub base_slots: Vec<Option<Slot>>,
     pub running_slot: Option<Slot>,
     pub constraint_slots: Vec<Slot>,
+    pub estimators: Vec<Estimator>,
+    pub soft_sensors: Vec<CompiledSoftSensor>,
+}
+
+/// A compiled [`RatioEstimate`].
+pub struct Estimator {
+    pub field_index: usize,
+    /// The numerator and the denominator.
+    pub operands: [Field; 2],
+    pub tolerance: Option<f64>,
+}
+
+pub struct CompiledSoftSensor {
+    pub constraint_index: usize,
+    /// The source and the loss.
+    pub operands: [Field; 2],
+    /// 1 for a constraint with a `min`, and -1 for one with a `max`.
+    pub sign: f64,
+    pub reserve: f64,
+    pub constant_name: String,
+    /// The site's settings give it.
+    pub constant: Option<f64>,
+}
+
+impl CompiledSoftSensor {
+    /// Returns the slots that the operands read.
+    pub fn list_slots(&self) -> impl Iterator<Item = Slot> {
+        self.operands.iter().flat_map(Field::get_terms).filter_map(Term::get_slot)
+    }
 }
 
 impl Schema {
@@ -96,7 +126,7 @@ impl Schema {
         let variables: Vec<_> = inputs.chain(observations).chain(actions).collect();
         let columns: Vec<_> = variables.iter().map(|&(variable, slot)| (variable.name.as_str(), slot)).collect();
         let compile_field = |name: &str, text: Option<&String>, known_count, own_slot| {
-            let scope = Scope { columns: &columns, known_count, own_slot };
+            let scope = Scope { columns: &columns, known_count, own_slot, step_seconds: task.step_seconds };
             match text.map(|text| Expression::compile_text(text, &scope)).transpose() {
                 Ok(expression) => Ok(Field::new(name, own_slot, expression)),
                 Err(cause) => Err(format!("the expression of {name:?} is refused: {cause}")),
@@ -105,12 +135,28 @@ impl Schema {
         let mut free_slots = (task.inputs.len()..).map(Slot::Input);
 
         let (mut fields, mut base_slots) = (Vec::new(), vec![None; task.actions.len()]);
+        let mut estimators = Vec::new();
         for (index, &(variable, slot)) in variables.iter().enumerate() {
             let Variable { name, min, max, .. } = variable;
             if !(min.is_finite() && max.is_finite() && min < max) {
                 return Err(format!("{name:?} needs finite bounds with min < max, not min = {min} and max = {max}"));
             }
             let mut expression = variable.expression.clone();
+            // The site's settings replace this constant.
+            if variable.per_site && (expression.replace(min.to_string()).is_some() || variable.optional) {
+                return Err(format!("{name:?} has per_site = true, so it takes no expression and is not optional"));
+            }
+            if let Some(RatioEstimate { numerator, denominator, tolerance }) = &variable.estimate {
+                let compile_operand =
+                    |text| compile_field(&format!("{name}.estimate"), Some(text), columns.len(), Slot::Reward);
+                let operands = [compile_operand(numerator)?, compile_operand(denominator)?];
+                // Estimates read a sample of the rows, whereas a rolling mean needs all of them.
+                let has_mean = operands.iter().flat_map(Field::get_terms).any(|term| matches!(term, Term::Mean { .. }));
+                if !variable.per_site || has_mean || !tolerance.is_none_or(|tolerance| tolerance > 0.0) {
+                    return Err(format!("the estimate of {name:?} needs per_site = true, tolerance > 0 and no mean()"));
+                }
+                estimators.push(Estimator { field_index: fields.len(), operands, tolerance: *tolerance });
+            }
             if let (Slot::Action(action_index), Some(base)) = (slot, &variable.offset_from)
                 && let Some(base_slot) = free_slots.next()
             {
@@ -148,9 +194,13 @@ impl Schema {
             fields.push(Field { min: 0.0, max: 1.0, ..Field::new(name, Slot::Terminal, None) });
         }
 
+        let soft_sensors =
+            compile_soft_sensors(task, |name, text| compile_field(name, Some(text), columns.len(), Slot::Reward))?;
+
         let mut names = HashSet::new();
-        for name in fields.iter().map(|field| &field.name).chain([&task.columns.timestamp]).chain(&task.columns.series)
-        {
+        let value_names =
+            fields.iter().map(|field| &field.name).chain(soft_sensors.iter().map(|sensor| &sensor.constant_name));
+        for name in value_names.chain([&task.columns.timestamp]).chain(&task.columns.series) {
             if name.trim().is_empty() || !names.insert(name) {
                 return Err(format!("the column name {name:?} is empty or used twice"));
             }
@@ -159,7 +209,11 @@ impl Schema {
         let running_slot = task.running.is_some().then(|| constraint_slots.remove(0));
         // Inserted after the check, because a constraint may have the name of the column that it bounds.
         fields.splice(condition_index..condition_index, conditions);
-        Ok(Self { fields, base_slots, running_slot, constraint_slots })
+        Ok(Self { fields, base_slots, running_slot, constraint_slots, estimators, soft_sensors })
+    }
+
+    pub fn is_soft_sensor_input(&self, slot: Slot) -> bool {
+        self.soft_sensors.iter().flat_map(CompiledSoftSensor::list_slots).any(|input| input == slot)
     }
 
     /// Returns, for each field, whether it is optional and is or needs a column that the site lacks. `is_missing`
@@ -167,7 +221,7 @@ impl Schema {
     pub fn mark_absent_fields(&self, is_missing: impl Fn(usize) -> bool) -> Vec<bool> {
         let fields = || self.fields.iter().enumerate();
         let is_lacking = |&(index, field): &(usize, &Field)| {
-            field.is_withheld || field.is_optional && field.expression.is_none() && is_missing(index)
+            if field.expression.is_some() { field.is_withheld } else { field.is_optional && is_missing(index) }
         };
         let lacking_indexes: Vec<_> = fields().filter(is_lacking).map(|(index, _)| index).collect();
         let is_absent = |field: &Field| {
@@ -214,16 +268,58 @@ impl Schema {
         while let Some(slot) = pending.pop() {
             let index = self.find_field_index(slot);
             if !std::mem::replace(&mut is_needed[index], true) {
-                pending.extend(self.fields[index].get_terms().iter().filter_map(|&term| match term {
-                    Term::Lag { slot, .. } | Term::Mean { slot, .. } | Term::Next { slot } => Some(slot),
-                    Term::Clock(_) => None,
-                }));
+                pending.extend(self.fields[index].get_terms().iter().filter_map(Term::get_slot));
             }
         }
         is_needed
     }
 
+    /// Returns the largest number of steps over which one expression compares `column` with itself.
+    pub fn count_difference_steps(&self, column: Slot) -> usize {
+        let count_steps = |field: &Field| {
+            let offsets = field.get_terms().iter().filter_map(|term| match *term {
+                Term::Lag { slot, step_count } if slot == column => Some(step_count + 1),
+                Term::Next { slot } if slot == column => Some(0),
+                _ => None,
+            });
+            Some(offsets.clone().max()? - offsets.min()?)
+        };
+        self.fields.iter().filter_map(count_steps).max().unwrap_or(0)
+    }
+
     pub fn uses_clock(&self) -> bool {
         self.fields.iter().flat_map(Field::get_terms).any(|term| matches!(term, Term::Clock(_)))
     }
+}
+
+fn compile_soft_sensors(
+    task: &Task,
+    compile_operand: impl Fn(&str, &String) -> Result<Field, String>,
+) -> Result<Vec<CompiledSoftSensor>, String> {
+    let mut sensors = Vec::new();
+    for (constraint_index, Constraint { name, min, max, soft_sensor, .. }) in task.constraints.iter().enumerate() {
+        let Some(SoftSensor { source, loss, constant, reserve }) = soft_sensor else { continue };
+        let key = format!("{name}.soft_sensor");
+        let operands =
+            [compile_operand(&format!("{key}.source"), source)?, compile_operand(&format!("{key}.loss"), loss)?];
+        let is_in_row = |term: &Term| matches!(term, Term::Lag { step_count: 0, .. } | Term::Clock(_));
+        if !operands.iter().flat_map(Field::get_terms).all(is_in_row) {
+            return Err(format!("{key} cannot use lag, mean or next; compute the value under [[inputs]]"));
+        }
+        if min.is_some() == max.is_some() {
+            return Err(format!("{key} needs a constraint with exactly one of min and max"));
+        }
+        if !(0.0..f64::INFINITY).contains(reserve) {
+            return Err(format!("{key}.reserve must be finite and at least 0, not {reserve}"));
+        }
+        sensors.push(CompiledSoftSensor {
+            constraint_index,
+            operands,
+            sign: if min.is_some() { 1.0 } else { -1.0 },
+            reserve: *reserve,
+            constant_name: constant.clone(),
+            constant: None,
+        });
+    }
+    Ok(sensors)
 }

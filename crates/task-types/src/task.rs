@@ -78,6 +78,36 @@ pub struct Constraint {
     pub expression: String,
     pub min: Option<f32>,
     pub max: Option<f32>,
+    /// Whether each site must replace the bounds under `[limits]`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub per_site: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub soft_sensor: Option<SoftSensor>,
+}
+
+/// Estimates a constraint at a site that lacks its sensor: `source`, moved toward the bound by
+/// `constant * loss + reserve`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SoftSensor {
+    /// An expression for the constraint's value without any loss.
+    pub source: String,
+    /// A positive expression to which the loss is proportional.
+    pub loss: String,
+    /// The name of the factor on `loss` in a site's `[constants]`.
+    pub constant: String,
+    /// Covers the error of this model, in the constraint's unit.
+    pub reserve: f64,
+}
+
+/// Estimates a site's constant from its log, as the ratio of two expressions' sums over the rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RatioEstimate {
+    pub numerator: String,
+    pub denominator: String,
+    /// The relative difference between the site's value and the estimate above which import reports it.
+    pub tolerance: Option<f64>,
 }
 
 /// An input, observation or action, with its valid range in raw units.
@@ -93,6 +123,11 @@ pub struct Variable {
     pub unit: Option<String>,
     /// Computes the value from other columns instead of reading it from the log.
     pub expression: Option<String>,
+    /// For an input: whether each site must give its value under `[constants]`, or its tag.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub per_site: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub estimate: Option<RatioEstimate>,
     /// Whether a site's log may lack the column, or a column that its expression reads.
     #[serde(default, skip_serializing_if = "is_default")]
     pub optional: bool,
@@ -195,9 +230,15 @@ impl Task {
                 append_value(json!([name, optional, step, offset_from.as_ref().map(remove_spaces), setpoint]));
             }
             variable.requires.iter().for_each(|required| append_value(json!([name, required])));
+            if variable.per_site {
+                append_value(json!([name, variable.per_site]));
+            }
         }
-        for Constraint { name, expression, min, max, .. } in &self.constraints {
+        for Constraint { name, expression, min, max, soft_sensor, .. } in &self.constraints {
             append_value(json!([name, remove_spaces(expression), min, max]));
+            if let Some(SoftSensor { source, loss, constant, reserve }) = soft_sensor {
+                append_value(json!([remove_spaces(source), remove_spaces(loss), constant, reserve]));
+            }
         }
         self.running.iter().for_each(|expression| append_value(json!(remove_spaces(expression))));
         blake3::hash(&bytes).to_hex().to_string()
@@ -236,6 +277,10 @@ impl Task {
             if step.is_some() || offset_from.is_some() || setpoint.is_some() {
                 return Err(format!("{name:?} is not an action, so it takes no step, offset_from or setpoint"));
             }
+        }
+        if let Some(Variable { name, .. }) = self.observations.iter().chain(&self.actions).find(|entry| entry.per_site)
+        {
+            return Err(format!("{name:?} is not an input, so it takes no per_site"));
         }
         for Constraint { name, min, max, .. } in &self.constraints {
             let bounds: Vec<_> = min.iter().chain(max).collect();

@@ -1,23 +1,31 @@
 //! Sorts the table and reduces it to chains: rows of one series that are one step apart.
 
+use std::collections::TryReserveError;
 use std::ops::Range;
 
+use crate::diagnosis::is_finer_than_step;
 use crate::format::{Duplicates, RewardAggregation};
+pub(crate) use crate::held_rows::HeldValues;
+use crate::held_rows::{aggregate_present_rewards, hold_values};
+use crate::read::ambiguity::{check_daylight_saving, check_year_order};
 use crate::read::{Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
+use crate::reward_rows::{find_fine_reward_interval, invalidate_incomplete_sums};
 use crate::schema::{MISSING, Slot};
 use crate::settings::Settings;
-use crate::table::{SeriesRows, Table};
-use crate::{ImportErrorKind, ImportReport, WarningKind};
+use crate::table::{SeriesRows, Table, check_working_memory};
+use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
 
 pub(crate) struct AlignedRows {
     pub table: Table,
     /// They cover the table, in order. A terminal row is the last of its chain.
     pub chains: Vec<SeriesRows>,
     pub series_names: Vec<String>,
+    /// [`RawRows::policy_times`], sorted.
+    pub policy_times: Vec<(usize, i64)>,
     /// The median distance between a series' rows in the files, for messages.
     pub row_interval_seconds: Option<f64>,
-    /// The same for the rows that have a reward.
+    /// The same for the rows that have a reward, or their interval in a period with several in each step.
     pub reward_interval_seconds: Option<f64>,
     /// For each field, whether it is optional and the site lacks it.
     pub is_absent: Vec<bool>,
@@ -42,23 +50,65 @@ impl AlignedRows {
     }
 }
 
-pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> AlignedRows {
-    let RawRows { mut table, series_indexes, series_names, origins, lacking_locations, mut report, .. } = rows;
+pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
+    let RawRows {
+        mut table,
+        series_indexes,
+        series_names,
+        origins,
+        lacking_locations,
+        mut policy_times,
+        lost_updates,
+        local_period,
+        zoned_period,
+        two_digit_year_file,
+        mut report,
+        ..
+    } = rows;
+    let log_name = origins.describe_files();
+    policy_times.sort_unstable();
     let (order, mut all_series) = sort_rows(&table, series_indexes, &series_names);
     table.permute_rows(&order);
-    merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report);
+    let fine_reward_interval_seconds =
+        find_fine_reward_interval(&table, &all_series, settings, |row| origins.get_file_index(order[row]));
+    let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
+        .map_err(|_| {
+            ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
+        })?;
     drop(order);
-    let row_interval_seconds = find_interval_seconds(&table, &all_series, 0, |_| true);
-    let has_reward = |row: usize| !table.rewards[row].is_nan();
-    let reward_interval_seconds =
-        find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward);
+    if let Some(file_name) = two_digit_year_file {
+        for series in &all_series {
+            check_year_order(&table.timestamps[series.rows.clone()], &file_name, settings, &mut report);
+        }
+    }
+    if settings.format.time_zone.is_none() {
+        local_period.iter().for_each(|period| check_daylight_saving(&table.timestamps, period, settings, &mut report));
+        if settings.schema.uses_clock() && zoned_period.is_some() {
+            let format_message =
+                || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
+            report.add_warning(WarningKind::NoTimeZone, None, format_message);
+        }
+    }
+    // A recorded row between two rows of an export is another sample of the same step, and no sign of a finer rate.
+    let row_interval_seconds = find_interval_seconds(&table, &all_series, 0, |row| is_exported[row])
+        .or_else(|| find_interval_seconds(&table, &all_series, 0, |_| true));
+    let has_reward = |row: usize| is_exported[row] && !table.rewards[row].is_nan();
+    let reward_interval_seconds = fine_reward_interval_seconds
+        .or_else(|| find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward));
+    if settings.format.is_reward_summed() {
+        invalidate_incomplete_sums(&mut table, &all_series, settings);
+    }
     if settings.holds_values() {
-        table = hold_values(&table, &mut all_series, settings);
+        table = hold_values(&table, &mut all_series, &lost_updates, settings)
+            .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();
     let chains = select_chains(&mut table, &all_series, settings);
     report.skipped_rows.between_steps = row_count - table.count_rows();
-    if let Some(interval) = row_interval_seconds.filter(|_| 10 * report.skipped_rows.between_steps > row_count) {
+    if let Some(interval) =
+        row_interval_seconds.filter(|&interval| is_finer_than_step(interval, settings.task.step_seconds))
+        && 10 * report.skipped_rows.between_steps > row_count
+    {
         report.add_warning(WarningKind::Resampled, None, || {
             let step = settings.task.step_seconds;
             format!("rows are typically {interval} s apart, so one row per step of {step} s is used")
@@ -67,18 +117,18 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> AlignedRows {
     let is_absent = settings.schema.mark_absent_fields(|index| {
         (0..table.count_rows()).all(|row| table.get_value(row, settings.schema.fields[index].slot).is_nan())
     });
-    let log_name = origins.describe_files();
-    AlignedRows {
+    Ok(AlignedRows {
         table,
         chains,
         series_names,
+        policy_times,
         row_interval_seconds,
         reward_interval_seconds,
         is_absent,
         lacking_locations,
         log_name,
         report,
-    }
+    })
 }
 
 /// Returns the permutation that sorts by series name and time, with skipped rows last, and each series' rows.
@@ -109,15 +159,16 @@ fn sort_rows(table: &Table, series_indexes: Vec<u32>, series_names: &[String]) -
     (order, all_series)
 }
 
-/// Merges rows with the same timestamp, and rows within the tolerance that fill different columns.
+/// Merges rows with the same timestamp, and rows within the tolerance that fill different columns. Returns for each
+/// remaining row whether a file has it that `control` did not record.
 fn merge_duplicates(
     table: &mut Table,
     all_series: &mut [SeriesRows],
     settings: &Settings,
     (order, origins): (&[u32], &Origins),
     report: &mut ImportReport,
-) {
-    let mut kept_count = 0_usize;
+) -> Result<Vec<bool>, TryReserveError> {
+    let (mut kept_count, mut is_exported) = (0_usize, Vec::with_capacity(table.count_rows()));
     for series in all_series {
         let (start, mut kept_source) = (kept_count, 0);
         for row in series.rows.clone() {
@@ -128,11 +179,23 @@ fn merge_duplicates(
             let is_close = distance <= settings.tolerance_microseconds;
             let mut slots = settings.schema.fields.iter().map(|field| field.slot);
             let overlaps = is_close && slots.any(|slot| is_filled(row, slot) && is_filled(kept_row, slot));
-            if !is_close || overlaps && distance > 0 {
+            // Overlapping exports can differ in whether they state fractions of a second.
+            let is_copy = || {
+                let is_equal = |slot| table.get_value(row, slot) == table.get_value(kept_row, slot);
+                let mut slots = settings.schema.fields.iter().map(|field| field.slot);
+                distance < 1_000_000.min(settings.step_microseconds / 2)
+                    && origins.get_file_index(order[row]) != origins.get_file_index(order[kept_source])
+                    && slots.all(|slot| !is_filled(row, slot) || !is_filled(kept_row, slot) || is_equal(slot))
+            };
+            if !is_close || overlaps && distance > 0 && !is_copy() {
                 table.copy_row(row, kept_count);
+                is_exported.push(!origins.is_recorded(order[row]));
                 (kept_count, kept_source) = (kept_count + 1, row);
                 continue;
             }
+            // A sparse table needs cells for the values that the kept row gains.
+            table.reserve_rows(0, settings.schema.fields.len())?;
+            is_exported[kept_row] |= !origins.is_recorded(order[row]);
             report.skipped_rows.duplicate += usize::from(overlaps);
             for field in &settings.schema.fields {
                 let (kept, other) = (table.get_value(kept_row, field.slot), table.get_value(row, field.slot));
@@ -166,6 +229,8 @@ fn merge_duplicates(
         series.rows = start..kept_count;
     }
     table.set_row_count(kept_count);
+    check_working_memory(kept_count)?;
+    Ok(is_exported)
 }
 
 /// Returns the median distance between the rows that `is_selected` selects, among distances over `min_microseconds`.
@@ -198,77 +263,6 @@ fn find_interval_seconds(
 pub(crate) fn find_grid_time(timestamp: i64, settings: &Settings) -> i64 {
     let earliest = timestamp - settings.tolerance_microseconds;
     earliest + (-earliest).rem_euclid(settings.step_microseconds)
-}
-
-/// The newest value of each field in a series, for values that are stored only when they change.
-#[derive(Clone)]
-pub(crate) struct HeldValues(Vec<(i64, f64)>);
-
-impl HeldValues {
-    pub fn new(settings: &Settings) -> Self {
-        Self(vec![(0, MISSING); settings.fields.len()])
-    }
-
-    /// Status text replaces a held value too, since the sensor is then known to be unavailable.
-    pub fn record_row(&mut self, table: &Table, row: usize, settings: &Settings) {
-        for (held, field) in self.0.iter_mut().zip(&settings.schema.fields) {
-            let value = table.get_value(row, field.slot);
-            if !value.is_nan() && field.slot != Slot::Terminal {
-                *held = (table.timestamps[row], value);
-            }
-        }
-    }
-
-    pub fn fill_row(&self, table: &mut Table, row: usize, settings: &Settings) {
-        for (index, &(timestamp, value)) in self.0.iter().enumerate() {
-            let max_age = settings.fields[index].hold_microseconds + settings.tolerance_microseconds;
-            if !value.is_nan() && table.timestamps[row] - timestamp <= max_age {
-                table.set_value(row, settings.schema.fields[index].slot, value);
-            }
-        }
-    }
-}
-
-/// Returns a table with a row at each multiple of the step, holding each field's newest value.
-fn hold_values(table: &Table, all_series: &mut [SeriesRows], settings: &Settings) -> Table {
-    let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
-    let shortest_hold = settings.find_shortest_hold_microseconds();
-    let mut held_table = Table::new(&settings.schema);
-    for series in all_series {
-        let (start, mut held_values) = (held_table.count_rows(), HeldValues::new(settings));
-        for row in series.rows.clone() {
-            held_values.record_row(table, row, settings);
-            let timestamp = table.timestamps[row];
-            let expiry = timestamp + shortest_hold + tolerance;
-            let is_last = row + 1 == series.rows.end || table.is_terminal(row);
-            let last_time = if is_last { timestamp + tolerance } else { table.timestamps[row + 1] - tolerance - 1 };
-            for grid_time in (find_grid_time(timestamp, settings)..=last_time.min(expiry)).step_by(step as usize) {
-                let held_row = held_table.push_row(grid_time);
-                held_values.fill_row(&mut held_table, held_row, settings);
-                if let Some(aggregation @ (RewardAggregation::Mean | RewardAggregation::Sum)) =
-                    settings.format.reward_aggregation
-                {
-                    let find_row = |time| {
-                        series.rows.start
-                            + table.timestamps[series.rows.clone()].partition_point(|&other| other < time - tolerance)
-                    };
-                    let rewards = table.rewards[find_row(grid_time)..find_row(grid_time + step)].iter().copied();
-                    let rewards: Vec<_> = rewards.filter(|reward| !reward.is_nan()).collect();
-                    // A rate can be held, but an amount would be counted again.
-                    if !rewards.is_empty() || aggregation == RewardAggregation::Sum {
-                        let reward = if rewards.is_empty() { MISSING } else { aggregate_rewards(&rewards, settings) };
-                        held_table.set_value(held_row, Slot::Reward, reward);
-                    }
-                }
-            }
-            if table.is_terminal(row) && held_table.count_rows() > start {
-                held_table.set_value(held_table.count_rows() - 1, Slot::Terminal, 1.0);
-                held_values = HeldValues::new(settings);
-            }
-        }
-        series.rows = start..held_table.count_rows();
-    }
-    held_table
 }
 
 /// Returns the index of the timestamp nearest to `target`, if it is within the tolerance. `timestamps` is sorted.
@@ -305,7 +299,11 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
                 let step_rows = row..terminal_row.map_or(step_rows.end, |terminal_row| terminal_row + 1);
                 table.copy_row(row, kept_count);
                 if step_rows.len() > 1 {
-                    let reward = aggregate_rewards(&table.rewards[step_rows.clone()], settings);
+                    let rewards = &table.rewards[step_rows.clone()];
+                    let reward = match settings.holds_values() {
+                        true => aggregate_present_rewards(rewards, settings).unwrap_or(MISSING),
+                        false => aggregate_rewards(rewards, settings),
+                    };
                     table.set_value(kept_count, Slot::Reward, reward);
                     table.set_value(kept_count, Slot::Terminal, terminal_row.is_some().into());
                 }
@@ -330,7 +328,7 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
     chains
 }
 
-fn aggregate_rewards(rewards: &[f32], settings: &Settings) -> f64 {
+pub(crate) fn aggregate_rewards(rewards: &[f32], settings: &Settings) -> f64 {
     let sum: f64 = rewards.iter().copied().map(f64::from).sum();
     match settings.format.reward_aggregation {
         None | Some(RewardAggregation::First) => rewards[0].into(),

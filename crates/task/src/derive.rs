@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use crate::WarningKind;
 use crate::align::AlignedRows;
 use crate::expression::{ClockPart, Expression, Term};
 use crate::report::convert_timestamp;
@@ -12,22 +11,23 @@ use crate::table::Table;
 
 /// Evaluates only `running` and what it reads.
 pub(crate) fn derive_running(rows: &mut AlignedRows, settings: &Settings) {
+    let chains = rows.chains.iter().map(|chain| chain.rows.clone());
+    derive_running_in_chains(&mut rows.table, chains, settings, &rows.is_absent);
+}
+
+pub(crate) fn derive_running_in_chains(
+    table: &mut Table,
+    chains: impl Iterator<Item = Range<usize>>,
+    settings: &Settings,
+    is_absent: &[bool],
+) {
     let is_selected = settings.schema.mark_dependencies(|slot| Some(slot) == settings.schema.running_slot);
-    for chain in &rows.chains {
-        derive_selected_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent, |index| {
-            is_selected[index]
-        });
-    }
+    chains.for_each(|chain| derive_selected_fields(table, chain, settings, is_absent, |index| is_selected[index]));
 }
 
 pub(crate) fn derive_rows(rows: &mut AlignedRows, settings: &Settings) {
     for chain in &rows.chains {
         derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
-    }
-    if settings.schema.uses_clock() && settings.format.time_zone.is_none() {
-        let format_message =
-            || "the task uses the local time of day, but format.time_zone is not set, so UTC is used".into();
-        rows.report.add_warning(WarningKind::NoTimeZone, None, format_message);
     }
 }
 
@@ -49,8 +49,7 @@ fn derive_selected_fields(
         chain.clone().for_each(|row| table.set_value(row, field.slot, field.placeholder));
     }
     let present_fields = fields().filter(|&(_, &is_absent)| !is_absent);
-    let derived_fields = present_fields.filter_map(|(field, _)| Some((field, field.expression.as_ref()?)));
-    let evaluators = derived_fields.map(|(field, expression)| Evaluator::new(field, expression));
+    let evaluators = present_fields.filter_map(|(field, _)| Evaluator::new(field, &[]));
     // The reward may read the next row, so it has a pass of its own.
     let (reward, others): (Vec<_>, _) = evaluators.partition(|evaluator| evaluator.field.slot == Slot::Reward);
     for mut evaluators in [others, reward].into_iter().filter(|evaluators| !evaluators.is_empty()) {
@@ -73,23 +72,40 @@ struct RollingSum {
     marker: Option<f64>,
 }
 
-struct Evaluator<'a> {
+pub(crate) struct Evaluator<'a> {
     field: &'a Field,
     expression: &'a Expression,
+    /// Values that replace those of the table.
+    overrides: &'a [(Slot, f64)],
     values: Vec<f64>,
     sums: Vec<RollingSum>,
+    /// The result for `values`. Many expressions read only constants, or values that rarely change.
+    last_result: Option<f64>,
 }
 
 impl<'a> Evaluator<'a> {
-    fn new(field: &'a Field, expression: &'a Expression) -> Self {
+    /// Returns `None` for a field without an expression.
+    pub fn new(field: &'a Field, overrides: &'a [(Slot, f64)]) -> Option<Self> {
+        let expression = field.expression.as_ref()?;
         let term_count = expression.terms.len();
-        Self { field, expression, values: vec![0.0; term_count], sums: vec![RollingSum::default(); term_count] }
+        Some(Self {
+            field,
+            expression,
+            overrides,
+            values: vec![0.0; term_count],
+            sums: vec![RollingSum::default(); term_count],
+            last_result: None,
+        })
     }
 
-    /// Must be called for each row of the chain in order.
-    fn evaluate_row(&mut self, table: &Table, row: usize, chain: &Range<usize>, settings: &Settings) -> f64 {
+    /// If the expression has a mean, this must be called for each row of the chain in order.
+    pub fn evaluate_row(&mut self, table: &Table, row: usize, chain: &Range<usize>, settings: &Settings) -> f64 {
         for ((&term, value), sum) in self.expression.terms.iter().zip(&mut self.values).zip(&mut self.sums) {
+            let previous_bits = value.to_bits();
             *value = match term {
+                Term::Lag { slot, .. } if let Some(entry) = self.overrides.iter().find(|entry| entry.0 == slot) => {
+                    entry.1
+                }
                 Term::Lag { slot, step_count } if row >= chain.start + step_count => {
                     table.get_value(row - step_count, slot)
                 }
@@ -98,12 +114,15 @@ impl<'a> Evaluator<'a> {
                 Term::Mean { slot, step_count } => sum.advance_mean(table, row, slot, step_count),
                 Term::Clock(part) => read_clock(table.timestamps[row], part, settings),
             };
+            if value.to_bits() != previous_bits {
+                self.last_result = None;
+            }
         }
         // Checked first, because min, max and comparisons would turn a marker into a plausible number.
-        match self.values.iter().find(|value| !value.is_finite()) {
+        *self.last_result.get_or_insert_with(|| match self.values.iter().find(|value| !value.is_finite()) {
             Some(&marker) => marker,
             None => self.field.check_range(self.expression.compute_value(&self.values)),
-        }
+        })
     }
 }
 

@@ -23,6 +23,19 @@ pub(crate) fn check_reward_interval(rows: &mut AlignedRows, settings: &Settings)
             )
         });
     }
+    let schema = &settings.schema;
+    let uses_differences = schema.fields.iter().any(|field| schema.count_difference_steps(field.slot) > 0);
+    if settings.format.is_reward_summed()
+        && settings.task.reward.is_some()
+        && !uses_differences
+        && rows.row_interval_seconds.is_some_and(|interval| is_finer_than_step(interval, step))
+    {
+        rows.report.add_error(ImportErrorKind::InvalidSettings, Some(&settings.task.columns.reward), || {
+            "format.reward_aggregation is \"sum\", but the task computes the reward from one row of each step; \
+             export its inputs once a step, or remove the setting if they are rates"
+                .into()
+        });
+    }
 }
 
 /// Another file may hold a column for the same times, so a file's lack of it matters only if values are missing.
@@ -53,6 +66,9 @@ pub(crate) fn explain_empty_log(
         return vec!["it is empty".into()];
     }
     let Some(interval) = row_interval_seconds else {
+        if report.skipped_rows.before_equipment_change > 0 {
+            return vec!["its rows are older than equipment_changed".into()];
+        }
         let warning = report.warnings.iter().find(|warning| warning.kind != WarningKind::AbsentColumn);
         let warning = warning.map(|warning| format!(" ({})", warning.message));
         return vec![format!("no series has two rows{}", warning.unwrap_or_default())];

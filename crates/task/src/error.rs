@@ -52,6 +52,10 @@ impl ImportError {
         }
     }
 
+    pub(crate) fn from_size_limit(name: &str, cause: String) -> Self {
+        Self::new(ImportErrorKind::TooLarge, format!("{name}: {cause}; export a shorter period"))
+    }
+
     /// Returns the first of `errors`, which must not be empty, with the messages of all.
     pub(crate) fn combine_errors(mut errors: Vec<Self>) -> Self {
         const MAX_MESSAGE_COUNT: usize = 20;

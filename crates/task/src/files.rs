@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use crate::{ImportError, ImportErrorKind};
 
-const LOG_EXTENSIONS: [&str; 9] = ["parquet", "pq", "csv", "tsv", "txt", "xlsx", "xlsm", "gz", "zip"];
+const LOG_EXTENSIONS: [&str; 11] = ["parquet", "pq", "csv", "tsv", "txt", "xlsx", "xlsm", "gz", "zip", "tar", "tgz"];
 
 pub(crate) struct LogFiles {
     pub paths: Vec<PathBuf>,

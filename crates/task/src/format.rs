@@ -24,7 +24,7 @@ pub struct LogFormat {
     pub(crate) value_column: Option<String>,
     pub(crate) quality_column: Option<String>,
     pub(crate) good_quality: Vec<Marker>,
-    pub(crate) series_from_file_name: bool,
+    pub series_from_file_name: bool,
     pub(crate) keep_suspect_values: bool,
     /// Keyed by the task's column name.
     pub(crate) columns: BTreeMap<String, ColumnEntry>,
@@ -33,6 +33,15 @@ pub struct LogFormat {
 impl LogFormat {
     pub fn is_reward_summed(&self) -> bool {
         matches!(self.reward_aggregation, Some(RewardAggregation::Sum))
+    }
+
+    pub(crate) fn has_tag(&self, task_column: &str) -> bool {
+        self.list_column_tags(task_column).iter().any(|(_, column)| column.tag.is_some())
+    }
+
+    /// Returns each tag that the column has had, oldest first.
+    pub fn list_tag_names(&self, task_column: &str) -> Vec<String> {
+        self.list_column_tags(task_column).into_iter().map(|(tag, _)| tag).collect()
     }
 
     /// Returns each tag that the column has had, oldest first, with its format. There is at least one.

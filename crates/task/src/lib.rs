@@ -6,33 +6,41 @@
 //! `transitions` drops the rows that cannot be learned from.
 
 mod align;
+mod constants;
 mod derive;
 mod diagnosis;
 mod draft;
 mod error;
 mod files;
 mod format;
+mod held_rows;
 mod import;
 mod limits;
+mod other_tasks;
 mod plant;
 mod read;
 mod report;
+mod reward_rows;
 mod rows;
+mod safe_ranges;
 mod sensors;
 mod settings;
+mod soft_sensors;
+mod sparse_cells;
 mod table;
 mod transitions;
 mod units;
 mod write;
 
-pub use draft::{Draft, DraftFile, DraftOptions, draft_files};
+pub use draft::{Draft, DraftFile, DraftOptions, draft_files, insert_constants};
 pub use error::{ImportError, ImportErrorKind};
 pub use files::{list_log_files, strip_log_extensions};
 pub use format::LogFormat;
-pub use import::{RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};
+pub use import::{READING_COLUMN_PREFIX, RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};
 pub use limits::{LimitEntry, Limits, PlantAction};
 pub use pessimist_task_types::*;
-pub use plant::PlantConfig;
+pub use plant::{LocalTime, PlantConfig, deserialize_constants};
+pub use read::layout::normalize_name;
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};
-pub use rows::{Row, RowReader, RowTable, Tag, normalize_column_name};
+pub use rows::{Row, RowReader, RowTable, SensorHistory, Tag, normalize_column_name};
 pub use write::{WriteError, write_csv, write_parquet};

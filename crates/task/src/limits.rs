@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::plant::deserialize_bound;
 use crate::schema::{Schema, Slot};
 use crate::settings::FieldSettings;
-use crate::units::Conversion;
-use crate::{ActionLimits, Bounds, Row, Task};
+use crate::units::{Conversion, find_difference_unit};
+use crate::{ActionLimits, Bounds, Constraint, Row, Task};
 
 /// Keyed by the name of an action, of an action's absolute setpoint, or of a constraint. Values are in the units that
 /// `[format.columns]` declares, like the advice.
@@ -18,7 +19,9 @@ pub struct Limits(pub BTreeMap<String, LimitEntry>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LimitEntry {
+    #[serde(deserialize_with = "deserialize_bound")]
     pub min: Option<f64>,
+    #[serde(deserialize_with = "deserialize_bound")]
     pub max: Option<f64>,
     pub ramp_per_hour: Option<f64>,
 }
@@ -30,6 +33,8 @@ pub struct PlantAction {
     pub name: String,
     /// The tag that holds the setpoint, unless an expression computes it.
     pub tag: Option<String>,
+    /// The unit of a change of the plant's setpoint, if it is known.
+    pub difference_unit: Option<String>,
     pub limits: ActionLimits,
     index: usize,
     is_absolute: bool,
@@ -39,9 +44,22 @@ pub struct PlantAction {
     entry: LimitEntry,
 }
 
+/// Only a constraint on a single column has a unit at the plant. For any other, the result names no column.
+pub(crate) fn get_column_name(constraint: &Constraint) -> &str {
+    constraint.expression.trim().trim_matches(['{', '}'])
+}
+
 impl Limits {
-    fn get_entry(&self, name: &str) -> LimitEntry {
+    pub(crate) fn get_entry(&self, name: &str) -> LimitEntry {
         self.0.get(name).copied().unwrap_or_default()
+    }
+
+    /// Returns the columns in whose unit an entry is given.
+    pub(crate) fn list_columns(&self, task: &Task) -> Vec<String> {
+        let actions = task.actions.iter().map(|action| [&action.name].into_iter().chain(&action.setpoint));
+        let setpoints = actions.filter(|names| names.clone().any(|name| self.0.contains_key(name))).flatten();
+        let constraints = task.constraints.iter().filter(|constraint| self.0.contains_key(&constraint.name));
+        setpoints.cloned().chain(constraints.map(|constraint| get_column_name(constraint).into())).collect()
     }
 
     fn convert_entry(&self, name: &str, conversion: Conversion) -> Result<Bounds, String> {
@@ -116,9 +134,12 @@ impl Limits {
                     action.name, ramp as f32
                 ));
             }
+            let unit =
+                fields[field_index].unit.as_ref().or(field.unit.as_ref()).filter(|_| !fields[field_index].is_scaled);
             actions.push(PlantAction {
                 name: field.name.clone(),
                 tag: field.expression.is_none().then(|| fields[field_index].tag.clone()),
+                difference_unit: unit.map(|unit| find_difference_unit(unit).trim_start_matches("delta_").into()),
                 limits,
                 index,
                 is_absolute: setpoint_index.is_some(),
@@ -139,12 +160,16 @@ impl Limits {
         let mut all_bounds = Vec::new();
         for constraint in &task.constraints {
             let name = &constraint.name;
-            if self.get_entry(name).ramp_per_hour.is_some() {
+            let entry = self.get_entry(name);
+            // `check_site_values` reports an unanswered bound.
+            if constraint.per_site && entry.min.iter().chain(&entry.max).any(|bound| bound.is_nan()) {
+                all_bounds.push((f32::NEG_INFINITY, f32::INFINITY));
+                continue;
+            }
+            if entry.ramp_per_hour.is_some() {
                 return Err(format!("limits.{name} is a constraint, so it takes min and max but no ramp_per_hour"));
             }
-            // Only a constraint on a single column has a unit at the plant.
-            let column = constraint.expression.trim().trim_matches(['{', '}']);
-            let index = schema.fields.iter().position(|field| field.name == column);
+            let index = schema.fields.iter().position(|field| field.name == get_column_name(constraint));
             let bounds =
                 self.convert_entry(name, index.map_or(Conversion::IDENTITY, |index| fields[index].conversion))?;
             let [min, max] = [(bounds.min, constraint.min), (bounds.max, constraint.max)]
@@ -159,15 +184,34 @@ impl Limits {
 }
 
 impl PlantAction {
+    /// Returns true if the plant takes an offset, but has a ramp on the sum of that and its base.
+    pub fn has_implicit_ramp(&self) -> bool {
+        !self.is_absolute && self.limits.absolute.is_some_and(|bounds| bounds.max_change_per_step.is_some())
+    }
+
+    /// Returns the action and the base from which the ramps start in `row`.
+    pub fn find_ramp_origin(&self, row: &Row) -> [f32; 2] {
+        let (action, base) = (row.previous_action[self.index], row.previous_action_bases[self.index]);
+        // A row's own setpoint is the decision being advised on, so it starts the ramp only if no earlier one is known.
+        match action.is_nan() || self.limits.absolute.is_some() && base.is_nan() {
+            true => [row.action[self.index], row.action_bases[self.index]],
+            false => [action, base],
+        }
+    }
+
     /// Returns the action nearest to `value` that the limits, the ramps and the step allow in `row`.
     pub fn limit_value(&self, row: &Row, value: f32) -> Result<f32, String> {
+        self.limit_value_from(self.find_ramp_origin(row), row, value)
+    }
+
+    fn limit_value_from(
+        &self,
+        [previous_action, previous_base]: [f32; 2],
+        row: &Row,
+        value: f32,
+    ) -> Result<f32, String> {
         let Self { name, limits, index, .. } = self;
-        let (base, mut previous_action, mut previous_base) =
-            (row.action_bases[*index], row.previous_action[*index], row.previous_action_bases[*index]);
-        // A row's own setpoint is the decision being advised on, so it starts the ramp only if no earlier one is known.
-        if previous_action.is_nan() || limits.absolute.is_some() && previous_base.is_nan() {
-            (previous_action, previous_base) = (row.action[*index], base);
-        }
+        let base = row.action_bases[*index];
         if !value.is_finite() {
             return Err(format!("the policy gives {value} for {name}"));
         }
@@ -185,6 +229,38 @@ impl PlantAction {
         } else {
             Err(format!("no value of {name} is within both the task's range and the plant's limits"))
         }
+    }
+
+    /// Returns the action that keeps `setpoint`, which is in the plant's unit and was advised earlier in the step of
+    /// `row`. It differs only as far as the limits, or a change of the setpoint in force, require.
+    pub fn hold_setpoint(&self, row: &Row, setpoint: f64) -> Result<f32, String> {
+        let (value, base) = (self.conversion.convert_value(setpoint), row.action_bases[self.index]);
+        let origin = self.find_ramp_origin(row);
+        if self.has_implicit_ramp() {
+            // The offset cancels the change of its base since the row before.
+            return self.limit_value_from(origin, row, (value + f64::from(origin[1] - base)) as f32);
+        }
+        let origin = if row.action[self.index].is_finite() { [row.action[self.index], base] } else { origin };
+        self.limit_value_from(origin, row, (value - if self.is_absolute { base.into() } else { 0.0 }) as f32)
+    }
+
+    /// Limits `value`, a result of [`Self::hold_setpoint`], to the ramps from `step_origin`, the origin of the step's
+    /// first advice. Cancelling a base moves the offset in every row, and rounding it moves the sum. What an operator has
+    /// set beyond these ramps stays allowed.
+    pub fn limit_step_change(&self, step_origin: [f32; 2], row: &Row, value: f32) -> Result<f32, String> {
+        let (origin, base) = (self.find_ramp_origin(row), f64::from(row.action_bases[self.index]));
+        let find_range = |bounds: Option<Bounds>, get_value: fn([f32; 2]) -> f32| {
+            let max_change = bounds.and_then(|bounds| bounds.max_change_per_step).unwrap_or(f64::INFINITY);
+            let [start, current] = [step_origin, origin].map(|origin| f64::from(get_value(origin)));
+            (current.min(start - max_change), current.max(start + max_change))
+        };
+        let offsets = find_range(Some(self.limits.range), |[action, _]| action);
+        let sums = find_range(self.limits.absolute, |[action, base]| action + base);
+        let (min, max) = self.limits.shrink_to_steps((offsets.0.max(sums.0 - base), offsets.1.min(sums.1 - base)));
+        if min > max {
+            return Err(format!("the base of {} has changed by more than one step's ramps allow", self.name));
+        }
+        self.limit_value_from(origin, row, f64::from(value).clamp(min, max) as f32)
     }
 
     /// Returns the action `value` as the plant logs it, whether or not it is within the limits.

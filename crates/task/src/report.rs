@@ -1,5 +1,7 @@
 //! What import kept and dropped, and why. A report quotes the log, so it stays at the site.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -24,8 +26,15 @@ pub struct ImportReport {
     pub skipped_files: Vec<String>,
     pub dropped_transitions: DroppedTransitions,
     pub columns: Vec<ColumnReport>,
-    /// Optional columns that the site lacks, and the constraints that are therefore ignored.
+    /// Optional columns that the site lacks, and the constraints that are therefore unmeasured.
     pub absent_columns: Vec<String>,
+    /// The unmeasured constraints for which a soft sensor gives values.
+    pub estimated_constraints: Vec<String>,
+    /// The sensors and meters that are still frozen at the end of the log, by their names in the task.
+    pub frozen_columns: Vec<String>,
+    /// The values that the log gives for the site's constants that have an `estimate` in the task. A soft sensor's
+    /// constant is listed only if the config lacks it or has a lower value.
+    pub estimated_constants: BTreeMap<String, f64>,
     pub warnings: Vec<Warning>,
     /// Empty if the import succeeded.
     pub errors: Vec<ImportError>,
@@ -41,6 +50,7 @@ pub struct SkippedRows {
     /// Local times that do not exist, or that occur twice and cannot be told apart.
     pub daylight_saving: usize,
     pub between_steps: usize,
+    pub before_equipment_change: usize,
 }
 
 /// Each dropped transition is counted once, under the first cause found.
@@ -91,6 +101,8 @@ pub enum WarningKind {
     OutageZeros,
     RewardSpike,
     ConstantSetpoint,
+    OutdatedConstant,
+    IgnoredEntry,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -5,8 +5,9 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use crate::expression::Expression;
 use crate::format::{ColumnFormat, DecimalMark, Marker};
 use crate::read::layout::{ColumnName, normalize_name};
+use crate::read::tag_spellings::is_certain_match;
 use crate::read::text::TextEncoding;
-use crate::schema::{Field, INVALID, MISSING, Schema, Slot};
+use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE, Schema, Slot};
 use crate::units::{Conversion, find_conversion, find_difference_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, PlantAction, PlantConfig, Task};
 
@@ -23,16 +24,22 @@ pub(crate) struct FieldSettings {
     pub field_index: usize,
     /// The column name, or in a long layout the tag.
     pub tag: String,
+    /// The entry of `shared_columns` that allows the task's own name, if it is spelled differently.
+    pub shared_name: Option<String>,
     /// The unit that the site declares.
     pub unit: Option<String>,
     /// Whether the site gives its own scale or offset, other than a change of sign.
     pub is_scaled: bool,
+    /// Whether the task has a unit, and the site gives neither a unit nor a scale.
+    pub is_unit_undeclared: bool,
     pub conversion: Conversion,
     pub markers: Vec<Marker>,
     /// Single precision, so that a marker also matches in a float32 column.
     pub numeric_markers: Vec<f32>,
     pub hold_microseconds: i64,
     pub keeps_suspect_values: bool,
+    /// Whether the field is constrained, but has no bound below, or above.
+    pub is_side_unbounded: [bool; 2],
 }
 
 pub(crate) struct Settings {
@@ -47,13 +54,22 @@ pub(crate) struct Settings {
     pub tags: Vec<FieldSettings>,
     pub actions: Vec<PlantAction>,
     pub constraint_bounds: Vec<(f32, f32)>,
+    /// The columns in whose unit an entry of `[limits]` is given.
+    pub limited_columns: Vec<String>,
+    pub log_paths: Vec<std::path::PathBuf>,
+    pub has_trial: bool,
+    /// The config's `control.series`, unless it is empty.
+    pub live_series: Option<String>,
     pub timestamp_tags: Vec<String>,
     /// Empty if the task has no series column.
     pub series_tags: Vec<String>,
     pub time_zone: TimeZone,
+    pub equipment_change_time: Option<jiff::Timestamp>,
     pub encoding: TextEncoding,
     pub step_microseconds: i64,
     pub tolerance_microseconds: i64,
+    /// One error for each `per_site` input or constraint that the config lacks.
+    pub site_value_errors: Vec<ImportError>,
 }
 
 /// The mistakes in a config, so that they are reported together.
@@ -70,7 +86,7 @@ impl ConfigErrors {
     }
 }
 
-fn check_answer(key: &str, value: &str) -> Result<(), String> {
+pub(crate) fn check_answer(key: &str, value: &str) -> Result<(), String> {
     if value == UNANSWERED {
         Err(format!("{key} is still {UNANSWERED:?}; answer the question above it"))
     } else {
@@ -87,15 +103,61 @@ pub(crate) fn find_time_zone(name: &str) -> Result<TimeZone, String> {
 
 impl Settings {
     pub fn new(task: &Task, plant: &PlantConfig) -> Result<Self, ImportError> {
+        let settings = Self::from_incomplete_config(task, plant)?;
+        if settings.site_value_errors.is_empty() {
+            Ok(settings)
+        } else {
+            Err(ImportError::combine_errors(settings.site_value_errors))
+        }
+    }
+
+    /// Sets [`FieldSettings::is_side_unbounded`]. A constraint that is a formula of the field bounds both sides.
+    fn mark_unbounded_sides(&mut self) {
+        let schema = &self.schema;
+        for tag in self.tags.iter_mut().chain(&mut self.fields) {
+            let constraints = self.task.constraints.iter().zip(&schema.constraint_slots).zip(&self.constraint_bounds);
+            let sides = constraints
+                .filter(|((_, slot), _)| schema.mark_dependencies(|other| other == **slot)[tag.field_index])
+                .map(|((constraint, _), (min, max))| {
+                    let is_direct = crate::limits::get_column_name(constraint) == schema.fields[tag.field_index].name;
+                    [min, max].map(|bound| is_direct && bound.is_infinite())
+                });
+            tag.is_side_unbounded =
+                sides.reduce(|first, second| [first[0] && second[0], first[1] && second[1]]).unwrap_or_default();
+        }
+    }
+
+    /// Leaves [`Self::site_value_errors`] to the caller, so that import can still estimate the missing constants.
+    pub fn from_incomplete_config(task: &Task, plant: &PlantConfig) -> Result<Self, ImportError> {
+        let plant =
+            &plant.select_entries(task).map_err(|cause| ImportError::new(ImportErrorKind::InvalidSettings, cause))?;
         let (format, mut errors) = (&plant.format, ConfigErrors::default());
         let mut schema =
             Schema::new(task).map_err(|cause| ImportError::new(ImportErrorKind::InvalidSettings, cause))?;
+        for (input, field) in task.inputs.iter().zip(&mut schema.fields) {
+            if input.per_site && format.has_tag(&input.name) {
+                field.expression = None;
+            }
+        }
         let mut names: Vec<_> = schema.get_logged_fields().map(|(_, field)| &field.name).collect();
         names.extend([&task.columns.timestamp].into_iter().chain(&task.columns.series));
         for name in format.columns.keys().filter(|name| !names.contains(name)) {
             errors.add_error(format!("format.columns has {name:?}, but the task reads only {names:?}"));
         }
+        for name in [&task.columns.timestamp].into_iter().chain(&task.columns.series) {
+            let has_value_keys =
+                |(_, column): (_, ColumnFormat)| ColumnFormat { tag: None, ..column } != ColumnFormat::default();
+            let is_value = schema.get_logged_fields().any(|(_, field)| field.name == *name);
+            if !is_value && format.list_column_tags(name).into_iter().any(has_value_keys) {
+                let hint = "; times are described by format.time_zone and format.timestamp_unit";
+                let hint = if *name == task.columns.timestamp { hint } else { "" };
+                errors.add_error(format!("format.columns.{name} can give only a tag{hint}"));
+            }
+        }
         let time_zone = format.time_zone.as_ref().and_then(|name| errors.check_result(find_time_zone(name)));
+        let time_zone = time_zone.unwrap_or(TimeZone::UTC);
+        let equipment_change_time =
+            plant.equipment_changed.as_ref().and_then(|time| errors.check_result(time.to_timestamp(&time_zone)));
         let encoding = format.encoding.as_ref().and_then(|label| errors.check_result(TextEncoding::from_label(label)));
         let tolerance = format.timestamp_tolerance_seconds.unwrap_or(DEFAULT_TOLERANCE_FRACTION * task.step_seconds);
         if !(0.0..task.step_seconds / 2.0).contains(&tolerance) {
@@ -130,24 +192,48 @@ impl Settings {
             schema,
             fields,
             tags,
+            limited_columns: plant.limits.list_columns(task),
+            log_paths: plant.logs.clone(),
+            has_trial: plant.has_trial,
+            live_series: plant.live_series.clone().filter(|name| !name.is_empty()),
             timestamp_tags: list_tags(&task.columns.timestamp),
             series_tags: task.columns.series.as_ref().map(list_tags).unwrap_or_default(),
-            time_zone: time_zone.unwrap_or(TimeZone::UTC),
+            time_zone,
+            equipment_change_time,
             encoding: encoding.unwrap_or(TextEncoding::UTF_8),
             step_microseconds: (task.step_seconds * 1e6).round() as i64,
             tolerance_microseconds: (tolerance * 1e6).ceil() as i64,
+            site_value_errors: plant.check_site_values(task),
         };
+        settings.mark_unbounded_sides();
         for (name, &value) in &plant.constants {
-            errors.check_result(settings.set_constant(name, value));
+            if !settings.lacks_site_value(name) {
+                errors.check_result(settings.set_constant(name, value));
+            }
         }
         if let Some(shared_columns) = &plant.shared_columns {
             settings.restrict_columns(shared_columns, &mut errors);
         }
         settings.tags.retain(|tag| settings.schema.fields[tag.field_index].expression.is_none());
-        if errors.0.is_empty() { Ok(settings) } else { Err(ImportError::combine_errors(errors.0)) }
+        if errors.0.is_empty() {
+            Ok(settings)
+        } else {
+            Err(ImportError::combine_errors([errors.0, settings.site_value_errors].concat()))
+        }
+    }
+
+    pub fn lacks_site_value(&self, name: &str) -> bool {
+        self.site_value_errors.iter().any(|error| error.task_column.as_deref() == Some(name))
     }
 
     fn set_constant(&mut self, name: &str, value: f64) -> Result<(), String> {
+        if let Some(sensor) = self.schema.soft_sensors.iter_mut().find(|sensor| sensor.constant_name == name) {
+            if !(value.is_finite() && value > 0.0) {
+                return Err(format!("constants.{name} must be a positive number, not {value}"));
+            }
+            sensor.constant = Some(value);
+            return Ok(());
+        }
         let index = self.task.inputs.iter().chain(&self.task.observations).position(|variable| variable.name == name);
         let index = index.ok_or(format!("constants has {name:?}, which is not an input or observation of the task"))?;
         let field = &mut self.schema.fields[index];
@@ -161,10 +247,18 @@ impl Settings {
     }
 
     fn restrict_columns(&mut self, shared_columns: &[String], errors: &mut ConfigErrors) {
-        let shared_names: Vec<_> = shared_columns.iter().map(|name| ColumnName::new(name)).collect();
-        let is_listed = |name: &str| {
-            shared_names.iter().any(|shared| matches!(shared.rank_match(name, &normalize_name(name)), Some(0 | 1)))
+        let find_entry = |name: &str| {
+            let rank_entry = |entry| Some((ColumnName::new(entry).rank_match(name, &normalize_name(name))?, entry));
+            let matches = shared_columns.iter().map(String::as_str).filter_map(rank_entry);
+            matches
+                .filter(|&(rank, entry)| rank < 2 && is_certain_match(entry, name, rank))
+                .min()
+                .map(|(_, entry)| entry)
         };
+        let is_listed = |name: &str| find_entry(name).is_some();
+        for tag in self.tags.iter_mut().filter(|tag| tag.tag == self.schema.fields[tag.field_index].name) {
+            tag.shared_name = find_entry(&tag.tag).filter(|&entry| entry != tag.tag).map(Into::into);
+        }
         // Only the plant can map a task's name to another tag, so either name identifies the column.
         let is_shared = |name: &str, tag: &str| is_listed(name) || is_listed(tag);
         let mut refuse_column = |name: &str, tag: &str| {
@@ -194,6 +288,20 @@ impl Settings {
                 refuse_column(&field.name, &settings.tag);
             }
         }
+    }
+
+    /// Reads the withheld columns that `running` or a constraint depends on.
+    pub fn restore_condition_columns(&mut self) {
+        let Self { schema, fields, tags, .. } = self;
+        let is_needed = schema
+            .mark_dependencies(|slot| Some(slot) == schema.running_slot || schema.constraint_slots.contains(&slot));
+        for (field, tag) in schema.fields.iter_mut().zip(fields) {
+            if field.is_withheld && is_needed[tag.field_index] {
+                field.expression = None;
+                tags.push(tag.clone());
+            }
+        }
+        tags.sort_by_key(|tag| tag.field_index);
     }
 
     /// Returns the logged fields that hold a setpoint.
@@ -265,11 +373,14 @@ impl FieldSettings {
             ));
         }
         let markers = [format.missing_values.clone(), column.missing_values].concat();
+        let is_scaled = column.scale.is_some_and(|scale| scale != -1.0) || offset != 0.0;
         Self {
             field_index,
             tag,
+            shared_name: None,
+            is_unit_undeclared: field.unit.is_some() && column.unit.is_none() && !is_scaled,
             unit: column.unit,
-            is_scaled: column.scale.is_some_and(|scale| scale != -1.0) || offset != 0.0,
+            is_scaled,
             conversion: Conversion {
                 scale: scale * unit_conversion.scale,
                 offset: unit_conversion.convert_value(offset),
@@ -278,12 +389,21 @@ impl FieldSettings {
             markers,
             hold_microseconds: (hold_seconds * 1e6) as i64,
             keeps_suspect_values: column.keep_suspect_values.unwrap_or(format.keep_suspect_values),
+            is_side_unbounded: [false; 2],
         }
     }
 
     /// Returns the plant's `number` in the task's unit, or the marker that says why it is unusable.
     pub fn decode_number(&self, field: &Field, number: f64) -> f64 {
         self.convert_number(field, number, self.conversion)
+    }
+
+    /// Returns `decoded`, or `INVALID` if `reading`, in the task's unit, is beyond the field's range on a side where
+    /// its constraints have no bound. `OUT_OF_RANGE` would count as a violation.
+    #[inline(always)]
+    pub fn invalidate_unbounded_side(&self, field: &Field, decoded: f64, reading: f64) -> f64 {
+        let is_unbounded = decoded == OUT_OF_RANGE && self.is_side_unbounded[usize::from(reading > field.max)];
+        if is_unbounded { INVALID } else { decoded }
     }
 
     /// Like [`Self::decode_number`], for a number in another unit than the site declares.

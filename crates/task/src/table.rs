@@ -7,6 +7,11 @@ use std::collections::TryReserveError;
 use std::ops::Range;
 
 use crate::schema::{INVALID, MISSING, Schema, Slot};
+use crate::sparse_cells::{SparseCells, get_cell_key};
+
+/// Bounds for what import allocates beside a table: a batch of a file, and the indexes and columns of later stages.
+const WORKING_BYTES: usize = 48 << 20;
+const WORKING_BYTES_PER_ROW: usize = 32;
 
 /// Consecutive table rows of one series.
 #[derive(Clone, Debug)]
@@ -31,6 +36,8 @@ pub(crate) struct Table {
     pub actions: Vec<f32>,
     pub rewards: Vec<f32>,
     terminals: Vec<u8>,
+    /// If present, it replaces `inputs`, `observations` and `actions`.
+    sparse_cells: Option<SparseCells>,
 }
 
 impl Table {
@@ -47,18 +54,39 @@ impl Table {
         table
     }
 
+    /// Returns a table whose size grows with its values, and not with its rows times its columns. It has no slices of
+    /// observations or actions, and [`Self::copy_row`] may clear its source.
+    pub fn new_sparse(schema: &Schema) -> Self {
+        Self { sparse_cells: Some(SparseCells::default()), ..Self::new(schema) }
+    }
+
     pub fn count_rows(&self) -> usize {
         self.timestamps.len()
     }
 
     /// Allocates for `row_count` more rows and for the spare row of a sort. Growing on demand would abort the process
-    /// when the memory is full.
-    pub fn reserve_rows(&mut self, row_count: usize) -> Result<(), TryReserveError> {
+    /// when the memory is full. A sparse table allocates for `value_count` more values, or becomes dense if that is
+    /// smaller.
+    pub fn reserve_rows(&mut self, row_count: usize, value_count: usize) -> Result<(), TryReserveError> {
         let row_count = row_count + 1;
+        let row_bytes =
+            size_of::<f64>() * self.input_count + size_of::<f32>() * (self.observation_count + self.action_count);
+        if self.sparse_cells.as_ref().is_some_and(|cells| cells.exceeds_dense_size(row_bytes)) {
+            let mut table = self.create_empty_table();
+            table.reserve_rows(self.count_rows() + row_count, 0)?;
+            for row in 0..self.count_rows() {
+                table.append_row(self, row);
+            }
+            *self = table;
+        }
         self.timestamps.try_reserve(row_count)?;
-        self.inputs.try_reserve(row_count * self.input_count)?;
-        self.observations.try_reserve(row_count * self.observation_count)?;
-        self.actions.try_reserve(row_count * self.action_count)?;
+        if let Some(cells) = &mut self.sparse_cells {
+            cells.reserve_cells(row_count, value_count)?;
+        } else {
+            self.inputs.try_reserve(row_count * self.input_count)?;
+            self.observations.try_reserve(row_count * self.observation_count)?;
+            self.actions.try_reserve(row_count * self.action_count)?;
+        }
         self.rewards.try_reserve(row_count)?;
         self.terminals.try_reserve(row_count)
     }
@@ -73,6 +101,15 @@ impl Table {
 
     /// Appends a copy of a row of `source` and returns its index.
     pub fn append_row(&mut self, source: &Self, row: usize) -> usize {
+        if self.sparse_cells.is_some() || source.sparse_cells.is_some() {
+            let new_row = self.push_row(source.timestamps[row]);
+            let slots =
+                (0..self.input_count).map(Slot::Input).chain((0..self.observation_count).map(Slot::Observation));
+            for slot in slots.chain((0..self.action_count).map(Slot::Action)).chain([Slot::Reward, Slot::Terminal]) {
+                self.set_value(new_row, slot, source.get_value(row, slot));
+            }
+            return new_row;
+        }
         self.timestamps.push(source.timestamps[row]);
         self.inputs.extend(&source.inputs[row * self.input_count..][..self.input_count]);
         self.observations.extend(source.get_observation(row));
@@ -82,10 +119,15 @@ impl Table {
         self.count_rows() - 1
     }
 
+    /// Returns a dense table with the same columns.
+    fn create_empty_table(&self) -> Self {
+        let Self { input_count, observation_count, action_count, .. } = *self;
+        Self { input_count, observation_count, action_count, ..Self::default() }
+    }
+
     /// Returns a table with a copy of one row.
     pub fn extract_row(&self, row: usize) -> Self {
-        let Self { input_count, observation_count, action_count, .. } = *self;
-        let mut table = Self { input_count, observation_count, action_count, ..Self::default() };
+        let mut table = self.create_empty_table();
         table.append_row(self, row);
         table
     }
@@ -108,15 +150,24 @@ impl Table {
     /// Truncates the table, or extends it with rows of missing values.
     pub fn set_row_count(&mut self, row_count: usize) {
         self.timestamps.resize(row_count, 0);
-        self.inputs.resize(row_count * self.input_count, MISSING);
-        self.observations.resize(row_count * self.observation_count, f32::NAN);
-        self.actions.resize(row_count * self.action_count, f32::NAN);
+        if let Some(cells) = &mut self.sparse_cells {
+            cells.set_row_count(row_count);
+        } else {
+            self.inputs.resize(row_count * self.input_count, MISSING);
+            self.observations.resize(row_count * self.observation_count, f32::NAN);
+            self.actions.resize(row_count * self.action_count, f32::NAN);
+        }
         self.rewards.resize(row_count, f32::NAN);
         self.terminals.resize(row_count, 2);
     }
 
     #[inline]
     pub fn get_value(&self, row: usize, slot: Slot) -> f64 {
+        if let Some(cells) = &self.sparse_cells
+            && let Some(key) = get_cell_key(slot)
+        {
+            return cells.get_value(row, key);
+        }
         match slot {
             Slot::Input(index) => self.inputs[row * self.input_count + index],
             Slot::Observation(index) => self.observations[row * self.observation_count + index].into(),
@@ -128,6 +179,15 @@ impl Table {
 
     #[inline]
     pub fn set_value(&mut self, row: usize, slot: Slot, value: f64) {
+        if let Some(cells) = &mut self.sparse_cells
+            && let Some(key) = get_cell_key(slot)
+        {
+            return cells.set_value(
+                row,
+                key,
+                if matches!(slot, Slot::Input(_)) { value } else { (value as f32).into() },
+            );
+        }
         match slot {
             Slot::Input(index) => self.inputs[row * self.input_count + index] = value,
             Slot::Observation(index) => self.observations[row * self.observation_count + index] = value as f32,
@@ -140,7 +200,7 @@ impl Table {
 
     /// Sets one slot of the rows from `start_row`.
     pub fn set_values(&mut self, start_row: usize, slot: Slot, values: &[f64]) {
-        let Slot::Observation(index) = slot else {
+        let (Slot::Observation(index), None) = (slot, &self.sparse_cells) else {
             return (start_row..).zip(values).for_each(|(row, &value)| self.set_value(row, slot, value));
         };
         let rows = self.observations[start_row * self.observation_count..].chunks_exact_mut(self.observation_count);
@@ -159,6 +219,11 @@ impl Table {
         self.get_value(row, Slot::Terminal) == 1.0
     }
 
+    /// Returns true if the task's `running` has been evaluated on `row`, and is 0.
+    pub fn is_stopped(&self, row: usize, schema: &Schema) -> bool {
+        schema.running_slot.is_some_and(|slot| self.get_value(row, slot) == 0.0)
+    }
+
     pub fn get_observation(&self, row: usize) -> &[f32] {
         &self.observations[row * self.observation_count..][..self.observation_count]
     }
@@ -171,9 +236,13 @@ impl Table {
     pub fn copy_row(&mut self, source: usize, destination: usize) {
         if source != destination {
             self.timestamps[destination] = self.timestamps[source];
-            copy_block_row(&mut self.inputs, self.input_count, source, destination);
-            copy_block_row(&mut self.observations, self.observation_count, source, destination);
-            copy_block_row(&mut self.actions, self.action_count, source, destination);
+            if let Some(cells) = &mut self.sparse_cells {
+                cells.move_row(source, destination);
+            } else {
+                copy_block_row(&mut self.inputs, self.input_count, source, destination);
+                copy_block_row(&mut self.observations, self.observation_count, source, destination);
+                copy_block_row(&mut self.actions, self.action_count, source, destination);
+            }
             self.rewards[destination] = self.rewards[source];
             self.terminals[destination] = self.terminals[source];
         }
@@ -197,6 +266,11 @@ impl Table {
         }
         self.set_row_count(spare_row);
     }
+}
+
+/// Fails unless there is memory to process a table of `row_count` rows, since those allocations abort on failure.
+pub(crate) fn check_working_memory(row_count: usize) -> Result<(), TryReserveError> {
+    crate::check_available_memory(WORKING_BYTES + WORKING_BYTES_PER_ROW * row_count)
 }
 
 #[inline]

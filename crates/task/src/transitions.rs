@@ -1,18 +1,27 @@
 //! Keeps the rows that start or end a usable transition, and counts the transitions that it drops.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use crate::align::AlignedRows;
 use crate::report::convert_timestamp;
-use crate::schema::{INVALID, Schema, Slot};
+use crate::safe_ranges::find_safe_ranges;
+use crate::schema::{INVALID, OUT_OF_RANGE, Schema, Slot};
 use crate::settings::Settings;
 use crate::table::{Table, copy_block_row};
-use crate::{ActionLimits, Bounds, ImportReport, Log, LoggedConstraint, Segment};
+use crate::{ActionLimits, Bounds, ImportReport, Log, LoggedConstraint, OmittedStep, Segment};
+
+/// A constraint that is beyond the task's range for longer has a broken sensor or a wrong unit, not a violation.
+const MAX_OUT_OF_RANGE_MICROSECONDS: i64 = 86_400_000_000;
 
 pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {
-    let AlignedRows { mut table, chains, series_names, mut report, is_absent, .. } = rows;
+    let mut omitted_steps = list_omitted_steps(&rows, settings);
+    let AlignedRows { mut table, chains, series_names, policy_times, mut report, is_absent, .. } = rows;
     let schema = &settings.schema;
     let history_step_count = settings.schema.count_history_steps().into_iter().max().unwrap_or(0);
     let (mut segments, mut used_series_names) = (Vec::<Segment>::new(), Vec::<String>::new());
     let (mut kept_count, dropped) = (0, &mut report.dropped_transitions);
+    let (mut is_policy_action, mut stopped_periods) = (Vec::new(), Vec::<Range<i64>>::new());
     for (chain_index, chain) in chains.iter().enumerate() {
         let mut is_segment_open = false;
         for row in chain.rows.clone() {
@@ -25,7 +34,16 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
                         chains.get(chain_index + 1).is_some_and(|next| next.series_index == chain.series_index);
                     dropped.gap += usize::from(continues);
                 }
-                Some(Some(0.0)) => dropped.not_running += 1,
+                Some(Some(0.0)) => {
+                    dropped.not_running += 1;
+                    let start = table.timestamps[row];
+                    let end =
+                        if has_successor { table.timestamps[row + 1] } else { start + settings.step_microseconds };
+                    match stopped_periods.last_mut() {
+                        Some(period) if period.end == start => period.end = end,
+                        _ => stopped_periods.push(start..end),
+                    }
+                }
                 Some(Some(marker)) if marker.is_nan() && row < chain.rows.start + history_step_count => {
                     dropped.history += 1
                 }
@@ -39,6 +57,10 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
                 continue;
             }
             table.copy_row(row, kept_count);
+            if !policy_times.is_empty() {
+                let time = table.timestamps[kept_count];
+                is_policy_action.push(has_policy_action(&policy_times, chain.series_index, time, settings));
+            }
             if !is_segment_open {
                 let name = &series_names[chain.series_index];
                 if used_series_names.last() != Some(name) {
@@ -63,21 +85,34 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         }
     }
     table.set_row_count(kept_count);
+    let used_indexes: BTreeMap<_, _> = used_series_names.iter().zip(0..).collect();
+    omitted_steps.retain_mut(|step| {
+        used_indexes.get(&series_names[step.series_index]).map(|&index| step.series_index = index).is_some()
+    });
     report.first_timestamp = segments.iter().map(|segment| segment.start_microseconds).min().map(convert_timestamp);
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
+    let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
+    let columns =
+        schema.fields.iter().zip(&is_absent).filter(|(field, _)| field.expression.is_none() || field.is_withheld);
+    let absent_columns = columns.filter(|&(_, &is_absent)| is_absent).map(|(field, _)| field.name.clone()).collect();
     let is_absent = |slot| is_absent[schema.find_field_index(slot)];
     let copy_column = |slot| {
         let values = (0..kept_count).map(|row| table.get_value(row, slot));
         values.map(|value| if value.is_finite() { value as f32 } else { f32::NAN }).collect::<Vec<_>>()
     };
     let action_bases = schema.base_slots.iter().map(|slot| slot.map(copy_column).unwrap_or_default()).collect();
-    let mut constraints = Vec::new();
-    for (index, &slot) in schema.constraint_slots.iter().enumerate().filter(|&(_, &slot)| !is_absent(slot)) {
+    let (mut constraints, mut estimated_constraints) = (Vec::new(), Vec::new());
+    for (index, &slot) in schema.constraint_slots.iter().enumerate() {
         let (min, max) = settings.constraint_bounds[index];
         let name = settings.task.constraints[index].name.clone();
-        constraints.push(LoggedConstraint { name, min, max, values: copy_column(slot) });
+        let destination = match is_absent(slot) {
+            false => &mut constraints,
+            true if report.estimated_constraints.contains(&name) => &mut estimated_constraints,
+            true => continue,
+        };
+        destination.push(LoggedConstraint { name, min, max, values: copy_column(slot) });
     }
     let get_limits = |index: usize| {
         let value = settings.task.actions[index].get_placeholder().into();
@@ -98,14 +133,77 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         series_names: used_series_names,
         is_observation_absent: (0..observation_count).map(Slot::Observation).map(is_absent).collect(),
         is_action_absent: (0..action_count).map(Slot::Action).map(is_absent).collect(),
+        absent_columns,
         action_limits: (0..action_count).map(get_limits).collect(),
         action_bases,
         constraints,
+        safe_ranges,
+        estimated_constraints,
+        is_policy_action,
+        omitted_steps,
+        stopped_periods,
     };
     report.transition_count = log.count_transitions();
     report.terminal_count = log.segments.iter().filter(|segment| segment.is_terminal).count();
     report.series_count = log.series_names.len();
     (log, report)
+}
+
+/// The steps' series indexes are those of `rows`.
+fn list_omitted_steps(rows: &AlignedRows, settings: &Settings) -> Vec<OmittedStep> {
+    let (table, schema) = (&rows.table, &settings.schema);
+    let constraints = schema.constraint_slots.iter().zip(&settings.constraint_bounds);
+    let constraints: Vec<_> =
+        constraints.filter(|&(&slot, _)| !rows.is_absent[schema.find_field_index(slot)]).collect();
+    let mut steps = Vec::new();
+    for chain in &rows.chains {
+        // For each constraint, the latest run of rows that are out of range.
+        let mut runs = vec![0..0; constraints.len()];
+        for row in chain.rows.clone() {
+            for (run, &(&slot, _)) in runs.iter_mut().zip(&constraints).filter(|(run, _)| run.end <= row) {
+                let is_out_of_range = |&row: &usize| table.get_value(row, slot) == OUT_OF_RANGE;
+                *run = row..row + (row..chain.rows.end).take_while(is_out_of_range).count();
+            }
+            let is_terminal = table.is_terminal(row);
+            let marker =
+                (is_terminal || row + 1 < chain.rows.end).then(|| find_marker(table, row, is_terminal, schema));
+            let running = schema.running_slot.map_or(1.0, |slot| table.get_value(row, slot));
+            let is_affected = marker == Some(Some(OUT_OF_RANGE as f32)) || runs.iter().any(|run| run.contains(&row));
+            let is_dropped = marker != Some(None);
+            let has_value = |&(&slot, _): &(&Slot, _)| table.get_value(row, slot).is_finite();
+            let is_measured = is_dropped && running.is_finite() && constraints.iter().any(has_value);
+            if running == 0.0 || !(is_affected || is_measured) {
+                continue;
+            }
+            let check_constraint = |(run, &(&slot, &(min, max))): (&Range<usize>, &(&Slot, &(f32, f32)))| {
+                let value = table.get_value(row, slot) as f32;
+                match run.len() as i64 * settings.step_microseconds {
+                    0 => (is_dropped && value.is_finite()).then(|| !(min..=max).contains(&value)),
+                    duration => (duration <= MAX_OUT_OF_RANGE_MICROSECONDS).then_some(true),
+                }
+            };
+            steps.push(OmittedStep {
+                series_index: chain.series_index,
+                microseconds: table.timestamps[row],
+                is_out_of_range: is_dropped && is_affected,
+                is_violated: runs.iter().zip(&constraints).map(check_constraint).collect(),
+            });
+        }
+    }
+    steps
+}
+
+/// Returns whether `policy_times` has an entry for the row with the timestamp `time`.
+pub(crate) fn has_policy_action(
+    policy_times: &[(usize, i64)],
+    series_index: usize,
+    time: i64,
+    settings: &Settings,
+) -> bool {
+    // A historian's row may lie anywhere in the recorded step.
+    let time = time + settings.tolerance_microseconds;
+    let count_until = |time| policy_times.partition_point(|&entry| entry <= (series_index, time));
+    count_until(time) > count_until(time - settings.step_microseconds)
 }
 
 /// Returns the first unusable value of the transition that starts at `row`, or 0 if the plant is not running.

@@ -42,7 +42,7 @@ const UNITS: &[Unit] = &[
     (&["delta_K", "delta_degC"], "temperature difference", 1.0, 0.0),
     (&["delta_degF"], "temperature difference", 5.0 / 9.0, 0.0),
     (&["Pa"], "pressure", 1.0, 0.0),
-    (&["hPa", "mbar"], "pressure", 1e2, 0.0),
+    (&["mbar", "hPa"], "pressure", 1e2, 0.0),
     (&["kPa"], "pressure", 1e3, 0.0),
     (&["bar", "barg"], "pressure", 1e5, 0.0),
     (&["MPa"], "pressure", 1e6, 0.0),
@@ -86,7 +86,12 @@ const UNITS: &[Unit] = &[
 
 /// Removes the differences between spellings such as "m³/h", "M3_HR" and "m^3 per h", or "°C" and "deg. C".
 fn normalize_symbol(symbol: &str) -> String {
-    let symbol: String = symbol.replace(['°', 'º', '˚', '^', '.'], "").nfkc().flat_map(char::to_lowercase).collect();
+    let symbol: String = symbol
+        .replace(['º', '˚', '^', '.'], "")
+        .nfkc()
+        .filter(|&character| character != '°')
+        .flat_map(char::to_lowercase)
+        .collect();
     let symbol =
         ["degrees", "degree", "deg", "grad"].iter().fold(symbol.trim(), |rest, prefix| rest.trim_start_matches(prefix));
     let words = symbol.split([' ', '_', '/']).filter(|word| !["", "per"].contains(word));
@@ -108,6 +113,17 @@ fn find_unit(symbol: &str) -> Option<&'static Unit> {
         return None;
     }
     UNITS_BY_SYMBOL.get(symbol).or_else(|| UNITS_BY_SYMBOL.get(&normalize_symbol(symbol))).copied()
+}
+
+/// Returns a symbol for each distinct conversion to `task_symbol`.
+pub(crate) fn list_conversions(task_symbol: &str) -> Vec<(&'static str, Conversion)> {
+    let mut conversions: Vec<(_, Conversion)> = Vec::new();
+    for symbol in UNITS.iter().map(|unit| unit.0[0]) {
+        let conversion = find_conversion(symbol, task_symbol).ok();
+        let is_new = |conversion: &Conversion| conversions.iter().all(|(_, other)| other != conversion);
+        conversions.extend(conversion.filter(is_new).map(|conversion| (symbol, conversion)));
+    }
+    conversions
 }
 
 pub(crate) fn is_known_unit(symbol: &str) -> bool {
@@ -177,6 +193,23 @@ fn trim_brackets(cell: &str) -> &str {
 /// Returns true if `cell` marks its row as a row of units.
 pub(crate) fn is_unit_cell(cell: &str) -> bool {
     StatedUnit::from_cell(cell).is_some_and(|unit| is_known_unit(unit.symbol))
+}
+
+/// Returns true for a short cell with a sign of a unit, such as `*F` or a degree sign in another encoding.
+pub(crate) fn resembles_unit(cell: &str) -> bool {
+    let has_sign = |unit: StatedUnit| {
+        let symbol = unit.symbol;
+        symbol.chars().count() <= 8
+            && symbol.contains(char::is_alphabetic)
+            && symbol.contains(['*', '?', '°', 'º', '˚', char::REPLACEMENT_CHARACTER])
+            && !symbol.starts_with('#')
+    };
+    StatedUnit::from_cell(cell).is_some_and(has_sign)
+}
+
+/// Returns true if the text after a number is empty or a unit. The unit of a workbook's number format is in braces.
+pub(crate) fn is_unit_suffix(suffix: &str) -> bool {
+    suffix.is_empty() || suffix.starts_with('{') || is_unit_cell(suffix)
 }
 
 /// Splits "load_MW", "load / MW", "load in MW" or "outdoor°F" into the name and the longest suffix that `is_unit`.

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::TrialConfig;
 
-/// Consecutive blocks are ranked in groups of this size, and the policy gets the lowest ranks, never the highest.
+/// Consecutive blocks are ranked in groups of this size, and the policy gets the lowest ranks.
 pub(crate) const GROUP_BLOCK_COUNT: i64 = 6;
+const RESERVED_PROBABILITY: f64 = 0.5 / GROUP_BLOCK_COUNT as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
@@ -22,7 +23,21 @@ impl Schedule {
 
     /// Returns whether the plant's own controller acts at this Unix time whatever the policy's share is.
     pub fn is_reserved_for_baseline(&self, series: &str, microseconds: i64) -> bool {
-        self.rank_block(series, self.find_block_index(microseconds)) == GROUP_BLOCK_COUNT - 1
+        !self.assign_block(series, self.find_block_index(microseconds), GROUP_BLOCK_COUNT).0
+    }
+
+    /// Returns whether a block is the policy's if that gets `policy_block_count` of a group, and the probability that
+    /// it is not. The highest rank of one group in each pair is always the own controller's.
+    pub(crate) fn assign_block(&self, series: &str, block_index: i64, policy_block_count: i64) -> (bool, f64) {
+        let rank = self.rank_block(series, block_index);
+        if policy_block_count < GROUP_BLOCK_COUNT {
+            return (rank < policy_block_count, 1.0 - policy_block_count as f64 / GROUP_BLOCK_COUNT as f64);
+        }
+        let group_index = block_index.div_euclid(GROUP_BLOCK_COUNT);
+        let is_reserved = rank == GROUP_BLOCK_COUNT - 1
+            && (self.draw_number(series, usize::MAX, group_index.div_euclid(2)) % 2) as i64
+                == group_index.rem_euclid(2);
+        (!is_reserved, RESERVED_PROBABILITY)
     }
 
     pub(crate) fn find_block_index(&self, microseconds: i64) -> i64 {

@@ -1,32 +1,109 @@
-//! What a trial keeps across restarts. It is stored beside the policy file.
+//! The record of a trial's blocks, from which its saving is measured. It is stored beside the policy file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
+use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
-use super::{GROUP_BLOCK_COUNT, ObservationScale, Schedule, SeriesTrial};
+use super::{GROUP_BLOCK_COUNT, Schedule};
+use crate::state_file::{decode_state, load_state, save_state};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has further fields, which are ignored.
+const FORMAT_VERSION: u32 = 2;
+/// Half of a series' first blocks go to the own controller, so that a saving can be measured soon.
+const BALANCED_BLOCK_COUNT: usize = 12;
+/// From then on, a clear saving leaves it only the reserved blocks.
+const ESTABLISHED_BLOCK_COUNT: usize = 72;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TrialState {
-    format_version: u32,
     pub(crate) task_hash: String,
     pub(crate) schedule: Schedule,
     pub(crate) step_microseconds: i64,
     pub(crate) observations: Vec<ObservationScale>,
-    pub(crate) series: BTreeMap<String, SeriesTrial>,
+    pub(crate) series: BTreeMap<String, SeriesRecord>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SeriesRecord {
+    /// For the index of each block that began, the policy's blocks per group at that time.
+    pub blocks: BTreeMap<i64, i64>,
+    pub fallback_count: usize,
+}
+
+/// Returns the names under which the log's series `name` may be recorded. Live rows without a series are recorded under
+/// the empty name, and belong to a log's only series, whose name may be that of its file.
+pub(crate) fn list_record_names<'a>(log: &Log, name: &'a str) -> impl Iterator<Item = &'a str> {
+    (log.series_names.len() == 1 && !name.is_empty()).then_some("").into_iter().chain([name])
+}
+
+/// An observation's role and its range at the plant.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ObservationScale {
+    pub name: String,
+    pub is_disturbance: bool,
+    pub min: f32,
+    pub max: f32,
+}
+
+impl ObservationScale {
+    /// Returns false for a site constant and for an absent sensor.
+    pub fn is_varying(&self) -> bool {
+        self.max - self.min > f32::from(self.is_disturbance) * 0.025 * self.max.abs()
+    }
+}
+
+/// Returns the indices of the varying disturbances and controlled observations.
+pub(crate) fn partition_observations(observations: &[ObservationScale]) -> (Vec<usize>, Vec<usize>) {
+    (0..observations.len())
+        .filter(|&index| observations[index].is_varying())
+        .partition(|&index| observations[index].is_disturbance)
 }
 
 impl TrialState {
     /// Returns a state that belongs to no task yet.
     pub(crate) fn new(schedule: Schedule) -> Self {
         let (task_hash, step_microseconds, observations, series) = Default::default();
-        Self { format_version: FORMAT_VERSION, task_hash, schedule, step_microseconds, observations, series }
+        Self { task_hash, schedule, step_microseconds, observations, series }
+    }
+
+    /// Records the block of a live row, and returns whether it is the policy's.
+    pub(crate) fn record_row(
+        &mut self,
+        series: &str,
+        microseconds: i64,
+        new_fallback_count: usize,
+        has_clear_saving: bool,
+    ) -> bool {
+        let index = self.schedule.find_block_index(microseconds);
+        let SeriesRecord { blocks, fallback_count } = self.series.entry(series.into()).or_default();
+        *fallback_count += new_fallback_count;
+        let count = match blocks.len() {
+            ..BALANCED_BLOCK_COUNT => GROUP_BLOCK_COUNT / 2,
+            ESTABLISHED_BLOCK_COUNT.. if has_clear_saving => GROUP_BLOCK_COUNT,
+            _ => GROUP_BLOCK_COUNT - 1,
+        };
+        // A share that changed within a pair of groups could depend on the ranks that are left in it.
+        let pair = index - index.rem_euclid(2 * GROUP_BLOCK_COUNT)..index;
+        let count = blocks.range(pair).next().map_or(count, |(_, &earlier_count)| earlier_count);
+        self.schedule.assign_block(series, index, *blocks.entry(index).or_insert(count)).0
+    }
+
+    /// Returns to the records of `earlier`, and keeps the block of each series at `kept_microseconds`.
+    pub(crate) fn restore_blocks(&mut self, earlier: Option<&Self>, kept_microseconds: &BTreeMap<String, i64>) {
+        let records =
+            std::mem::replace(&mut self.series, earlier.map(|state| state.series.clone()).unwrap_or_default());
+        for (series, &microseconds) in kept_microseconds {
+            let index = self.schedule.find_block_index(microseconds);
+            if let Some(&count) = records.get(series).and_then(|record| record.blocks.get(&index)) {
+                self.series.entry(series.clone()).or_default().blocks.insert(index, count);
+            }
+        }
+    }
+
+    pub(crate) fn count_fallbacks(&self) -> usize {
+        self.series.values().map(|series| series.fallback_count).sum()
     }
 
     /// Returns the end of each block that has begun, in Unix microseconds and ascending order.
@@ -39,8 +116,22 @@ impl TrialState {
     pub(crate) fn find_assignment(&self, series: &str, microseconds: i64) -> Option<(bool, f64)> {
         let block_index = self.schedule.find_block_index(microseconds);
         let policy_block_count = *self.series.get(series)?.blocks.get(&block_index)?;
-        let is_policy = self.schedule.rank_block(series, block_index) < policy_block_count;
-        Some((is_policy, 1.0 - policy_block_count as f64 / GROUP_BLOCK_COUNT as f64))
+        Some(self.schedule.assign_block(series, block_index, policy_block_count))
+    }
+
+    /// [`Self::find_assignment`] for a series of `log`. A block that two records share is the policy's if either says so.
+    pub(crate) fn find_log_assignment(&self, log: &Log, series: &str, microseconds: i64) -> Option<(bool, f64)> {
+        let assignments = list_record_names(log, series).filter_map(|name| self.find_assignment(name, microseconds));
+        assignments.max_by_key(|&(is_policy, _)| is_policy)
+    }
+
+    /// Returns whether the state beside `policy_path` has every block that `copy`, an earlier file, has.
+    pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
+        let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
+        let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
+        earlier.series.iter().all(|(name, SeriesRecord { blocks, .. })| {
+            blocks.keys().all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
+        })
     }
 
     pub fn get_path(policy_path: &Path) -> PathBuf {
@@ -49,24 +140,10 @@ impl TrialState {
 
     /// Returns `None` if no trial has run with `policy_path`.
     pub fn load_file(policy_path: &Path) -> anyhow::Result<Option<Self>> {
-        #[derive(Deserialize)]
-        struct Header {
-            format_version: u32,
-        }
-        let path = Self::get_path(policy_path);
-        let read_state = || {
-            let bytes = match std::fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                result => result?,
-            };
-            let Header { format_version } = serde_json::from_slice(&bytes)?;
-            ensure!(format_version == FORMAT_VERSION, "its format_version is {format_version}, not {FORMAT_VERSION}");
-            Ok(Some(serde_json::from_slice(&bytes)?))
-        };
-        read_state().with_context(|| format!("cannot read the trial's state in {}", path.display()))
+        load_state(&Self::get_path(policy_path), FORMAT_VERSION)
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
-        Ok(write_atomically(&Self::get_path(policy_path), &serde_json::to_vec(self)?, PRIVATE_MODE)?)
+        save_state(&Self::get_path(policy_path), FORMAT_VERSION, self)
     }
 }

@@ -1,13 +1,11 @@
 //! Equipment faults during a trial, at a plant that measures no constraint.
 
-use pessimist_advice::{AdvicePolicy, Advisor, Decision, Status};
-use pessimist_nn::{Architecture, Mlp, Policy};
-use pessimist_safety::{FleetPrior, SiteModel};
-use pessimist_task::{PlantConfig, RowReader, Task, import_columns};
+use pessimist_advice::{Advisor, Decision, Status};
+use pessimist_task::{PlantConfig, RowReader, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{STEPS_PER_DAY, count_status, create_trial_config};
+use crate::support::{STEPS_PER_DAY, count_status, create_trial_config, fit_constant_policy, import_rows};
 
 const COLUMNS: [&str; 4] = ["outdoor", "flow", "supply", "reward"];
 const TASK_TEXT: &str = r#"
@@ -42,16 +40,7 @@ impl UnconstrainedPlant {
         let mut plant = Self { reader, advisor, rows: Vec::new(), rng, has_pump_fault: false, has_sensor_fault: false };
         plant.run_days(20);
 
-        let timestamps: Vec<_> = (0..plant.rows.len()).map(|step| 300 * step as i64).collect();
-        let values: [Vec<f64>; 4] = std::array::from_fn(|index| plant.rows.iter().map(|row| row[index]).collect());
-        let columns: Vec<_> = COLUMNS.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
-        let log = import_columns(&task, &config, &timestamps, &[], &columns).unwrap().0;
-        let network = Mlp::from_parameters(Architecture::new(2, &[], 1), vec![0.0; 3]).unwrap();
-        let mut policy = Policy::new(network, vec![0.0; 2], vec![1.0; 2], vec![80.0], vec![80.0]).unwrap();
-        policy.metadata.insert("task_hash".into(), task.compute_hash());
-        let model = SiteModel::from_log(&task, &log).unwrap();
-        let site_policy = model.derive_site_policy(&policy, &FleetPrior::default()).unwrap();
-        plant.advisor.set_policy(AdvicePolicy::from_onnx(&site_policy.to_onnx(), &task));
+        plant.advisor.set_policy(fit_constant_policy(&task, &import_rows(&task, &config, COLUMNS, &plant.rows), 80.0));
         assert!(count_status(&plant.run_days(8), Status::Ok) > 3 * STEPS_PER_DAY);
         plant
     }

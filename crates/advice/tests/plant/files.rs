@@ -1,6 +1,12 @@
 use std::fs;
+use std::path::{Path, PathBuf};
 
-use pessimist_advice::{LiveAdvisor, Status, TrialState};
+use jiff::{SignedDuration, Timestamp};
+use pessimist_advice::{
+    FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialState, read_live_problem, read_pause_reason,
+};
+use pessimist_safety::VerdictKind;
+use pessimist_task::Row;
 
 use crate::support::*;
 
@@ -12,10 +18,10 @@ fn a_running_advisor_follows_a_release_a_rollback_and_a_withdrawal() {
     let mut get_status = || plant.run_steps(1, |row| advisor.decide_row(row))[0].status;
     assert_eq!(get_status(), Status::Baseline);
     for (bytes, expected) in [
-        (encode_site_policy(true), Status::Ok),
-        (encode_site_policy(false), Status::Baseline),
+        (encode_site_policy(110.0, VerdictKind::Adopted, 1), Status::Ok),
+        (encode_site_policy(110.0, VerdictKind::Vetoed, 2), Status::Baseline),
         (b"damaged".to_vec(), Status::Declined),
-        (encode_site_policy(true), Status::Ok),
+        (encode_site_policy(110.0, VerdictKind::Adopted, 1), Status::Ok),
     ] {
         fs::write(&path, bytes).unwrap();
         assert_eq!(get_status(), expected);
@@ -28,11 +34,11 @@ fn a_running_advisor_follows_a_release_a_rollback_and_a_withdrawal() {
 fn a_trial_keeps_its_offsets_through_a_crash() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let (path, config) = (directory.path().join("policy.onnx"), create_trial_config());
-    fs::write(&path, encode_site_policy(false)).unwrap();
+    fs::write(&path, encode_minimum_policy()).unwrap();
     let open_advisor = |plant: &Plant| LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path);
     let mut advisor = open_advisor(&plant).unwrap();
     plant.run_steps(15 * STEPS_PER_DAY, |row| advisor.decide_row(row));
-    assert!(format!("{:#}", open_advisor(&plant).err().unwrap()).contains("another process runs this trial"));
+    assert!(format!("{:#}", open_advisor(&plant).err().unwrap()).contains("another process advises"));
     drop(advisor);
 
     let mut advisor = open_advisor(&plant).unwrap();
@@ -41,6 +47,282 @@ fn a_trial_keeps_its_offsets_through_a_crash() {
     assert!(deviations.iter().sum::<f64>() / (count_status(&decisions, Status::Ok) as f64) < -6.0);
     drop(advisor);
 
-    fs::write(TrialState::get_path(&path), r#"{"format_version": 2}"#).unwrap();
-    assert!(format!("{:#}", open_advisor(&plant).err().unwrap()).contains("format_version is 2"));
+    fs::write(TrialState::get_path(&path), r#"{"format_version": 3}"#).unwrap();
+    assert!(format!("{:#}", open_advisor(&plant).err().unwrap()).contains("format_version is 3"));
+}
+
+#[test]
+fn a_fallback_and_a_spent_budget_survive_a_crash() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
+    let run_process = |plant: &mut Plant, step_count| {
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+        plant.run_steps(step_count, |row| advisor.decide_row(row))
+    };
+    plant.stuck_reading = Some((2, -1.0));
+    run_process(&mut plant, 1);
+    plant.stuck_reading = None;
+    assert_eq!(count_status(&run_process(&mut plant, 20), Status::Baseline), FALLBACK_STEP_COUNT - 1);
+
+    plant.advice_cost = 1.0;
+    run_process(&mut plant, 2 * STEPS_PER_DAY);
+    assert_eq!(run_process(&mut plant, 1)[0].reason.as_deref(), Some("the loss budget is spent"));
+}
+
+#[test]
+fn history_before_the_first_current_row_is_no_part_of_the_trial() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_minimum_policy()).unwrap();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    plant.is_following = false;
+    let mut timestamp = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(72);
+    plant.run_steps(3 * STEPS_PER_DAY, |row| {
+        timestamp += jiff::SignedDuration::from_mins(5);
+        advisor.decide_row(&Row { timestamp, ..row.clone() })
+    });
+    // The last three rows are current, and may span two blocks.
+    assert!((1..=2).contains(&TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len()));
+}
+
+#[test]
+fn a_punctual_row_of_a_delayed_feed_erases_no_block() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_minimum_policy()).unwrap();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    let count_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len();
+    plant.is_following = false;
+    let delay = jiff::SignedDuration::from_mins(12);
+    plant.run_steps(3 * STEPS_PER_DAY, |row| advisor.decide_row_at(row, row.timestamp + delay));
+    let block_count = count_blocks();
+    plant.run_steps(1, |row| advisor.decide_row_at(row, row.timestamp));
+    assert!(block_count > 2 && count_blocks() >= block_count, "{block_count} blocks, then {}", count_blocks());
+}
+
+#[test]
+fn a_stale_row_changes_no_record_of_a_trial() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.start_trial();
+    plant.run_days(3, &mut advisor);
+    let mut latest_row = Row::default();
+    plant.run_steps(1, |row| {
+        latest_row = row.clone();
+        advisor.decide_row(row)
+    });
+    let encode_records = |advisor: &pessimist_advice::Advisor| {
+        let state = serde_json::to_value(advisor.get_supervisor_state()).unwrap();
+        let supervisor = state["series"][""]["supervisor"].clone();
+        assert!(supervisor.is_object());
+        (supervisor, serde_json::to_value(advisor.get_trial_state()).unwrap())
+    };
+    let expected = encode_records(&advisor);
+    latest_row.timestamp -= jiff::SignedDuration::from_hours(20 * 24);
+    assert_eq!(advisor.decide_row(&latest_row).status, Status::Declined);
+    assert_eq!(encode_records(&advisor), expected);
+}
+
+#[test]
+fn advised_periods_survive_a_restart_and_a_new_task() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_site_policy(80.0, VerdictKind::Adopted, 1)).unwrap();
+    let open_advisor = |plant: &Plant| LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let read_state = || serde_json::to_value(SupervisorState::load_file(&path).unwrap()).unwrap();
+    let mut advisor = open_advisor(&plant);
+    plant.run_steps(STEPS_PER_DAY, |row| advisor.decide_row(row));
+    advisor.save_state().unwrap();
+    drop(advisor);
+    let mut state = read_state();
+    assert!(state["advised_periods"][""][0].is_object());
+    for task_hash in [TASK.compute_hash(), "earlier".into()] {
+        state["task_hash"] = task_hash.into();
+        serde_json::from_value::<SupervisorState>(state.clone()).unwrap().save_file(&path).unwrap();
+        open_advisor(&plant).save_state().unwrap();
+        assert_eq!(read_state()["advised_periods"], state["advised_periods"]);
+    }
+}
+
+#[test]
+fn a_lasting_sensor_fault_is_reported_without_its_reading() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let expected = "live advice is declined because of the readings of load";
+    for (stuck_reading, expected) in [(None, None), (Some((0, 0.61)), Some(expected)), (None, None)] {
+        plant.stuck_reading = stuck_reading;
+        plant.run_steps(STEPS_PER_DAY, |row| advisor.decide_row(row));
+        assert_eq!(read_live_problem(&path).unwrap().as_deref(), expected);
+    }
+}
+
+/// Returns the plant and the path of an adopted policy in `directory`.
+fn install_adopted_policy(config_text: &str, directory: &Path) -> (Plant, PathBuf) {
+    let path = directory.join("policy.onnx");
+    fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
+    (Plant::new(config_text), path)
+}
+
+/// Returns the total duration of the stored advised periods.
+fn read_advised_hours(path: &Path) -> f64 {
+    let state = serde_json::to_value(SupervisorState::load_file(path).unwrap()).unwrap();
+    let periods = state["advised_periods"][""].as_array().into_iter().flatten();
+    periods.map(|period| (period["end"].as_f64().unwrap() - period["start"].as_f64().unwrap()) / 3.6e9).sum()
+}
+
+#[test]
+fn a_process_that_only_reads_history_stores_no_advice_and_no_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    plant.is_following = false;
+    assert!(
+        count_status(&plant.run_steps(4 * STEPS_PER_DAY, |row| advisor.decide_row(row)), Status::Ok) > STEPS_PER_DAY
+    );
+    advisor.save_state().unwrap();
+    assert_eq!(read_advised_hours(&path), 0.0);
+    assert!(TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().is_empty());
+}
+
+#[test]
+fn only_the_newest_row_of_a_history_before_a_delayed_feed_is_stored() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    let list_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times();
+    plant.is_following = false;
+    // The plant has 20 days of rows, so the history ends 25 minutes before it is sent.
+    let start = Timestamp::from_second(24 * 86_400 + 1200).unwrap();
+    plant.run_steps(4 * STEPS_PER_DAY, |row| advisor.decide_row_at(row, start));
+    advisor.save_state().unwrap();
+    let blocks = list_blocks();
+    assert_eq!(blocks.len(), 1);
+    plant.run_steps(2 * STEPS_PER_DAY, |row| advisor.decide_row_at(row, row.timestamp + SignedDuration::from_mins(25)));
+    assert!(list_blocks().len() > 2 && list_blocks()[0] == blocks[0], "{:?}", list_blocks());
+    assert!((12.0..60.0).contains(&read_advised_hours(&path)), "{}", read_advised_hours(&path));
+}
+
+#[test]
+fn the_extension_of_a_fallback_survives_a_crash() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut run_process = |stuck_reading, step_count| {
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+        plant.stuck_reading = stuck_reading;
+        plant.run_steps(step_count, |row| advisor.decide_row(row))
+    };
+    run_process(Some((2, -1.0)), 5);
+    assert_eq!(count_status(&run_process(None, 20), Status::Baseline), FALLBACK_STEP_COUNT - 1);
+}
+
+#[test]
+fn a_ramp_moves_once_in_a_step_with_a_crash() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("limits.supply.ramp_per_hour = 12", directory.path());
+    let mut supply = 100.0;
+    for times in [[0, 290, 300], [310, 320, 330]] {
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+        for seconds in times {
+            let values = [("load", 0.6), ("flow", 60.0), ("surplus", 12.0), ("supply", supply)];
+            let row = plant.reader.push_values(Timestamp::from_second(30 * 86_400 + seconds).unwrap(), "", &values);
+            supply = advisor.decide_row_at(&row, row.timestamp).setpoints[0].unwrap();
+        }
+        assert_eq!(supply, 98.0);
+    }
+}
+
+#[test]
+fn a_second_process_stores_both_states_once_the_first_has_ended() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let reader = plant.reader.clone();
+    let open_advisor = || LiveAdvisor::open_files(&TASK, &reader, None, &path).unwrap();
+    let (mut first, mut second, mut observer) = (open_advisor(), open_advisor(), open_advisor());
+    plant.run_steps(STEPS_PER_DAY, |row| first.decide_row(row));
+    drop(first);
+    let hours = read_advised_hours(&path);
+    plant.run_steps(2 * STEPS_PER_DAY, |row| second.decide_row(row));
+    second.save_state().unwrap();
+    assert!(hours >= 12.0 && read_advised_hours(&path) >= hours + 48.0, "{hours} {}", read_advised_hours(&path));
+
+    // A restart of the first process gets the lock again, and its spent budget outlasts the others' saves.
+    let mut first = open_advisor();
+    plant.advice_cost = 1.0;
+    plant.run_steps(2 * STEPS_PER_DAY, |row| first.decide_row(row));
+    drop(first);
+    for advisor in [&mut second, &mut observer] {
+        advisor.save_state().unwrap();
+        assert_eq!(read_pause_reason(&path).unwrap().as_deref(), Some("the loss budget is spent"));
+    }
+}
+
+/// Decides a current row of `series`, at `seconds` after day 30.
+fn decide_series_row(plant: &mut Plant, advisor: &mut LiveAdvisor, series: &str, seconds: i64, surplus: f64) -> Status {
+    let values = [("load", 0.6), ("flow", 60.0), ("surplus", surplus), ("supply", 100.0)];
+    let row = plant.reader.push_values(Timestamp::from_second(30 * 86_400 + seconds).unwrap(), series, &values);
+    advisor.decide_row_at(&row, row.timestamp).status
+}
+
+#[test]
+fn a_second_process_keeps_the_fallback_that_the_first_has_stored() {
+    for (series, seconds) in [("south", 300), ("north", 0), ("north", 320), ("north", 600)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let reader = plant.reader.clone();
+        let open_advisor = || LiveAdvisor::open_files(&TASK, &reader, None, &path).unwrap();
+        let mut first = open_advisor();
+        assert_eq!(decide_series_row(&mut plant, &mut first, "north", 0, 12.0), Status::Ok);
+        let mut second = open_advisor();
+        decide_series_row(&mut plant, &mut first, "north", 300, -1.0);
+        drop(first);
+        decide_series_row(&mut plant, &mut second, series, seconds, 12.0);
+        second.save_state().unwrap();
+        let status = decide_series_row(&mut plant, &mut open_advisor(), "north", 900, 12.0);
+        assert_eq!(status, Status::Baseline, "{series} {seconds}");
+    }
+}
+
+#[test]
+fn many_series_without_a_ramp_are_stored_once_in_a_step() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let mut count_saves = |seconds| {
+        let is_saved = |index: &usize| {
+            decide_series_row(&mut plant, &mut advisor, &index.to_string(), seconds, 12.0);
+            fs::remove_file(SupervisorState::get_path(&path)).is_ok()
+        };
+        (0..20).filter(is_saved).count()
+    };
+    assert_eq!([0, 300, 600].map(&mut count_saves)[1..], [1, 1]);
+}
+
+/// See `journal/bug-missed-withdrawal-keeps-trust-region.md`.
+#[test]
+#[should_panic(expected = "the offset survived with observed_step_count 0")]
+fn a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs() {
+    for observed_step_count in [1, 0] {
+        let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+        let (mut earlier, path) = (plant.start_trial(), directory.path().join("policy.onnx"));
+        plant.run_days(25, &mut earlier);
+        plant.run_until_advice(&mut earlier);
+        assert!(*plant.deviations.last().unwrap() < -5.0);
+        earlier.get_supervisor_state().save_file(&path).unwrap();
+        earlier.get_trial_state().unwrap().save_file(&path).unwrap();
+        let open_advisor =
+            |plant: &Plant| LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+        // `policy withdraw` has removed the file, and `policy resume` installs it again.
+        for _ in 0..observed_step_count {
+            let mut advisor = open_advisor(&plant);
+            plant.run_steps(1, |row| advisor.decide_row(row));
+            advisor.save_state().unwrap();
+        }
+        fs::write(&path, encode_minimum_policy()).unwrap();
+        let mut advisor = open_advisor(&plant);
+        assert_eq!(plant.run_steps(24, |row| advisor.decide_row(row))[23].status, Status::Ok);
+        let offset = plant.deviations.last().unwrap();
+        assert!(offset.abs() < 2.2, "the offset survived with observed_step_count {observed_step_count}: {offset}");
+    }
 }

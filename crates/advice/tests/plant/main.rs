@@ -1,7 +1,12 @@
 //! Decisions, trials and savings on a plant whose true costs are known.
 
+mod barriers;
 mod decisions;
 mod faults;
+mod feeds;
 mod files;
+mod margins;
+mod monitoring;
+mod supervisor;
 mod support;
 mod trials;

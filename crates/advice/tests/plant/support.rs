@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use pessimist_advice::{AdvicePolicy, Advisor, Decision, Status, TrialConfig};
+use pessimist_advice::{AdviceHistory, AdvicePolicy, Advisor, Decision, Status, SupervisorState, TrialConfig};
 use pessimist_nn::{Architecture, Mlp, Policy};
-use pessimist_safety::{FleetPrior, SiteModel, SitePolicy};
+use pessimist_safety::{SiteModel, VerdictKind};
 use pessimist_task::{Log, PlantConfig, Row, RowReader, Task, import_columns};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -27,23 +27,38 @@ constraints = [{ name = "comfort", expression = "surplus", min = 0 }]
 
 pub static TASK: LazyLock<Task> = LazyLock::new(|| Task::parse_toml(TASK_TEXT).unwrap());
 
-/// Vetoed, because the log has no variation. The shared policy points the wrong way.
-pub static SITE_POLICY: LazyLock<SitePolicy> = LazyLock::new(|| {
-    let model = SiteModel::from_log(&TASK, &Plant::new("").import_log()).unwrap();
-    model.derive_site_policy(&create_constant_policy(110.0), &FleetPrior::default()).unwrap()
-});
+/// Its policies are not adopted, because the log has no variation.
+static SITE_MODEL: LazyLock<SiteModel> = LazyLock::new(|| fit_model(&TASK, &Plant::new("").import_log()));
 
-pub fn create_constant_policy(supply: f32) -> Policy {
-    let network = Mlp::from_parameters(Architecture::new(4, &[], 1), vec![0.0; 5]).unwrap();
-    let mut policy = Policy::new(network, vec![0.0; 4], vec![1.0; 4], vec![supply], vec![supply]).unwrap();
-    policy.metadata.insert("task_hash".into(), TASK.compute_hash());
+pub fn fit_model(task: &Task, log: &Log) -> SiteModel {
+    let history = AdviceHistory { trial: None, trial_state: None, supervisor_state: &SupervisorState::default() };
+    history.fit_site_model("", task, log).unwrap()
+}
+
+pub fn fit_constant_policy(task: &Task, log: &Log, action: f32) -> anyhow::Result<AdvicePolicy> {
+    let policy = fit_model(task, log).derive_site_policy(&create_constant_policy(task, action))?;
+    AdvicePolicy::from_onnx(&policy.to_onnx(), task)
+}
+
+pub fn create_constant_policy(task: &Task, action: f32) -> Policy {
+    let count = task.observations.len();
+    let network = Mlp::from_parameters(Architecture::new(count, &[], 1), vec![0.0; count + 1]).unwrap();
+    let mut policy = Policy::new(network, vec![0.0; count], vec![1.0; count], vec![action], vec![action]).unwrap();
+    policy.metadata.insert("task_hash".into(), task.compute_hash());
     policy
 }
 
-pub fn encode_site_policy(is_adopted: bool) -> Vec<u8> {
-    let mut policy = SITE_POLICY.clone();
-    policy.verdict.is_adopted = is_adopted;
+/// Returns a site policy whose shared policy always asks for `supply`.
+pub fn encode_site_policy(supply: f32, verdict: VerdictKind, version: u64) -> Vec<u8> {
+    let mut policy = SITE_MODEL.derive_site_policy(&create_constant_policy(&TASK, supply)).unwrap();
+    policy.verdict.kind = verdict;
+    policy.metadata.insert("version".into(), version.to_string());
     policy.to_onnx()
+}
+
+/// Always asks for the lowest supply, far below what the customers need.
+pub fn encode_minimum_policy() -> Vec<u8> {
+    encode_site_policy(40.0, VerdictKind::InsufficientEvidence, 2)
 }
 
 pub fn create_trial_config() -> TrialConfig {
@@ -60,6 +75,10 @@ pub struct Plant {
     pub own_surplus: f64,
     /// The cost per step of following advice at all.
     pub advice_cost: f64,
+    /// A factor on all costs.
+    pub price: f64,
+    /// What the operator adds to the own controller's supply.
+    pub manual_offset: f64,
     pub is_following: bool,
     /// Replaces the reading of the column with this index.
     pub stuck_reading: Option<(usize, f64)>,
@@ -80,6 +99,8 @@ impl Plant {
             reader: RowReader::new(&TASK, &config).unwrap(),
             own_surplus: 12.0,
             advice_cost: 0.0,
+            price: 1.0,
+            manual_offset: 0.0,
             is_following: true,
             stuck_reading: None,
             true_saving: 0.0,
@@ -97,6 +118,25 @@ impl Plant {
         let mut advisor = Advisor::new(&TASK, &self.reader, trial).unwrap();
         advisor.set_policy(AdvicePolicy::from_onnx(policy_bytes, &TASK));
         advisor
+    }
+
+    pub fn start_trial(&self) -> Advisor {
+        self.create_advisor(&encode_minimum_policy(), Some(&create_trial_config()))
+    }
+
+    pub fn run_days(&mut self, day_count: usize, advisor: &mut Advisor) -> Vec<Decision> {
+        self.run_steps(day_count * STEPS_PER_DAY, |row| advisor.decide_row(row))
+    }
+
+    pub fn run_until_advice(&mut self, advisor: &mut Advisor) {
+        assert!((0..10 * STEPS_PER_DAY).any(|_| self.run_step(|row| advisor.decide_row(row)).status == Status::Ok));
+    }
+
+    /// Returns the mean deviation of the advised steps in the last five days, and their fraction.
+    pub fn summarize_last_days(&self) -> (f64, f64) {
+        let advised = self.deviations.iter().rev().take(5 * STEPS_PER_DAY).filter(|&&deviation| deviation != 0.0);
+        let count = advised.clone().count() as f64;
+        (advised.sum::<f64>() / count, count / (5 * STEPS_PER_DAY) as f64)
     }
 
     pub fn run_steps(&mut self, count: usize, mut decide_row: impl FnMut(&Row) -> Decision) -> Vec<Decision> {
@@ -119,23 +159,28 @@ impl Plant {
         let decision = decide_row(&self.reader.push_values(timestamp, "", &tags));
 
         let (own_supply, advice) = (70.0 + 20.0 * load, decision.setpoints[0].filter(|_| self.is_following));
-        let deviation = advice.map_or(0.0, |supply| supply - own_supply);
+        let deviation = advice.map_or(self.manual_offset, |supply| supply - own_supply);
         let shortfall_cost = 3.0 * (-self.own_surplus - deviation).max(0.0);
         let extra_cost = 0.05 * deviation + shortfall_cost + advice.map_or(0.0, |_| self.advice_cost);
         // A change of the supply stores as much heat as it costs in 60 steps.
         let charge = 0.1 * (3.0 * deviation - self.stored_heat);
         self.stored_heat += charge;
-        self.true_saving -= extra_cost + charge;
-        [values[3], values[4]] = [own_supply + deviation, -10.0 * load - extra_cost - charge + 0.2 * noise[3]];
+        self.true_saving -= self.price * (extra_cost + charge);
+        [values[3], values[4]] =
+            [own_supply + deviation, -self.price * (10.0 * load + extra_cost + charge) + 0.2 * noise[3]];
         self.rows.push(values);
         self.deviations.push(deviation);
         decision
     }
 
     pub fn import_log(&self) -> Log {
-        let timestamps: Vec<_> = (0..self.rows.len()).map(|step| 300 * step as i64).collect();
-        let values: [Vec<f64>; 5] = std::array::from_fn(|index| self.rows.iter().map(|row| row[index]).collect());
-        let columns: Vec<_> = COLUMNS.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
-        import_columns(&TASK, &self.config, &timestamps, &[], &columns).unwrap().0
+        import_rows(&TASK, &self.config, COLUMNS, &self.rows)
     }
+}
+
+pub fn import_rows<const N: usize>(task: &Task, config: &PlantConfig, names: [&str; N], rows: &[[f64; N]]) -> Log {
+    let timestamps: Vec<_> = (0..rows.len()).map(|step| 300 * step as i64).collect();
+    let values: [Vec<f64>; N] = std::array::from_fn(|index| rows.iter().map(|row| row[index]).collect());
+    let columns: Vec<_> = names.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
+    import_columns(task, config, &timestamps, &[], &columns).unwrap().0
 }

@@ -34,11 +34,15 @@ pub fn create_configs(directory: &Path, node_count: usize, voter_count: usize) -
             authority.issue_credentials(&credentials_directory, &identity, &addresses, DEFAULT_CERTIFICATE_LIFETIME);
         Config {
             data_directory,
+            runtime_directory: pessimist_consensus::get_runtime_directory(),
             listen_address: node.consensus_address.parse().unwrap(),
             node: node.clone(),
             role: Role::Voter,
             peers: peers[..voter_count].to_vec(),
             bootstrap: true,
+            is_sole_replica: false,
+            has_unique_names: false,
+            exclusion_delay: pessimist_consensus::DEFAULT_EXCLUSION_DELAY,
             credentials: credentials.unwrap(),
         }
     };

@@ -1,5 +1,7 @@
 //! The messages between nodes. Postcard is positional, so enums may only gain variants at their end.
 
+use std::collections::BTreeMap;
+
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use pessimist_ledger::NodeId;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -7,11 +9,23 @@ use serde_bytes::ByteBuf;
 
 use crate::exclusion::Exclusion;
 use crate::rules::Barrier;
+use crate::service_history::ServiceInterval;
+use crate::succession::{Origin, Position};
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Member, Peer, Role};
 
-/// A request, and the Raft address of its sender unless that is a command such as a backup.
-pub type Envelope = (Option<String>, Request);
+/// A request and its sender. A command such as a backup has no sender.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<R> {
+    pub sender_address: Option<String>,
+    pub request: R,
+    /// The sender's ID and generation.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub sender: Option<(NodeId, u64)>,
+    /// These tell a receiver that a copy has superseded it, before it answers.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub known_generations: BTreeMap<NodeId, u64>,
+}
 
 /// Every reply is a `Result<T, Error>`, where the variant's comment names `T`.
 #[derive(Serialize, Deserialize)]
@@ -114,6 +128,27 @@ pub struct NodeReport {
     /// The node has heard no leader, or as the leader no majority, for a few seconds.
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_isolated: bool,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub known_generations: BTreeMap<NodeId, u64>,
+    /// The replicas that are not voters in this log, but may be in another one.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub possible_voters: Vec<Member>,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub workers: Vec<Member>,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub origin: Option<Origin>,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub system_time_ms: u64,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub service_intervals: Vec<ServiceInterval>,
+    /// The last entry that the node wrote, if its runtime record shows that its disk was rolled back since.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub forgotten_log_id: Option<LogId>,
+    /// The time since the last operator's change, or the start of the last run that has published.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub change_age_ms: Option<u64>,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub generation: Option<u64>,
 }
 
 /// An older build ignores a message's trailing bytes, and its own messages end before this field.
@@ -124,6 +159,15 @@ fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + D
 }
 
 impl NodeReport {
+    pub fn lists_member(&self, peer: &Peer) -> bool {
+        let mut peers = self.replicas.iter().chain(&self.workers).map(|member| &member.peer);
+        peers.any(|other| other.name == peer.name && other.consensus_address == peer.consensus_address)
+    }
+
+    pub fn find_position(&self) -> Option<Position> {
+        Some(Position::from_log(self.cluster?, self.origin, self.last_log_id))
+    }
+
     pub fn get_identity(&self) -> Option<Identity> {
         Some(Identity { cluster: self.cluster?, node_id: self.node_id })
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::serve::Listener;
 use futures::future::try_join_all;
 use openraft::ReadPolicy;
-use openraft::raft::{SnapshotResponse, StreamAppendError};
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse, StreamAppendError};
 use pessimist_ledger::Command;
 use pessimist_protocol::pki;
 use pessimist_protocol::tls::TlsListener;
@@ -18,6 +18,7 @@ use super::connection::{Connection, decode_message, encode_message};
 use super::message::{Call, Envelope, ProposalReply, ProposalResult, Request};
 use super::transport::IDLE_TIMEOUT;
 use crate::node::Node;
+use crate::session::Session;
 use crate::storage::{LedgerView, Snapshot, SnapshotData};
 use crate::types::{Identity, Proposal, Raft, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, membership};
@@ -26,7 +27,10 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
     loop {
         let (stream, peer) = listener.accept().await;
         let identity = &peer.certificate.identity;
-        if identity.role == pki::Role::Node && !peer.has_replaced_issuer {
+        if identity.role == pki::Role::Node
+            && !peer.has_replaced_issuer
+            && !node.config.credentials.is_revoked(identity)
+        {
             tokio::spawn(serve_connection(node.clone(), Connection::new(stream)));
         } else {
             let role = identity.role.as_str();
@@ -37,15 +41,32 @@ pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
 
 async fn serve_connection(node: Arc<Node>, mut connection: Connection) -> io::Result<()> {
     loop {
-        let (sender_address, request): Envelope = timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await??;
+        let Envelope { sender_address, request, sender, known_generations } =
+            timeout(2 * IDLE_TIMEOUT, connection.receive_message()).await??;
         if connection.is_revoked(&node.config.credentials) {
             return Ok(());
+        }
+        #[cfg(test)]
+        if sender_address.is_none() {
+            node.transport.faults.wait_until_command_passes().await;
         }
         if let Some(address) = sender_address {
             node.record_caller(address);
         }
+        if let Some((id, _)) = sender {
+            node.contact.record_call(id);
+            node.directory.runtime_record.update_state(|state| state.merge_generations(known_generations));
+        }
+        let is_sender_superseded = sender.is_some_and(|(id, generation)| {
+            node.directory.runtime_record.read_state(|state| state.has_later_generation(id, generation))
+        });
+        // A node gets its new generation only after the barrier.
+        let is_barrier = matches!(request, Request::Call { call: Call::CommitBarrier { .. }, .. });
         let reply = match request {
             Request::GetReport => encode_message(&node.create_report()),
+            _ if is_sender_superseded && !is_barrier => {
+                encode_error(Error::from_unavailable("a copy of the sender has started on another machine"))
+            }
             // Without a quorum, a leader holds a call indefinitely. The caller has given up by this timeout.
             Request::Call { target, call } => timeout(IDLE_TIMEOUT, create_reply(&node, target, call)).await?,
             Request::InstallSnapshot { target, vote, meta } => {
@@ -107,18 +128,24 @@ async fn create_reply(node: &Node, target: Identity, call: Call) -> Vec<u8> {
     let check_sender = || sender.map_or(Ok(()), |id| node.check_not_excluded(id));
     let result = async {
         check_sender()?;
-        let reply = dispatch_call(node, target, call).await?;
+        let session = node.get_addressed_session(target)?;
+        let is_client_call = matches!(call, Call::Propose(_) | Call::GetReadIndex);
+        let reply = tokio::select! {
+            biased;
+            reply = dispatch_call(node, &session, call) => reply.map_err(|error| if is_client_call && session.is_isolated(node) { Error::from_isolation() } else { error })?,
+            () = session.wait_for_isolation(node), if is_client_call => return Err(Error::from_isolation()),
+        };
         // An exclusion that began meanwhile may not cover what this reply promises.
         check_sender().map(|()| reply)
     };
     result.await.unwrap_or_else(encode_error)
 }
 
-async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<u8>, Error> {
-    let session = node.get_addressed_session(target)?;
+async fn dispatch_call(node: &Node, session: &Session, call: Call) -> Result<Vec<u8>, Error> {
     let raft = &session.raft;
     Ok(match call {
         Call::Append(request) => {
+            check_committed_entries(node, session, &request)?;
             let result = raft.append_entries(request).await.map_err(Error::from_unavailable)?;
             encode_success(result.map_err(StreamAppendError::from))
         }
@@ -140,16 +167,37 @@ async fn dispatch_call(node: &Node, target: Identity, call: Call) -> Result<Vec<
             let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
             encode_success(linearizer.read_log_id().index())
         }
-        Call::CommitBarrier { id, record } => encode_success(membership::commit_barrier(&session, id, &record).await?),
+        Call::CommitBarrier { id, record } => {
+            encode_success(membership::commit_barrier(&node.config, session, id, &record).await?)
+        }
         Call::Register { id, record } => {
             node.transport.record_address(id, &record.peer);
-            encode_success(membership::register_node(&session, id, record).await?)
+            encode_success(membership::register_node(&node.config, session, id, record).await?)
         }
-        Call::Promote { id } => encode_success(membership::promote_learner(&session, id).await?),
+        Call::Promote { id } => encode_success(membership::promote_learner(session, id).await?),
         Call::ChangeMembership { change, origin_index } => {
-            encode_success(membership::change_membership(&session, change, origin_index).await?)
+            encode_success(membership::change_membership(session, change, origin_index).await?)
         }
     })
+}
+
+/// Old disks that formed a quorum elect a leader without committed entries. Raft would overwrite their last copy.
+fn check_committed_entries(
+    node: &Node,
+    session: &Session,
+    request: &AppendEntriesRequest<TypeConfig>,
+) -> Result<(), Error> {
+    let (log, applied_index) = (&session.storage.log, node.status.borrow().applied_index);
+    let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+    // A deposed leader may lack them, and Raft refuses it. The vote is read last, so that it covers the entries.
+    if log.has_committed_conflict(log_ids, applied_index)
+        && log.get_vote().is_none_or(|vote| vote.leader_id() <= request.vote.leader_id())
+    {
+        tracing::error!("the leader lacks committed entries of this node, whose state is therefore kept aside");
+        node.diverged_id.send_replace(Some(session.storage.identity.node_id));
+        return Err(Error::from_unavailable("the leader's log contradicts committed entries"));
+    }
+    Ok(())
 }
 
 /// The outer error makes the caller repeat the whole batch, and the inner one is final.

@@ -16,8 +16,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, encode_message};
-use super::message::{Call, NodeReport, Request};
-use crate::storage::{LedgerView, StagedLedger};
+use super::message::{Call, Envelope, NodeReport, Request};
+use crate::storage::{LedgerView, RuntimeRecord, StagedLedger};
 use crate::types::{Identity, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Peer};
 
@@ -34,7 +34,8 @@ pub struct Transport {
     pub timeout_factor: watch::Sender<u32>,
     connector: TlsConnector,
     credentials: Credentials,
-    own_address: Option<String>,
+    /// The Raft address and the runtime record of the node that sends the requests.
+    sender: Option<(String, Arc<RuntimeRecord>)>,
     idle_connections: Mutex<HashMap<String, Vec<(Instant, Connection)>>>,
     /// Addresses that nodes reported themselves. They override the membership, which a moved node can only update
     /// after an election that may need its vote.
@@ -44,10 +45,10 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(credentials: &Credentials, own_address: Option<String>) -> Self {
+    pub fn new(credentials: &Credentials, sender: Option<(String, Arc<RuntimeRecord>)>) -> Self {
         Self {
             timeout_factor: watch::Sender::new(1),
-            own_address,
+            sender,
             credentials: credentials.clone(),
             connector: Arc::new(pessimist_protocol::tls::create_client_config(credentials)).into(),
             idle_connections: Mutex::default(),
@@ -86,6 +87,17 @@ impl Transport {
         Ok(Connection::new(self.connector.connect(server_name, stream).await?))
     }
 
+    fn encode_request(&self, request: &Request) -> Vec<u8> {
+        let (sender_address, record) = self.sender.clone().unzip();
+        let (sender, known_generations) = record
+            .map(|record| {
+                record.read_state(|state| ((state.node_id, state.generation), state.known_generations.clone()))
+            })
+            .unzip();
+        let known_generations = known_generations.unwrap_or_default();
+        encode_message(&Envelope { sender_address, request, sender, known_generations })
+    }
+
     /// Returns the connection with the reply. A cancelled exchange closes its connection.
     async fn exchange_messages<T: DeserializeOwned>(
         &self,
@@ -97,7 +109,7 @@ impl Transport {
             #[cfg(test)]
             self.faults.wait_until_request_passes(address).await;
             let mut connection = self.get_connection(address).await?;
-            connection.send_encoded(encode_message(&(&self.own_address, request))).await?;
+            connection.send_encoded(self.encode_request(request)).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]
             self.faults.wait_until_reply_passes(address).await;
@@ -135,12 +147,28 @@ impl Transport {
     pub async fn fetch_report(&self, address: &str) -> io::Result<NodeReport> {
         let reply =
             self.send_request::<NodeReport>(address, &Request::GetReport, self.scale_timeout(REPORT_TIMEOUT)).await?;
-        reply.inspect(|report| self.record_address(report.node_id, &report.peer)).map_err(io::Error::other)
+        let report = reply.map_err(io::Error::other)?;
+        let is_superseded = self.sender.as_ref().zip(report.generation).is_some_and(|((_, record), generation)| {
+            record.read_state(|state| state.has_later_generation(report.node_id, generation))
+        });
+        if !is_superseded {
+            self.record_address(report.node_id, &report.peer);
+        }
+        Ok(report)
     }
 
     /// Tells whether the node answers within `duration`, which is not scaled.
     pub async fn send_probe(&self, address: &str, duration: Duration) -> bool {
         self.send_request::<NodeReport>(address, &Request::GetReport, duration).await.is_ok()
+    }
+
+    /// Tells whether a TLS server runs at `address`, even one that refuses this side's certificate.
+    pub async fn is_listening(&self, address: &str) -> bool {
+        match timeout(REPORT_TIMEOUT, self.get_connection(address)).await {
+            Ok(Ok(_)) => true,
+            Ok(Err(error)) => error.kind() == io::ErrorKind::InvalidData,
+            Err(_) => false,
+        }
     }
 
     async fn start_transfer(&self, address: &str, request: &Request, duration: Duration) -> Result<Connection, Error> {
@@ -173,6 +201,11 @@ impl Transport {
         let request = Request::DownloadLedger { target };
         self.start_transfer(address, &request, TRANSFER_REPLY_TIMEOUT).await?.receive_ledger(destination).await
     }
+}
+
+/// Whether an error of [`Transport::fetch_report`] is the reply of a node whose storage is closed.
+pub fn is_closed_reply(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Error>())
 }
 
 fn describe_error(address: &str, error: &io::Error) -> Error {

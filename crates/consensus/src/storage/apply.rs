@@ -1,13 +1,12 @@
 //! Applies log entries to the ledger's table.
 
 use openraft::EntryPayload;
-use pessimist_ledger::{Command, Node, NodeRole, Response, StoreError};
+use pessimist_ledger::{Command, Node, Response, StoreError};
 use serde_bytes::ByteBuf;
 
 use super::fault::{Fault, StorageResult};
 use super::table::{ReadRows, create_index_key, delete_rows, encode_record, put_row};
 use super::view::{APPLIED_KEY, LedgerWriter, RESPONSE_PREFIX, read_applied_state};
-use crate::Role;
 use crate::types::{Entry, Membership, Proposal, StoredMembership, list_members};
 
 /// For this many entries after its origin index, a repeated proposal gets its first response. Later it is ignored.
@@ -61,14 +60,7 @@ impl LedgerWriter<'_, '_> {
 
     /// The ledger checks the holders of each blob against these nodes.
     fn apply_membership(&mut self, membership: &Membership) -> StorageResult<Response> {
-        let replicas = list_members(membership).into_iter().map(|member| {
-            let role = match member.role {
-                _ if !member.is_holder => NodeRole::Learner,
-                Role::Worker => NodeRole::Worker,
-                Role::Voter => NodeRole::Voter,
-            };
-            Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
-        });
+        let replicas = list_members(membership).into_iter().map(Node::from);
         Ok(pessimist_ledger::apply_command(self, Command::SetReplicas { replicas: replicas.collect() })?)
     }
 }

@@ -12,18 +12,24 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use pessimist_ledger::Command;
 use redb::Durability;
 use tokio::sync::{mpsc, oneshot};
 
 use super::fault::{Fault, FaultLatch, StorageResult};
+use super::runtime_record::RuntimeRecord;
 use super::table::{Database, ReadRows, Row, create_index_key, decode_record, delete_rows, encode_record, put_row};
 use crate::exclusion::Exclusion;
+use crate::succession::Origin;
 use crate::types::{Entry, Identity, LogId, StoredMembership, TypeConfig, Vote};
 
 const IDENTITY_KEY: &[u8] = b"identity";
 const VOTE_KEY: &[u8] = b"vote";
 const PURGED_KEY: &[u8] = b"purged";
 const EXCLUSION_KEY: &[u8] = b"exclusion-v1";
+/// The random IDs of the last two transactions. A process can die after a commit, before it updates the runtime record.
+const TRANSACTION_IDS_KEY: &[u8] = b"transaction-ids-v1";
+const ORIGIN_KEY: &[u8] = b"origin-v1";
 const ENTRY_PREFIX: u8 = 0;
 /// Bounds a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -33,10 +39,34 @@ struct LogContents {
     vote: Option<Vote>,
     last_purged: Option<LogId>,
     exclusion_at_open: Option<Exclusion>,
+    origin: Option<Origin>,
     entries: BTreeMap<u64, Entry>,
 }
 
+impl LogContents {
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.last_purged)
+    }
+}
+
+/// Whether a later proposal comes from a node that had applied the entry at `index`.
+fn has_commit_proof(entries: &BTreeMap<u64, Entry>, index: u64) -> bool {
+    let is_proof =
+        |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(proposal) if proposal.origin_index >= index);
+    entries.range(index..).any(|(_, entry)| is_proof(entry))
+}
+
+fn is_publication(entry: &Entry) -> bool {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return false };
+    matches!(
+        pessimist_ledger::decode_value(&proposal.command),
+        Ok(Command::PublishInitialVersion { .. } | Command::Publish(_) | Command::SubmitCandidate(_))
+    )
+}
+
 struct Write {
+    /// The end of the log after this write.
+    last_log_id: Option<LogId>,
     /// A half-open range of entry indexes.
     deleted: Option<(u64, u64)>,
     rows: Vec<Row>,
@@ -50,29 +80,48 @@ pub struct LogStore {
 }
 
 impl LogStore {
-    pub fn create_file(path: &Path, identity: Identity) -> StorageResult<()> {
-        Database::create_file(path)?
-            .run_transaction(Durability::Immediate, |table| put_row(table, IDENTITY_KEY, &encode_record(&identity)))
+    /// Returns the ID of the first transaction.
+    pub fn create_file(path: &Path, identity: Identity, origin: Option<Origin>) -> StorageResult<u64> {
+        let transaction_id = rand::random();
+        Database::create_file(path)?.run_transaction(Durability::Immediate, |table| {
+            put_row(table, TRANSACTION_IDS_KEY, &encode_record(&[transaction_id; 2]))?;
+            put_row(table, ORIGIN_KEY, &encode_record(&origin))?;
+            put_row(table, IDENTITY_KEY, &encode_record(&identity))
+        })?;
+        Ok(transaction_id)
     }
 
     /// Blocks while it loads the log. The file closes when the last clone is dropped.
-    pub fn open_file(path: &Path, faults: FaultLatch) -> StorageResult<(Self, Identity)> {
+    pub fn open_file(
+        path: &Path,
+        faults: FaultLatch,
+        runtime_record: Arc<RuntimeRecord>,
+    ) -> StorageResult<(Self, Identity)> {
         let database = Database::open_file(path)?;
         let table = database.open_read_table()?;
-        let identity = table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
+        let identity: Identity =
+            table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
         let mut contents = LogContents {
             vote: table.get_record(VOTE_KEY)?,
             last_purged: table.get_record(PURGED_KEY)?,
             exclusion_at_open: table.get_record(EXCLUSION_KEY)?.flatten(),
+            origin: table.get_record(ORIGIN_KEY)?.flatten(),
             entries: BTreeMap::new(),
         };
         for row in table.scan_rows(&[ENTRY_PREFIX], &[ENTRY_PREFIX + 1])? {
             let entry: Entry = decode_record(&row?.1)?;
             contents.entries.insert(entry.log_id.index, entry);
         }
+        let transaction_ids: Option<[u64; 2]> = table.get_record(TRANSACTION_IDS_KEY)?;
         drop(table);
+        runtime_record.update_state(|state| {
+            state.is_recovered &= transaction_ids.zip(state.transaction_id).is_some_and(|(ids, id)| ids.contains(&id));
+            state.last_log_id =
+                state.last_log_id.filter(|_| state.node_id == identity.node_id).max(contents.get_last_log_id());
+            (state.node_id, state.transaction_id) = (identity.node_id, transaction_ids.map(|[_, last_id]| last_id));
+        });
         let (writes, queue) = mpsc::unbounded_channel();
-        tokio::task::spawn_blocking(move || run_writer(&database, queue, &faults));
+        tokio::task::spawn_blocking(move || run_writer(&database, queue, &faults, &runtime_record));
         Ok((Self { contents: Arc::new(Mutex::new(contents)), writes }, identity))
     }
 
@@ -85,26 +134,65 @@ impl LogStore {
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
-        let contents = self.lock_contents();
-        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
+        self.lock_contents().get_last_log_id()
     }
 
-    /// Returns the last membership entry at `start_index` or later.
-    pub fn find_membership(&self, start_index: u64) -> Option<StoredMembership> {
-        self.lock_contents().entries.range(start_index..).rev().find_map(|(_, entry)| match &entry.payload {
+    /// Whether another log with `log_ids` contradicts an entry of this one that is known to be committed.
+    ///
+    /// `applied_index` can be far behind after a restart.
+    pub fn has_committed_conflict(&self, log_ids: impl IntoIterator<Item = LogId>, applied_index: u64) -> bool {
+        let entries = &self.lock_contents().entries;
+        let is_conflict = |id: &LogId| entries.get(&id.index).is_some_and(|entry| entry.log_id != *id);
+        log_ids
+            .into_iter()
+            .find(is_conflict)
+            .is_some_and(|LogId { index, .. }| index <= applied_index || has_commit_proof(entries, index))
+    }
+
+    /// Returns the last entry that may be a ledger command, which any purged entry may.
+    pub fn find_last_command_id(&self) -> Option<LogId> {
+        let contents = self.lock_contents();
+        let command = contents.entries.values().rfind(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
+        command.map(|entry| entry.log_id).or(contents.last_purged)
+    }
+
+    /// Returns the membership entries from `start_index` on.
+    pub fn list_memberships(&self, start_index: u64) -> Vec<StoredMembership> {
+        let find_membership = |entry: &Entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(StoredMembership::new(Some(entry.log_id), membership.clone())),
             _ => None,
-        })
+        };
+        self.lock_contents().entries.range(start_index..).filter_map(|(_, entry)| find_membership(entry)).collect()
     }
 
-    /// Returns copies of the entries from `start_index` on.
-    pub fn list_entries(&self, start_index: u64) -> Vec<Entry> {
-        self.lock_contents().entries.range(start_index..).map(|(_, entry)| entry.clone()).collect()
+    /// Returns the entries from `start_index` on, for a new epoch. Any of them may have been acknowledged.
+    ///
+    /// A publication that is not known to be committed becomes blank, since another leader may have published another
+    /// version under its number. If it did commit, the sites that saw it return it.
+    pub fn list_recoverable_entries(&self, start_index: u64) -> Vec<Entry> {
+        let entries = &self.lock_contents().entries;
+        let recover_entry = |(&index, entry): (&u64, &Entry)| {
+            if is_publication(entry) && !has_commit_proof(entries, index) {
+                Entry { log_id: entry.log_id, payload: EntryPayload::Blank }
+            } else {
+                entry.clone()
+            }
+        };
+        entries.range(start_index..).map(recover_entry).collect()
     }
 
     pub async fn write_vote(&self, vote: Vote) -> StorageResult<()> {
         self.lock_contents().vote = Some(vote);
         self.write_durably(None, vec![(VOTE_KEY.into(), encode_record(&vote))]).await
+    }
+
+    pub fn get_origin(&self) -> Option<Origin> {
+        self.lock_contents().origin
+    }
+
+    pub async fn write_origin(&self, origin: Origin) -> StorageResult<()> {
+        self.lock_contents().origin = Some(origin);
+        self.write_durably(None, vec![(ORIGIN_KEY.into(), encode_record(&Some(origin)))]).await
     }
 
     pub fn get_exclusion_at_open(&self) -> Exclusion {
@@ -114,6 +202,11 @@ impl LogStore {
     /// The vote and the entries that were written earlier are durable no later than `exclusion`.
     pub async fn write_exclusion(&self, exclusion: Option<&Exclusion>) -> StorageResult<()> {
         self.write_durably(None, vec![(EXCLUSION_KEY.into(), encode_record(&exclusion))]).await
+    }
+
+    /// Returns when all earlier writes are durable.
+    pub async fn flush_writes(&self) -> StorageResult<()> {
+        self.write_durably(None, Vec::new()).await
     }
 
     async fn write_durably(&self, deleted: Option<(u64, u64)>, rows: Vec<Row>) -> StorageResult<()> {
@@ -128,7 +221,8 @@ impl LogStore {
         rows: Vec<Row>,
         on_durable: impl FnOnce(StorageResult<()>) + Send + 'static,
     ) -> StorageResult<()> {
-        self.writes.send(Write { deleted, rows, on_durable: Box::new(on_durable) }).map_err(|_| create_stopped_fault())
+        let write = Write { last_log_id: self.get_last_log_id(), deleted, rows, on_durable: Box::new(on_durable) };
+        self.writes.send(write).map_err(|_| create_stopped_fault())
     }
 }
 
@@ -137,9 +231,16 @@ fn create_stopped_fault() -> Fault {
 }
 
 /// Stops at the first failure, because a later write would leave a hole in the log.
-fn run_writer(database: &Database, mut queue: mpsc::UnboundedReceiver<Write>, faults: &FaultLatch) {
+fn run_writer(
+    database: &Database,
+    mut queue: mpsc::UnboundedReceiver<Write>,
+    faults: &FaultLatch,
+    runtime_record: &RuntimeRecord,
+) {
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, usize::MAX) > 0 {
+        let transaction_id: u64 = rand::random();
+        let previous_id = runtime_record.read_state(|state| state.transaction_id).unwrap_or(transaction_id);
         let result = faults.record_failure(database.run_transaction(Durability::Immediate, |table| {
             for write in &batch {
                 if let Some((start, end)) = write.deleted {
@@ -147,8 +248,16 @@ fn run_writer(database: &Database, mut queue: mpsc::UnboundedReceiver<Write>, fa
                 }
                 write.rows.iter().try_for_each(|(key, value)| put_row(table, key, value))?;
             }
-            Ok(())
+            put_row(table, TRANSACTION_IDS_KEY, &encode_record(&[previous_id, transaction_id]))
         }));
+        if result.is_ok() {
+            runtime_record.update_state(|state| {
+                state.transaction_id = Some(transaction_id);
+                if state.is_recovered {
+                    state.last_log_id = batch.last().and_then(|write| write.last_log_id);
+                }
+            });
+        }
         batch.drain(..).for_each(|write| (write.on_durable)(result.clone()));
         if result.is_err() {
             return;
@@ -211,6 +320,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
             rows.push((create_index_key(ENTRY_PREFIX, entry.log_id.index), encode_record(&entry)));
             contents.entries.insert(entry.log_id.index, entry);
         }
+        drop(contents);
         Ok(self.enqueue_write(None, rows, |result| callback.io_completed(result.map_err(Into::into)))?)
     }
 
@@ -224,6 +334,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         let mut contents = self.lock_contents();
         contents.entries = contents.entries.split_off(&(log_id.index + 1));
         contents.last_purged = Some(log_id);
+        drop(contents);
         // Nothing waits for a purge: if it is lost, the next start or checkpoint repeats it.
         Ok(self.enqueue_write(Some((0, log_id.index + 1)), vec![(PURGED_KEY.into(), encode_record(&log_id))], drop)?)
     }

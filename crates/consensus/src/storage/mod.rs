@@ -3,8 +3,12 @@
 //! The directory `consensus` appears and disappears only by rename, so it is either complete or absent.
 
 mod apply;
+mod archive;
+mod backend;
 mod fault;
 mod log;
+mod reserve;
+mod runtime_record;
 mod state_machine;
 mod table;
 mod view;
@@ -12,36 +16,57 @@ mod view;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
-use pessimist_protocol::files::sync_directory;
+use pessimist_ledger::NodeId;
+use pessimist_protocol::files::{PUBLIC_MODE, sync_directory, write_atomically};
 
+pub use self::archive::apply_archived_log;
 pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::LogStore;
+pub use self::runtime_record::{RuntimeRecord, get_runtime_directory, get_runtime_record_path};
 pub use self::state_machine::{Snapshot, SnapshotData, StagedLedger, StateMachine};
-pub use self::table::{Database, Row};
+pub use self::table::{Database, Row, decode_record, encode_record};
 pub use self::view::LedgerView;
-use crate::Error;
-use crate::types::{Identity, LogId, StoredMembership};
+use crate::succession::Origin;
+use crate::types::{Identity, LogId, StoredMembership, list_members};
+use crate::{Config, Error, Member, Role};
 
 const LOG_FILE: &str = "log.redb";
 const LEDGER_FILE: &str = "ledger.redb";
+/// Beside `consensus`, until that exists. It holds the node's name and ID.
+const RESERVED_ID_FILE: &str = "reserved-node-id";
 const TEMPORARY_PREFIX: &str = "incoming-";
 
 /// Exclusive access to the Raft state in a data directory.
 pub struct DataDirectory {
     path: PathBuf,
     lock: File,
+    pub runtime_record: Arc<RuntimeRecord>,
 }
 
 impl DataDirectory {
-    pub fn acquire_lock(path: &Path) -> Result<Self, Error> {
+    pub fn from_config(config: &Config) -> Result<Self, Error> {
+        let mut directory = Self::acquire_lock(&config.data_directory)?;
+        let path = get_runtime_record_path(&config.runtime_directory, &config.node.consensus_address);
+        match RuntimeRecord::open_file(&path, &config.data_directory) {
+            Ok(record) => directory.runtime_record = record.into(),
+            Err(error) => tracing::warn!(
+                path = %path.display(), %error,
+                "cannot keep the runtime record; every restart of this node recovers as after a power loss"
+            ),
+        }
+        Ok(directory)
+    }
+
+    fn acquire_lock(path: &Path) -> Result<Self, Error> {
         let describe_error = |error| Error::Storage(format!("cannot open {}: {error}", path.display()));
         fs::create_dir_all(path).map_err(describe_error)?;
         // Locking the directory itself needs no free space.
         let lock = File::open(path).map_err(describe_error)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), lock }),
+            Ok(()) => Ok(Self { path: path.into(), lock, runtime_record: Arc::default() }),
             Err(TryLockError::Error(error)) => Err(describe_error(error)),
             Err(TryLockError::WouldBlock) => {
                 Err(Error::InvalidRequest(format!("a running replica uses {}; stop it first", path.display())))
@@ -54,6 +79,11 @@ impl DataDirectory {
         self.lock.unlock().ok();
     }
 
+    /// Withdraws the proof that the disk is current.
+    pub fn require_recovery(&self) {
+        self.runtime_record.update_state(|state| state.is_recovered = false);
+    }
+
     fn get_state_path(&self) -> PathBuf {
         self.path.join("consensus")
     }
@@ -64,7 +94,18 @@ impl DataDirectory {
 
     /// Whether this directory has ever belonged to a cluster.
     pub fn has_history(&self) -> StorageResult<bool> {
-        Ok(self.get_state_path().try_exists()? || self.get_discarded_path().try_exists()?)
+        Ok(self.get_state_path().try_exists()? || self.get_discarded_path().try_exists()? || self.has_archive()?)
+    }
+
+    /// Returns the ID that an earlier process reserved for the node `name`, or else durably reserves `new_id`.
+    pub fn reserve_id(&self, name: &str, new_id: NodeId) -> StorageResult<NodeId> {
+        let path = self.path.join(RESERVED_ID_FILE);
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        if let Some(id) = text.strip_prefix(&format!("{name} ")).and_then(|id| id.parse().ok()) {
+            return Ok(id);
+        }
+        write_atomically(&path, format!("{name} {new_id}").as_bytes(), PUBLIC_MODE)?;
+        Ok(new_id)
     }
 
     pub fn get_available_bytes(&self) -> StorageResult<u64> {
@@ -76,7 +117,12 @@ impl DataDirectory {
     pub fn open_storage(&self) -> StorageResult<Option<Storage>> {
         let directory = self.get_state_path();
         if !directory.try_exists()? || fs::read_dir(&directory)?.next().is_none() {
+            self.require_recovery();
             return Ok(None);
+        }
+        // A node whose Raft state is deleted later must take a new ID.
+        if self.path.join(RESERVED_ID_FILE).try_exists()? {
+            fs::remove_file(self.path.join(RESERVED_ID_FILE))?;
         }
         for entry in fs::read_dir(&directory)? {
             let entry = entry?;
@@ -85,23 +131,42 @@ impl DataDirectory {
             }
         }
         let faults = FaultLatch::default();
-        let (log, identity) = LogStore::open_file(&directory.join(LOG_FILE), faults.clone())?;
+        let (log, identity) =
+            LogStore::open_file(&directory.join(LOG_FILE), faults.clone(), self.runtime_record.clone())?;
         let ledger_path = directory.join(LEDGER_FILE);
         let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone());
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
 
-    /// Replaces the Raft state with an empty log and a copy of `ledger`, which `initialize` may then change.
+    /// Replaces the Raft state with an empty log and a copy of the ledger in `source`, which `initialize` may then change.
     pub fn create_storage(
         &self,
         identity: Identity,
-        ledger: Option<&LedgerView>,
+        source: Option<(&LedgerView, Origin)>,
         initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
     ) -> StorageResult<()> {
+        let transaction_id = self.write_storage(identity, source, initialize)?;
+        // A new ID has made no promises.
+        self.runtime_record.update_state(|state| {
+            (state.node_id, state.transaction_id) = (identity.node_id, Some(transaction_id));
+            (state.exclusion, state.last_log_id) = Default::default();
+            state.mark_recovered(None);
+        });
+        Ok(())
+    }
+
+    /// Like [`Self::create_storage`], but leaves the state unproven. Returns the ID of the log's transaction.
+    pub fn write_storage(
+        &self,
+        identity: Identity,
+        source: Option<(&LedgerView, Origin)>,
+        initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
+    ) -> StorageResult<u64> {
+        let (ledger, origin) = source.unzip();
         let directory = self.path.join("consensus.new");
         remove_directory(&directory)?;
         fs::create_dir(&directory)?;
-        LogStore::create_file(&directory.join(LOG_FILE), identity)?;
+        let transaction_id = LogStore::create_file(&directory.join(LOG_FILE), identity, origin)?;
         let ledger_path = directory.join(LEDGER_FILE);
         let staged =
             StagedLedger::create_file(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
@@ -110,12 +175,13 @@ impl DataDirectory {
         initialize(&state_machine)?;
         state_machine.make_durable()?;
         drop(state_machine);
-        self.discard_storage()?;
+        self.archive_storage()?;
         fs::rename(&directory, self.get_state_path())?;
-        sync_parent_directory(&directory)
+        sync_parent_directory(&directory)?;
+        Ok(transaction_id)
     }
 
-    /// Moves the Raft state aside. An operator can still inspect it, and it prevents a later bootstrap.
+    /// Moves aside a Raft state that its cluster no longer needs. An operator can still inspect it, and it prevents a later bootstrap.
     pub fn discard_storage(&self) -> StorageResult<()> {
         if self.get_state_path().try_exists()? {
             remove_directory(&self.get_discarded_path())?;
@@ -123,6 +189,17 @@ impl DataDirectory {
             sync_parent_directory(&self.get_state_path())?;
         }
         Ok(())
+    }
+
+    /// Deletes a Raft state that has no log. The directory keeps its history.
+    pub fn delete_storage(&self) -> StorageResult<()> {
+        if !self.get_discarded_path().try_exists()? && !self.has_archive()? {
+            return self.discard_storage();
+        }
+        let directory = self.path.join("consensus.new");
+        remove_directory(&directory)?;
+        fs::rename(self.get_state_path(), &directory)?;
+        remove_directory(&directory)
     }
 }
 
@@ -149,8 +226,35 @@ impl Storage {
     /// Returns the last log ID and the effective membership. The ledger can be ahead of the log after a snapshot.
     pub fn get_log_position(&self) -> StorageResult<(Option<LogId>, StoredMembership)> {
         let applied = self.state_machine.create_view()?.get_applied_state()?;
-        let membership = self.log.find_membership(applied.last_log_id.next_index()).unwrap_or(applied.last_membership);
+        let membership =
+            self.log.list_memberships(applied.last_log_id.next_index()).pop().unwrap_or(applied.last_membership);
         Ok((self.log.get_last_log_id().max(applied.last_log_id), membership))
+    }
+
+    /// Like the ID of [`Self::get_log_position`], but ignores trailing entries that only concern Raft.
+    pub fn find_last_command_id(&self) -> StorageResult<Option<LogId>> {
+        let last_log_id = self.get_log_position()?.0;
+        Ok(if last_log_id > self.log.get_last_log_id() { last_log_id } else { self.log.find_last_command_id() })
+    }
+
+    /// Returns the name under which the membership lists this storage's node ID.
+    pub fn find_owner_name(&self) -> StorageResult<Option<String>> {
+        Ok(self.get_log_position()?.1.get_node(&self.identity.node_id).map(|record| record.peer.name.clone()))
+    }
+
+    /// Returns the replicas that have joined and await their promotion, and those whose removal may be uncommitted.
+    pub fn list_possible_voters(&self) -> StorageResult<Vec<Member>> {
+        let applied = self.state_machine.create_view()?.get_applied_state()?;
+        let mut memberships = self.log.list_memberships(applied.last_log_id.next_index());
+        memberships.insert(0, applied.last_membership);
+        let effective = memberships.pop().expect("the list has the applied membership");
+        let mut members = memberships.pop().map(|previous| list_members(previous.membership())).unwrap_or_default();
+        members.retain(|member| member.is_voter && effective.get_node(&member.id).is_none());
+        members.extend(list_members(effective.membership()).into_iter().filter(|member| {
+            let has_joined = effective.get_node(&member.id).is_some_and(|record| !record.is_placeholder);
+            has_joined && member.role == Role::Voter && !member.is_voter
+        }));
+        Ok(members)
     }
 }
 

@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
 use futures::{Stream, StreamExt};
-use openraft::RaftSnapshotBuilder;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
 use pessimist_protocol::runtime::run_blocking;
 use redb::Durability;
 use serde_bytes::ByteBuf;
@@ -92,8 +92,10 @@ impl StateMachine {
 
     pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
         let faults = &self.faults;
-        self.get_database()
-            .run_transaction(Durability::None, |table| LedgerWriter { table, faults }.apply_entries(entries))
+        // After a power loss, a recovery waits for a removed voter unless a disk shows that the removal was committed.
+        let has_membership = entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        let durability = if has_membership { Durability::Immediate } else { Durability::None };
+        self.get_database().run_transaction(durability, |table| LedgerWriter { table, faults }.apply_entries(entries))
     }
 
     pub fn make_durable(&self) -> StorageResult<()> {

@@ -1,16 +1,19 @@
 //! A redb file with one table of byte strings, each with a checksum.
 //!
-//! redb verifies its page checksums only when it opens a file, so a bit flip in a running process would otherwise
-//! reach the ledger as data.
+//! The backend verifies the pages that it reads from the disk, and a row's checksum also covers redb's cache.
 
 use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use redb::{Durability, ReadableDatabase, ReadableTable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::backend::VerifyingBackend;
 use super::fault::{Fault, StorageResult};
 
 /// The name carries the format version, so a build that does not know the format fails to open the table.
@@ -18,12 +21,21 @@ const ROWS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("ro
 const CACHE_BYTES: usize = 32 << 20;
 /// Allocated past the end of each file, so that Raft keeps committing after something else has filled the disk.
 const RESERVED_BYTES: u64 = 16 << 20;
+/// Where the two commit slots of redb's header hold the file format's version.
+const VERSION_OFFSETS: [usize; 2] = [64, 192];
+/// redb writes version 3. A much higher value is a pattern that overwrote the header.
+const LATER_VERSIONS: Range<u8> = 4..16;
 
-pub type ReadTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
+pub type ReadTable = Arc<redb::ReadOnlyTable<&'static [u8], &'static [u8]>>;
 pub type WriteTable<'transaction> = redb::Table<'transaction, &'static [u8], &'static [u8]>;
 pub type Row = (Vec<u8>, Vec<u8>);
 
 pub struct Database {
+    /// The state after the last commit, which all readers share. redb syncs a growing file under a lock that a new read
+    /// transaction needs, so a stalled disk would block every thread that began one.
+    read_table: Mutex<Option<ReadTable>>,
+    /// Held from the start of a write until `read_table` shows it.
+    write_lock: Mutex<()>,
     database: redb::Database,
     file: File,
     /// The file length at the last successful reservation.
@@ -33,7 +45,8 @@ pub struct Database {
 impl Database {
     /// Creates the table in the new or empty file at `path`.
     pub fn create_file(path: &Path) -> StorageResult<Self> {
-        let database = Self::from_redb(redb::Builder::new().set_cache_size(CACHE_BYTES).create(path)?, path)?;
+        let database =
+            Self::from_file(File::options().read(true).write(true).create(true).truncate(false).open(path)?, path)?;
         database.run_transaction(Durability::None, |_| Ok(()))?;
         Ok(database)
     }
@@ -43,21 +56,44 @@ impl Database {
         if !path.try_exists()? {
             return Err(Fault::Corrupt(format!("{} is missing", path.display())));
         }
-        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).open(path)?;
-        if database.begin_read()?.list_tables()?.next().is_none() {
+        let file = File::options().read(true).write(true).open(path)?;
+        if file.metadata()?.len() == 0 {
+            return Err(Fault::Corrupt(format!("{} is empty", path.display())));
+        }
+        check_format_version(&file, path)?;
+        let database = Self::from_file(file, path)?;
+        if database.database.begin_read()?.list_tables()?.next().is_none() {
             return Err(Fault::Corrupt(format!("{} has no table", path.display())));
         }
-        Self::from_redb(database, path)
+        database.update_read_table()?;
+        Ok(database)
     }
 
-    fn from_redb(database: redb::Database, path: &Path) -> StorageResult<Self> {
-        let database = Self { database, file: File::options().write(true).open(path)?, reserved_length: 0.into() };
+    fn from_file(file: File, path: &Path) -> StorageResult<Self> {
+        let database = redb::Builder::new()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(VerifyingBackend::new(file))?;
+        let database = Self {
+            read_table: Mutex::default(),
+            write_lock: Mutex::default(),
+            database,
+            file: File::options().write(true).open(path)?,
+            reserved_length: 0.into(),
+        };
         database.reserve_space()?;
         Ok(database)
     }
 
     pub fn open_read_table(&self) -> StorageResult<ReadTable> {
-        Ok(self.database.begin_read()?.open_table(ROWS)?)
+        let table = self.read_table.lock().expect("no holder panics").clone();
+        table.ok_or_else(|| Fault::Other("the table does not exist yet".into()))
+    }
+
+    fn update_read_table(&self) -> StorageResult<()> {
+        let table = Arc::new(self.database.begin_read()?.open_table(ROWS)?);
+        let _previous_table = self.read_table.lock().expect("no holder panics").replace(table);
+        Ok(())
     }
 
     /// Runs `function` in one transaction. A durable commit also makes all earlier commits durable.
@@ -66,10 +102,12 @@ impl Database {
         durability: Durability,
         function: impl FnOnce(&mut WriteTable) -> StorageResult<T>,
     ) -> StorageResult<T> {
+        let _guard = self.write_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let mut transaction = self.database.begin_write()?;
         transaction.set_durability(durability)?;
         let result = function(&mut transaction.open_table(ROWS)?)?;
         transaction.commit()?;
+        self.update_read_table()?;
         self.reserve_space()?;
         Ok(result)
     }
@@ -83,6 +121,23 @@ impl Database {
             self.reserved_length.store(length, Ordering::Relaxed);
         }
         Ok(())
+    }
+}
+
+/// redb interprets the version before it verifies a checksum, so it takes damage for an old format, and a new format for
+/// damage. Only damage makes the two copies differ. Every replica can have a new format, so that must discard nothing.
+fn check_format_version(file: &File, path: &Path) -> StorageResult<()> {
+    let mut header = [0; VERSION_OFFSETS[1] + 1];
+    file.read_exact_at(&mut header, 0)?;
+    match VERSION_OFFSETS.map(|offset| header[offset]) {
+        [first, second] if first != second => {
+            Err(Fault::Corrupt(format!("{} has the format versions {first} and {second}", path.display())))
+        }
+        [version, _] if header.starts_with(b"redb") && LATER_VERSIONS.contains(&version) => Err(Fault::Other(format!(
+            "{} has format version {version}; install the build that wrote it",
+            path.display()
+        ))),
+        _ => Ok(()),
     }
 }
 
@@ -110,9 +165,11 @@ fn verify_checksum(key: &[u8], stored: &[u8]) -> StorageResult<Vec<u8>> {
     }
 }
 
-pub trait ReadRows: ReadableTable<&'static [u8], &'static [u8]> {
+pub trait ReadRows {
+    fn get_table(&self) -> &impl ReadableTable<&'static [u8], &'static [u8]>;
+
     fn get_row(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
-        self.get(key)?.map(|stored| verify_checksum(key, stored.value())).transpose()
+        self.get_table().get(key)?.map(|stored| verify_checksum(key, stored.value())).transpose()
     }
 
     fn get_record<T: DeserializeOwned>(&self, key: &[u8]) -> StorageResult<Option<T>> {
@@ -125,14 +182,24 @@ pub trait ReadRows: ReadableTable<&'static [u8], &'static [u8]> {
         start: &[u8],
         end: &[u8],
     ) -> StorageResult<impl DoubleEndedIterator<Item = StorageResult<Row>>> {
-        Ok(self.range(start..end)?.map(|row| {
+        Ok(self.get_table().range(start..end)?.map(|row| {
             let (key, stored) = row?;
             Ok((key.value().to_vec(), verify_checksum(key.value(), stored.value())?))
         }))
     }
 }
 
-impl<T: ReadableTable<&'static [u8], &'static [u8]>> ReadRows for T {}
+impl ReadRows for ReadTable {
+    fn get_table(&self) -> &impl ReadableTable<&'static [u8], &'static [u8]> {
+        self.as_ref()
+    }
+}
+
+impl ReadRows for WriteTable<'_> {
+    fn get_table(&self) -> &impl ReadableTable<&'static [u8], &'static [u8]> {
+        self
+    }
+}
 
 pub fn put_row(table: &mut WriteTable, key: &[u8], value: &[u8]) -> StorageResult<()> {
     table.insert(key, [value, &compute_checksum(key, value)].concat().as_slice())?;
@@ -155,4 +222,58 @@ pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> StorageResult<T> {
 /// Returns `prefix` followed by `index`, so that keys sort by index.
 pub fn create_index_key(prefix: u8, index: u64) -> Vec<u8> {
     [&[prefix][..], &index.to_be_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the fault, if any, of opening a database after `change_bytes`.
+    fn open_changed_file(change_bytes: impl FnOnce(&mut [u8])) -> Option<Fault> {
+        let directory = tempfile::TempDir::new_in("/dev/shm").unwrap();
+        let path = directory.path().join("table.redb");
+        Database::create_file(&path).unwrap().run_transaction(Durability::Immediate, |_| Ok(())).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        change_bytes(&mut bytes);
+        std::fs::write(&path, bytes).unwrap();
+        Database::open_file(&path).err()
+    }
+
+    #[test]
+    fn flipped_format_version_is_corruption() {
+        for (offset, bit) in VERSION_OFFSETS.into_iter().flat_map(|offset| (0..8).map(move |bit| (offset, bit))) {
+            let fault = open_changed_file(|bytes| bytes[offset] ^= 1 << bit);
+            assert!(matches!(fault, Some(Fault::Corrupt(_))), "offset {offset}, bit {bit}: {fault:?}");
+        }
+    }
+
+    #[test]
+    fn later_format_version_is_no_corruption() {
+        let fault = open_changed_file(|bytes| VERSION_OFFSETS.into_iter().for_each(|offset| bytes[offset] += 1));
+        assert!(matches!(fault, Some(Fault::Other(_))), "{fault:?}");
+    }
+
+    #[test]
+    fn key_that_changes_on_the_disk_of_a_running_node_is_a_fault_and_no_missing_row() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("table.redb");
+        let database = Database::create_file(&path).unwrap();
+        let (key, row_count) = (b"a-hidden-key", 2 * CACHE_BYTES as u64 / 100_000);
+        database
+            .run_transaction(Durability::Immediate, |table| {
+                put_row(table, key, b"value")?;
+                (0..row_count).try_for_each(|index| put_row(table, &create_index_key(b'b', index), &[0; 100_000]))
+            })
+            .unwrap();
+        let table = database.open_read_table().unwrap();
+        // This evicts the page of `key` from the cache.
+        for index in (0..3).flat_map(|_| 1..row_count) {
+            table.get_row(&create_index_key(b'b', index)).unwrap().unwrap();
+        }
+        let (bytes, file) = (std::fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
+        for (offset, _) in bytes.windows(key.len()).enumerate().filter(|(_, window)| window == key) {
+            file.write_all_at(&[key[2] ^ 1], offset as u64 + 2).unwrap();
+        }
+        assert!(matches!(table.get_row(key), Err(Fault::Corrupt(_))), "{:?}", table.get_row(key));
+    }
 }

@@ -15,7 +15,7 @@ use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_
 use tempfile::TempDir;
 use tokio::sync::watch;
 
-use crate::{BlobHook, Config, Consensus, Error, Member, Peer, Phase, Role, Status};
+use crate::{BlobHook, Config, Consensus, Error, Member, Peer, Phase, Role, Status, get_runtime_record_path};
 
 /// Only a hang exceeds this, even on a loaded machine.
 const HANG_TIMEOUT: Duration = Duration::from_secs(90);
@@ -41,7 +41,10 @@ pub struct TestCluster {
     pub nodes: Vec<Option<Consensus>>,
     pub hook: Arc<TestHook>,
     pub directory: TempDir,
+    pub runtime_directory: TempDir,
     pub exclusion_delay: Duration,
+    /// If false, every stop is a power loss.
+    pub keeps_runtime_records: bool,
     authority: Authority,
     /// A loopback address of this cluster's own, so that no other test takes the port of a stopped node.
     host: Ipv4Addr,
@@ -58,6 +61,8 @@ impl TestCluster {
             hook: Arc::default(),
             exclusion_delay: Duration::MAX,
             directory: TempDir::new().unwrap(),
+            runtime_directory: TempDir::new_in("/dev/shm").unwrap(),
+            keeps_runtime_records: false,
             authority: Authority::generate_self_signed().unwrap(),
             host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
         };
@@ -90,12 +95,16 @@ impl TestCluster {
         let listen_address = SocketAddr::from((self.host, 7000 + index as u16));
         self.configs.push(Config {
             data_directory: self.directory.path().join(&name),
+            runtime_directory: self.runtime_directory.path().join(&name),
             listen_address,
             credentials: self.issue_credentials(pki::Role::Node, &name),
             node: Peer { api_address: format!("{name}:1"), name, consensus_address: listen_address.to_string() },
             role,
             peers: self.configs.first().map(|config| config.peers.clone()).unwrap_or_default(),
             bootstrap: true,
+            is_sole_replica: false,
+            has_unique_names: false,
+            exclusion_delay: self.exclusion_delay,
         });
         self.nodes.push(None);
         index
@@ -104,6 +113,16 @@ impl TestCluster {
     pub fn list_all_nodes_as_peers(&mut self) {
         let peers: Vec<_> = self.configs.iter().map(|config| config.node.clone()).collect();
         self.configs.iter_mut().for_each(|config| config.peers = peers.clone());
+    }
+
+    /// Changes both addresses of every node, unless `offset` is 0.
+    pub fn shift_ports(&mut self, offset: u16) {
+        for config in &mut self.configs {
+            config.listen_address.set_port(config.listen_address.port() + offset);
+            config.node.consensus_address = config.listen_address.to_string();
+            config.node.api_address = format!("{}:{}", config.node.name, 1 + offset);
+        }
+        self.list_all_nodes_as_peers();
     }
 
     pub fn get_node(&self, index: usize) -> &Consensus {
@@ -119,8 +138,8 @@ impl TestCluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
+        self.configs[index].exclusion_delay = self.exclusion_delay;
         self.nodes[index] = Some(Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap());
-        self.get_node(index).node.transport.faults.exclusion_delay.set(self.exclusion_delay).unwrap();
     }
 
     pub fn start_stopped_nodes(&mut self) {
@@ -133,6 +152,14 @@ impl TestCluster {
 
     pub async fn stop_node(&mut self, index: usize) {
         self.nodes[index].take().expect("the node is running").stop_node().await;
+        if !self.keeps_runtime_records {
+            self.delete_runtime_record(index);
+        }
+    }
+
+    pub fn delete_runtime_record(&self, index: usize) {
+        let config = &self.configs[index];
+        fs::remove_file(get_runtime_record_path(&config.runtime_directory, &config.node.consensus_address)).unwrap();
     }
 
     pub async fn stop_all_nodes(&mut self) {
@@ -276,7 +303,7 @@ impl Drop for TestCluster {
     }
 }
 
-fn replace_directory(source: &Path, destination: &Path) {
+pub fn replace_directory(source: &Path, destination: &Path) {
     fs::remove_dir_all(destination).ok();
     fs::create_dir_all(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {

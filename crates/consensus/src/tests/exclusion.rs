@@ -1,11 +1,14 @@
-//! Restarts while a minority is silent.
+//! Power losses while a minority is silent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::cluster::{TestCluster, register_site};
+use super::recovery::ELECTION_DURATION;
 use crate::Error;
+use crate::exclusion::DEFAULT_EXCLUSION_DELAY;
 
-async fn start_cluster(voter_count: usize) -> TestCluster {
+pub async fn start_cluster(voter_count: usize) -> TestCluster {
     let mut cluster = TestCluster::new(voter_count);
     cluster.exclusion_delay = Duration::from_secs(1);
     cluster.start_stopped_nodes();
@@ -13,29 +16,84 @@ async fn start_cluster(voter_count: usize) -> TestCluster {
     cluster
 }
 
-async fn wait_for_exclusion(cluster: &TestCluster, remaining_count: usize) {
+pub async fn wait_for_exclusion(cluster: &TestCluster, remaining_count: usize) {
     let has_exclusion = |index| !cluster.get_node(index).get_contact().excluded_names.is_empty();
     cluster.wait_until("the exclusion is stored", async || (0..remaining_count).all(has_exclusion).then_some(())).await;
 }
 
+/// This is the part of readiness that `Status` lacks.
+async fn wait_for_admission(cluster: &TestCluster) {
+    let is_admitted = || cluster.nodes.iter().flatten().all(|node| node.get_contact().is_admitted);
+    cluster.wait_until("every node is admitted", async || is_admitted().then_some(())).await;
+}
+
+#[tokio::test]
+async fn replica_is_not_admitted_while_one_voter_blocks_it() {
+    let mut cluster = start_cluster(3).await;
+    cluster.keeps_runtime_records = true;
+    cluster.stop_node(2).await;
+    wait_for_exclusion(&cluster, 2).await;
+    // Node 1 cannot read the release of node 0.
+    let blocked_requests = &cluster.get_node(1).node.transport.faults.blocked_requests;
+    blocked_requests.send_replace([cluster.configs[0].node.consensus_address.clone()].into());
+    cluster.start_node(2);
+    let has_readmitted = || cluster.get_node(0).node.get_exclusion() == Default::default();
+    cluster.wait_until("node 0 has readmitted node 2", async || has_readmitted().then_some(())).await;
+    cluster.wait_for_requests(2, 20).await;
+    assert!(!cluster.get_node(2).get_contact().is_admitted);
+
+    cluster.heal_network();
+    wait_for_admission(&cluster).await;
+    cluster.stop_node(0).await;
+    cluster.commit_site(2, "site").await;
+}
+
+#[tokio::test]
+async fn exclusion_of_one_of_five_grows_when_a_partner_dies() {
+    let mut cluster = start_cluster(5).await;
+    cluster.stop_node(4).await;
+    wait_for_exclusion(&cluster, 4).await;
+    cluster.stop_node(3).await;
+    let excludes_both = |index| cluster.get_node(index).get_contact().excluded_names.len() == 2;
+    cluster.wait_until("both are excluded", async || (0..3).all(excludes_both).then_some(())).await;
+    cluster.stop_all_nodes().await;
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.commit_site(0, "site").await;
+    cluster.start_stopped_nodes();
+    cluster.assert_sites_everywhere(&["site"]).await;
+    wait_for_admission(&cluster).await;
+}
+
 #[tokio::test]
 async fn one_or_all_remaining_replicas_restart_and_the_minority_returns() {
-    for (voter_count, remaining_count) in [(3, 2), (5, 3)] {
+    for (voter_count, remaining_count) in [(3, 2), (5, 3), (5, 4)] {
         let mut cluster = start_cluster(voter_count).await;
+        // Under load, a restart can outlast the shortened delay, and the exclusion would then grow.
+        let delays: BTreeMap<_, _> =
+            (0..remaining_count).map(|index| (cluster.get_node_id(index), DEFAULT_EXCLUSION_DELAY)).collect();
+        let set_delays = |cluster: &TestCluster| {
+            for consensus in cluster.nodes.iter().flatten() {
+                consensus.node.transport.faults.exclusion_delays.send_replace(delays.clone());
+            }
+        };
+        set_delays(&cluster);
         for index in remaining_count..voter_count {
             cluster.stop_node(index).await;
         }
         wait_for_exclusion(&cluster, remaining_count).await;
         cluster.stop_node(0).await;
         cluster.start_node(0);
+        set_delays(&cluster);
         cluster.commit_site(0, "first").await;
         cluster.stop_all_nodes().await;
         (0..remaining_count).for_each(|index| cluster.start_node(index));
+        set_delays(&cluster);
         cluster.commit_site(1, "second").await;
 
         cluster.wipe_disk(remaining_count);
         cluster.start_stopped_nodes();
         cluster.wait_for_complete_membership().await;
+        wait_for_admission(&cluster).await;
         cluster.stop_node(0).await;
         cluster.commit_site(remaining_count, "third").await;
         cluster.assert_sites_everywhere(&["first", "second", "third"]).await;
@@ -108,4 +166,52 @@ async fn waiver_resumes_a_majority_but_not_a_minority() {
         cluster.get_node(index).waive_voter("node-2").unwrap();
     }
     cluster.assert_sites_everywhere(&["site"]).await;
+}
+
+/// See `journal/bug-two-of-seven-never-excluded.md`.
+#[tokio::test]
+#[should_panic(expected = "two silent replicas of seven were not excluded")]
+async fn two_silent_replicas_of_seven_are_excluded() {
+    let mut cluster = start_cluster(7).await;
+    tokio::join!(cluster.get_node(5).stop_node(), cluster.get_node(6).stop_node());
+    cluster.nodes.truncate(5);
+    let excludes_both = |index| cluster.get_node(index).get_contact().excluded_names.len() == 2;
+    let wait_for_both = cluster.wait_until("both are excluded", async || (0..5).all(excludes_both).then_some(()));
+    let result = tokio::time::timeout(20 * cluster.exclusion_delay, wait_for_both).await;
+    assert!(result.is_ok(), "two silent replicas of seven were not excluded");
+}
+
+/// Returns when node 0 commits, and panics if it still waits for `silent_name` after twice `ELECTION_DURATION`.
+async fn assert_commit_without(cluster: &TestCluster, silent_name: &str) {
+    let commit_site = async || {
+        let result = tokio::time::timeout(2 * ELECTION_DURATION, cluster.commit_site(0, "site")).await;
+        let is_waiting = result.is_err() && cluster.get_node(0).get_contact().awaited_names == [silent_name];
+        assert!(!is_waiting, "the running majority waits for {silent_name}");
+        result.ok()
+    };
+    cluster.wait_until("node 0 commits or waits", commit_site).await;
+}
+
+/// See `journal/bug-majority-waits-after-reboot.md`.
+#[tokio::test]
+#[should_panic(expected = "the running majority waits for node-2")]
+async fn majority_commits_after_a_reboot_beside_a_replica_that_is_not_yet_excluded() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.stop_node(2).await;
+    cluster.commit_site(0, "before").await;
+    cluster.stop_node(0).await;
+    cluster.start_node(0);
+    assert_commit_without(&cluster, "node-2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the running majority waits for node-1")]
+async fn majority_commits_when_an_excluded_replica_returns_beside_a_silent_one() {
+    let mut cluster = start_cluster(3).await;
+    cluster.isolate_node(2);
+    wait_for_exclusion(&cluster, 2).await;
+    cluster.commit_site(0, "before").await;
+    cluster.stop_node(1).await;
+    cluster.heal_network();
+    assert_commit_without(&cluster, "node-1").await;
 }

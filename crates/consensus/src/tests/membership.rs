@@ -1,8 +1,10 @@
 //! Adding, replacing and removing nodes.
 
+use openraft::Instant;
+
 use super::cluster::TestCluster;
 use crate::network::MembershipChange;
-use crate::{Error, Phase, Role};
+use crate::{Consensus, Error, Phase, Role};
 
 #[tokio::test]
 async fn replica_joins_after_admission_and_votes_after_the_hook() {
@@ -22,6 +24,24 @@ async fn replica_joins_after_admission_and_votes_after_the_hook() {
 
     cluster.hook.is_blocked.send_replace(false);
     cluster.wait_for_complete_membership().await;
+}
+
+#[tokio::test]
+async fn power_loss_waits_for_a_learner_that_has_joined_but_not_for_an_admitted_one() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.hook.is_blocked.send_replace(true);
+    let [learner, admitted] = [Role::Voter; 2].map(|role| cluster.add_config(role));
+    for index in [learner, admitted] {
+        cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
+    }
+    cluster.start_node(learner);
+    cluster.commit_site(learner, "site").await;
+    cluster.stop_all_nodes().await;
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_for_requests(0, 40).await;
+    cluster.wait_until_waiting_for(0, learner).await;
+    cluster.start_node(learner);
+    cluster.assert_sites_everywhere(&["site"]).await;
 }
 
 #[tokio::test]
@@ -108,8 +128,15 @@ async fn unsafe_removals_are_refused() {
 
     let mut cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
+    let stopped_id = cluster.get_node(order[2]).get_status().node_id.unwrap();
     cluster.stop_node(order[2]).await;
-    tokio::time::sleep(2 * crate::membership::LIVENESS_TIMEOUT).await;
+    let has_expired = async || {
+        let session = cluster.get_node(order[0]).node.get_current_session().ok()?;
+        let lease = std::time::Duration::from_millis(session.raft.config().election_timeout_max);
+        let last_reply = session.get_metrics().heartbeat?.get(&stopped_id).copied().flatten();
+        last_reply.is_none_or(|time| time.elapsed() >= lease).then_some(())
+    };
+    cluster.wait_until("the stopped node's last reply is older than the lease", has_expired).await;
     let remove_node =
         async |index: usize| cluster.get_node(order[0]).remove_node(&cluster.configs[index].node.name).await;
     assert!(remove_node(order[1]).await.unwrap_err().to_string().contains("only 1 of the 2 future voters"));
@@ -176,4 +203,37 @@ async fn delayed_membership_change_does_not_undo_a_later_one() {
     assert_refused(MembershipChange::Remove { name: peer.name.clone() }, 2).await;
     leader.remove_node(&peer.name).await.unwrap();
     assert_refused(MembershipChange::Admit { peer, role: Role::Worker }, 1).await;
+}
+
+#[tokio::test]
+async fn admission_at_the_current_address_ends_one_at_a_wrong_address() {
+    let cluster = TestCluster::start_voters(3).await;
+    let peer = cluster.configs[1].node.clone();
+    let mut mistyped_peer = peer.clone();
+    mistyped_peer.consensus_address += "0";
+    for (peer, member_count) in [(mistyped_peer, 4), (peer, 3)] {
+        cluster.get_node(0).admit_node(peer, Role::Voter).await.unwrap();
+        cluster.get_node(0).wait_for_read_barrier().await.unwrap();
+        cluster.wait_for_status(0, |status| status.members.len() == member_count).await;
+    }
+}
+
+#[tokio::test]
+async fn wiped_replica_on_slow_links_finds_the_cluster_and_becomes_a_voter() {
+    let round_trip = std::time::Duration::from_millis(1200);
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.set_round_trip(round_trip);
+    let is_scaled = |node: &Consensus| node.scale_timeout(round_trip) > round_trip;
+    cluster
+        .wait_until("the timeouts adapt", async || cluster.nodes.iter().flatten().all(is_scaled).then_some(()))
+        .await;
+    cluster.commit_site(0, "site").await;
+    let index = cluster.sort_by_leadership().await[2];
+    cluster.stop_node(index).await;
+    cluster.wipe_disk(index);
+    cluster.start_node(index);
+    cluster.set_round_trip(round_trip);
+    cluster.wait_for_status(index, |status| status.phase == Phase::Joining).await;
+    cluster.wait_for_complete_membership().await;
+    cluster.assert_sites_everywhere(&["site"]).await;
 }

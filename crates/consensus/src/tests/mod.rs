@@ -1,18 +1,24 @@
 //! Clusters of real nodes in one process, with real TLS and disks, and simulated partitions.
 
 mod cluster;
+mod copies;
 mod epochs;
 mod exclusion;
+mod first_start;
 mod membership;
+mod old_disks;
 mod random_faults;
 mod recovery;
 mod replication;
+mod roles;
+mod runtime_record;
+mod succession;
 
-use std::collections::BTreeSet;
-use std::sync::OnceLock;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use pessimist_ledger::NodeId;
 use tokio::sync::watch;
 
 /// Delays one node's calls to chosen addresses until the partition ends or the call times out.
@@ -20,16 +26,22 @@ use tokio::sync::watch;
 pub struct NetworkFaults {
     blocked_requests: watch::Sender<BTreeSet<String>>,
     blocked_replies: watch::Sender<BTreeSet<String>>,
+    /// Delays the requests that this node receives from commands such as `restore`.
+    are_commands_blocked: watch::Sender<bool>,
     round_trip: watch::Sender<Duration>,
-    /// Replaces `EXCLUSION_DELAY`.
-    pub exclusion_delay: OnceLock<Duration>,
     request_count: AtomicUsize,
+    /// Replaces `Config::exclusion_delay` for the silence of these voters.
+    pub exclusion_delays: watch::Sender<BTreeMap<NodeId, Duration>>,
 }
 
 impl NetworkFaults {
     pub async fn wait_until_request_passes(&self, address: &str) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.blocked_requests.subscribe().wait_for(|blocked| !blocked.contains(address)).await.unwrap();
+    }
+
+    pub async fn wait_until_command_passes(&self) {
+        self.are_commands_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.unwrap();
     }
 
     pub async fn wait_for_round_trips(&self, count: u32) {

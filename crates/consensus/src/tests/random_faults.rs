@@ -12,9 +12,9 @@ use tokio::time::sleep;
 
 use super::cluster::{TestCluster, read_sites, register_site};
 use crate::Consensus;
-use crate::exclusion::EXCLUSION_DELAY;
 
 const FAULT_COUNT: usize = 12;
+const EXCLUSION_DELAY: Duration = Duration::from_secs(20);
 
 type SiteNames = Arc<Mutex<BTreeSet<String>>>;
 
@@ -34,8 +34,8 @@ async fn run_client(node: Consensus, acknowledged: SiteNames) {
     }
 }
 
-async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration) {
-    let mut random = StdRng::seed_from_u64(seed);
+async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration, power_loss_probability: f64) {
+    let (mut random, mut power_random) = (StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed));
     let mut cluster = TestCluster::start_voters(voter_count).await;
     cluster.stop_all_nodes().await;
     cluster.exclusion_delay = exclusion_delay;
@@ -66,6 +66,7 @@ async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration) {
         }
         sleep(Duration::from_millis(random.random_range(0..300))).await;
         for (position, &index) in indexes.iter().take(random.random_range(0..=voter_count)).enumerate() {
+            cluster.keeps_runtime_records = !power_random.random_bool(power_loss_probability);
             cluster.stop_node(index).await;
             match random.random_range(0..3) {
                 0 if position < voter_count / 2 => cluster.wipe_disk(index),
@@ -94,15 +95,25 @@ fn get_seed() -> u64 {
 
 #[tokio::test]
 async fn three_replicas_lose_nothing() {
-    run_faults(3, get_seed(), EXCLUSION_DELAY).await;
+    run_faults(3, get_seed(), EXCLUSION_DELAY, 1.0).await;
 }
 
 #[tokio::test]
 async fn five_replicas_lose_nothing() {
-    run_faults(5, get_seed(), EXCLUSION_DELAY).await;
+    run_faults(5, get_seed(), EXCLUSION_DELAY, 1.0).await;
 }
 
 #[tokio::test]
 async fn replicas_that_exclude_at_once_lose_nothing() {
-    run_faults(3, get_seed(), Duration::ZERO).await;
+    run_faults(3, get_seed(), Duration::ZERO, 1.0).await;
+}
+
+#[tokio::test]
+async fn three_replicas_lose_nothing_in_crashes_and_power_losses() {
+    run_faults(3, get_seed(), Duration::ZERO, 0.3).await;
+}
+
+#[tokio::test]
+async fn five_replicas_lose_nothing_in_crashes_and_power_losses() {
+    run_faults(5, get_seed(), Duration::ZERO, 0.3).await;
 }

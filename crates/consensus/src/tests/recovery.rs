@@ -12,7 +12,7 @@ use crate::types::{LogId, TypeConfig, Vote};
 use crate::{Error, Phase, Role};
 
 /// Long enough for an election, which must not succeed.
-const ELECTION_DURATION: Duration = Duration::from_secs(4);
+pub const ELECTION_DURATION: Duration = Duration::from_secs(4);
 
 #[tokio::test]
 async fn all_replicas_restart_with_their_ids() {
@@ -22,6 +22,7 @@ async fn all_replicas_restart_with_their_ids() {
         let list_ids = |cluster: &TestCluster| Vec::from_iter((0..voter_count).map(|index| cluster.get_node_id(index)));
         let ids = list_ids(&cluster);
         cluster.stop_all_nodes().await;
+        cluster.configs[0].is_sole_replica = voter_count == 1;
         cluster.start_stopped_nodes();
         cluster.assert_sites_everywhere(&["site"]).await;
         assert_eq!(list_ids(&cluster), ids);
@@ -43,6 +44,25 @@ async fn all_replicas_restart_on_new_ports() {
     cluster.assert_sites_everywhere(&["site"]).await;
     let peers = &cluster.configs[0].peers;
     cluster.wait_for_status(0, |status| status.members.iter().map(|member| &member.peer).eq(peers)).await;
+}
+
+#[tokio::test]
+async fn empty_disk_on_new_ports_rejoins_only_if_names_are_unique() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.commit_site(0, "site").await;
+    cluster.stop_all_nodes().await;
+    cluster.wipe_disk(1);
+    cluster.shift_ports(100);
+    cluster.start_stopped_nodes();
+    cluster.wait_for_status(1, |status| status.cluster_id.is_some()).await;
+    cluster.wait_for_requests(0, 20).await;
+    cluster.wait_until_waiting_for(0, 1).await;
+
+    cluster.stop_all_nodes().await;
+    cluster.configs.iter_mut().for_each(|config| config.has_unique_names = true);
+    cluster.start_stopped_nodes();
+    cluster.wait_for_complete_membership().await;
+    cluster.assert_sites_everywhere(&["site"]).await;
 }
 
 #[tokio::test]
@@ -85,7 +105,7 @@ fn damage_disk(cluster: &TestCluster, index: usize, damage: Damage) {
     }
 }
 
-async fn save_disk_of_running_node(cluster: &mut TestCluster, index: usize) {
+pub async fn save_disk_of_running_node(cluster: &mut TestCluster, index: usize) {
     cluster.stop_node(index).await;
     cluster.save_disk(index);
     cluster.start_node(index);
@@ -120,8 +140,9 @@ async fn damaged_disk_rejoins_under_a_new_id() {
 }
 
 /// An entry is on two of three replicas. One of them returns with a damaged disk while the other is down.
-async fn check_entry_survives_on_the_stopped_replica(damage: Damage) {
+async fn check_entry_survives_on_the_stopped_replica(damage: Damage, keeps_runtime_records: bool) {
     let mut cluster = TestCluster::start_voters(3).await;
+    cluster.keeps_runtime_records = keeps_runtime_records;
     let [holder, damaged, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
     save_disk_of_running_node(&mut cluster, damaged).await;
     cluster.isolate_node(lagging);
@@ -146,12 +167,22 @@ async fn check_entry_survives_on_the_stopped_replica(damage: Damage) {
 
 #[tokio::test]
 async fn entry_survives_an_old_disk_while_its_other_holder_is_down() {
-    check_entry_survives_on_the_stopped_replica(Damage::RolledBack).await;
+    check_entry_survives_on_the_stopped_replica(Damage::RolledBack, false).await;
+}
+
+#[tokio::test]
+async fn entry_survives_an_old_disk_of_the_same_boot_while_its_other_holder_is_down() {
+    check_entry_survives_on_the_stopped_replica(Damage::RolledBack, true).await;
 }
 
 #[tokio::test]
 async fn entry_survives_an_empty_disk_while_its_other_holder_is_down() {
-    check_entry_survives_on_the_stopped_replica(Damage::Wiped).await;
+    check_entry_survives_on_the_stopped_replica(Damage::Wiped, false).await;
+}
+
+#[tokio::test]
+async fn entry_survives_an_empty_disk_of_the_same_boot_while_its_other_holder_is_down() {
+    check_entry_survives_on_the_stopped_replica(Damage::Wiped, true).await;
 }
 
 #[tokio::test]
@@ -211,7 +242,9 @@ async fn replaced_id_never_returns() {
 #[tokio::test]
 async fn disk_from_when_the_node_was_the_only_voter_elects_nobody() {
     let mut cluster = TestCluster::start_voters(1).await;
+    cluster.keeps_runtime_records = true;
     save_disk_of_running_node(&mut cluster, 0).await;
+    cluster.keeps_runtime_records = false;
     for _ in 0..2 {
         let index = cluster.add_config(Role::Voter);
         cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
@@ -273,4 +306,15 @@ async fn full_disk_resumes_even_while_another_replica_is_down() {
     cluster.commit_site(0, "resumed").await;
     cluster.assert_sites_everywhere(&["before", "resumed"]).await;
     assert_eq!(cluster.get_node_id(0), node_id);
+}
+
+#[tokio::test]
+async fn full_disk_frees_the_reserve_file() {
+    let cluster = TestCluster::start_voters(1).await;
+    let path = cluster.configs[0].data_directory.join("consensus.reserve");
+    fs::write(&path, "reserve").unwrap();
+    let faults = cluster.get_node(0).node.get_current_session().unwrap().storage.faults.clone();
+    faults.record_failure::<()>(Err(Fault::DiskFull)).unwrap_err();
+    cluster.wait_until("the reserve is freed", async || (!path.exists()).then_some(())).await;
+    cluster.commit_site(0, "resumed").await;
 }

@@ -178,3 +178,11 @@ async fn follower_of_a_leader_without_a_majority_reports_no_quorum() {
     cluster.heal_network();
     cluster.wait_until("the follower has a quorum", async || has_quorum().then_some(())).await;
 }
+
+#[tokio::test]
+async fn follower_of_a_leader_without_a_majority_reports_the_isolation() {
+    let cluster = TestCluster::start_voters(5).await;
+    let order = cluster.sort_by_leadership().await;
+    order[2..].iter().for_each(|&index| cluster.isolate_node(index));
+    assert_eq!(cluster.get_node(order[1]).wait_for_read_barrier().await, Err(crate::Error::from_isolation()));
+}

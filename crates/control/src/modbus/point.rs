@@ -43,12 +43,14 @@ struct PointEntry {
     data_type: Option<DataType>,
     scale: Option<f64>,
     word_order: Option<WordOrder>,
+    unit_id: Option<u8>,
 }
 
 /// A bit is treated as one `u16` word of 0 or 1.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "PointEntry")]
 pub struct Point {
+    pub unit_id: Option<u8>,
     pub table: Table,
     /// The zero-based address that is sent in requests.
     pub address: u16,
@@ -74,7 +76,8 @@ impl TryFrom<PointEntry> for Point {
             (Table::Coil | Table::DiscreteInput, ..) => return Err("a bit has no type or scale".into()),
             (_, data_type, _) => data_type.ok_or("a register needs a type: i16, u16, i32, u32, f32 or f64")?,
         };
-        let point = Self { table, address, data_type, scale: entry.scale.unwrap_or(1.0), word_order: entry.word_order };
+        let PointEntry { unit_id, scale, word_order, .. } = entry;
+        let point = Self { unit_id, table, address, data_type, scale: scale.unwrap_or(1.0), word_order };
         if point.count_words() > 1 && point.word_order.is_none() {
             return Err("a value of several registers needs word_order = \"high_first\" or \"low_first\"".into());
         }

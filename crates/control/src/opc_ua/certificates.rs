@@ -39,6 +39,17 @@ pub fn create_client_certificate(pki_directory: &Path) -> anyhow::Result<PathBuf
     Ok(store.own_certificate_path())
 }
 
+/// Stores `certificate` where the library looks for it. Its own copy ignores a failed write, and is never repaired.
+pub fn trust_server_certificate(pki_directory: &Path, certificate: &X509) -> anyhow::Result<()> {
+    let directory = CertificateStore::new(pki_directory).trusted_certs_dir();
+    let (path, contents) = (directory.join(CertificateStore::cert_file_name(certificate)), certificate.to_der()?);
+    if !std::fs::read(&path).is_ok_and(|stored| stored == contents) {
+        std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        write_atomically(&path, &contents, PUBLIC_MODE)?;
+    }
+    Ok(())
+}
+
 pub fn read_server_certificate(path: &Path) -> anyhow::Result<X509> {
     CertificateStore::read_cert(path)
         .map_err(|cause| anyhow!(cause))

@@ -6,32 +6,57 @@ use serde::Deserialize;
 use crate::connection::{Reading, require_finite};
 use crate::number::BoundedValue;
 
+pub const TICKS_PER_SECOND: i64 = 10_000_000;
+/// A null timestamp is 0. The margin allows for a new estimate of the clock offset since the timestamp was decoded.
+const NULL_TICKS: i64 = 86_400 * TICKS_PER_SECOND;
+
 /// A node ID in its standard text form: `ns=2;s=Name`, or `nsu=URI;s=Name`, which survives a renumbering of the
 /// server's namespaces.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "NodeEntry")]
 pub struct Node {
     namespace_uri: Option<String>,
     id: NodeId,
+    /// Replaces the server's limit, for a value such as a price whose timestamps change rarely.
+    pub max_age_seconds: Option<f64>,
 }
 
-impl TryFrom<String> for Node {
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "expected a node ID, or a table with node and max_age_seconds")]
+enum NodeEntry {
+    Id(String),
+    Table { node: String, max_age_seconds: Option<f64> },
+}
+
+impl TryFrom<NodeEntry> for Node {
     type Error = String;
 
-    fn try_from(text: String) -> Result<Self, String> {
+    fn try_from(entry: NodeEntry) -> Result<Self, String> {
+        let (text, max_age_seconds) = match entry {
+            NodeEntry::Id(text) => (text, None),
+            NodeEntry::Table { node, max_age_seconds } => (node, max_age_seconds),
+        };
+        if !max_age_seconds.is_none_or(|seconds| seconds > 0.0) {
+            return Err(format!("max_age_seconds of {text:?} must be positive"));
+        }
         let parts = text.strip_prefix("nsu=").and_then(|rest| rest.split_once(';'));
         let id = parts.map_or(&text[..], |(_, id)| id).parse();
         let id =
             id.map_err(|_| format!("{text:?} is not a node ID such as \"ns=2;s=Supply\" or \"nsu=urn:plant;i=7\""))?;
-        Ok(Self { namespace_uri: parts.map(|(uri, _)| uri.into()), id })
+        Ok(Self { namespace_uri: parts.map(|(uri, _)| uri.into()), id, max_age_seconds })
     }
 }
 
 impl Node {
+    pub fn has_namespace_uri(&self) -> bool {
+        self.namespace_uri.is_some()
+    }
+
     /// Only the server knows which index a namespace URI has, so a URI may equal any index.
     pub fn may_equal(&self, other: &Self) -> bool {
-        let is_mixed = self.namespace_uri.is_some() != other.namespace_uri.is_some();
-        self == other || is_mixed && self.id.identifier == other.id.identifier
+        let is_mixed = self.has_namespace_uri() != other.has_namespace_uri();
+        (&self.namespace_uri, &self.id) == (&other.namespace_uri, &other.id)
+            || is_mixed && self.id.identifier == other.id.identifier
     }
 
     pub fn resolve_id(&self, namespaces: &NamespaceMap) -> anyhow::Result<NodeId> {
@@ -42,17 +67,36 @@ impl Node {
     }
 }
 
-/// Returns the number in `data`, unless its status is bad or uncertain or the server last confirmed it before `oldest`.
-pub fn decode_value(data: &DataValue, oldest: Option<DateTime>) -> Reading {
+/// The server's clock, on which ages are measured.
+pub struct ServerClock {
+    /// The server's CurrentTime, less `offset_ticks`.
+    pub now: DateTime,
+    /// How far the server's clock is ahead. The library subtracts it from every time but a source timestamp.
+    pub offset_ticks: i64,
+}
+
+impl ServerClock {
+    /// Returns the time, on the server's clock, at which the server last confirmed the value in `data`.
+    fn find_confirmation_ticks(&self, data: &DataValue) -> Option<i64> {
+        // The source timestamp changes only with the value, whereas the server timestamp also confirms a constant one.
+        let server_ticks = data.server_timestamp.map(|timestamp| timestamp.ticks() + self.offset_ticks);
+        data.source_timestamp.map(|timestamp| timestamp.ticks()).max(server_ticks).filter(|&ticks| ticks > NULL_TICKS)
+    }
+
+    pub fn check_age(&self, data: &DataValue, max_age_seconds: f64) -> Result<(), String> {
+        let Some(ticks) = self.find_confirmation_ticks(data) else { return Ok(()) };
+        if (self.now.ticks() + self.offset_ticks - ticks) as f64 > max_age_seconds * TICKS_PER_SECOND as f64 {
+            let timestamp = DateTime::from(ticks);
+            return Err(format!("the value is stale since {timestamp}, with max_age_seconds = {max_age_seconds}"));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the number in `data`, unless its status is bad or uncertain.
+pub fn decode_value(data: &DataValue) -> Reading {
     if !data.status().is_good() {
         return Err(format!("the status is {}", data.status()));
-    }
-    // The source timestamp changes only with the value, whereas the server timestamp also confirms a constant one.
-    if let (Some(timestamp), Some(oldest)) = (data.source_timestamp.max(data.server_timestamp), oldest)
-        && !timestamp.is_null()
-        && timestamp < oldest
-    {
-        return Err(format!("the value is stale since {timestamp}; see control.opc_ua.max_age_seconds"));
     }
     match data.value.as_ref().unwrap_or(&Variant::Empty) {
         Variant::Boolean(value) => Ok((*value).into()),
@@ -94,17 +138,31 @@ mod tests {
     }
 
     #[test]
-    fn only_a_good_and_recently_confirmed_value_is_read() {
-        let [old, limit, new] = [1, 2, 3].map(|day| Some(DateTime::ymd(2027, 1, day)));
-        let data = DataValue { source_timestamp: old, server_timestamp: new, ..DataValue::value_only(2.5) };
-        assert_eq!(decode_value(&data, limit), Ok(2.5));
+    fn only_a_good_number_is_read() {
+        let data = DataValue::value_only(2.5);
+        assert_eq!(decode_value(&data), Ok(2.5));
         for invalid in [
-            DataValue { server_timestamp: old, ..data.clone() },
-            DataValue { status: Some(StatusCode::UncertainLastUsableValue), ..data.clone() },
-            DataValue { value: Some(f64::NAN.into()), ..data.clone() },
-            DataValue { value: Some("2.5".into()), ..data.clone() },
+            DataValue { status: Some(StatusCode::UncertainLastUsableValue), ..data },
+            DataValue::value_only(f64::NAN),
+            DataValue::value_only("2.5"),
         ] {
-            assert!(decode_value(&invalid, limit).is_err(), "{invalid:?}");
+            assert!(decode_value(&invalid).is_err(), "{invalid:?}");
+        }
+    }
+
+    #[test]
+    fn a_value_is_stale_if_both_timestamps_are_old_on_the_servers_clock() {
+        let [old, new, now] = [0, 55, 59].map(|minute| DateTime::ymd_hms(2027, 1, 1, 0, minute, 0));
+        let null = DateTime::null();
+        for offset in [now - now, now - old, old - now] {
+            let clock = ServerClock { now: now - offset, offset_ticks: offset.num_seconds() * TICKS_PER_SECOND };
+            for (source, server, is_stale) in
+                [(old, old, true), (old, new, false), (new, null, false), (old, null, true), (null, null, false)]
+            {
+                let (source_timestamp, server_timestamp) = (Some(source), Some(server - offset));
+                let data = DataValue { source_timestamp, server_timestamp, ..DataValue::value_only(2.5) };
+                assert_eq!(clock.check_age(&data, 600.0).is_err(), is_stale, "{offset} {data:?}");
+            }
         }
     }
 }

@@ -34,8 +34,13 @@ async fn send_heartbeats(client: Client, round: Round) {
     let start = Instant::now();
     loop {
         let elapsed_ms = start.elapsed().as_millis() as u64;
-        let progress =
-            SiteProgress { round: round.round, base_version: round.base_version, elapsed_ms, remaining_ms: Some(5000) };
+        let progress = SiteProgress {
+            round: round.round,
+            base_version: round.base_version,
+            elapsed_ms,
+            remaining_ms: Some(5000),
+            ..SiteProgress::default()
+        };
         client.poll_cluster(&PollRequest { progress: Some(progress), ..PollRequest::default() }).await.ok();
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
@@ -93,19 +98,25 @@ pub async fn measure_round(
         tokio::spawn(async move {
             let _heartbeat = heartbeat;
             tokio::time::sleep(delay).await;
-            client.send_upload(&id, number, body, false).await.map(|upload| upload.receipt)
+            let start = Instant::now();
+            client.send_upload(&id, number, body, false).await.map(|upload| (upload.receipt, start.elapsed()))
         })
     });
-    let receipts = try_join_all(sends).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let (receipts, mut acknowledgements): (Vec<_>, Vec<_>) =
+        try_join_all(sends).await?.into_iter().collect::<Result<_, _>>()?;
     let acknowledged = start.elapsed();
     let closed_round = wait_for_round(operator, round.round, |round| round.closed_at_ms.is_some()).await?;
-    let closed = start.elapsed();
+    // `closed_at_ms` precedes the commit, so the round ends when a client sees it closed.
+    let (closed, seen_at_ms) = (start.elapsed(), get_now_ms());
     stop.cancel();
     let latencies = status_probe.join().expect("the status probe does not panic")?;
 
     check_receipts(operator, &closed_round, &receipts).await?;
-    let get_latency_ms =
-        |percent: usize| latencies[((latencies.len() - 1) * percent).div_ceil(100)].as_secs_f64() * 1000.0;
+    acknowledgements.sort_unstable();
+    let get_percentile =
+        |sorted: &[Duration], percent: usize| sorted[((sorted.len() - 1) * percent).div_ceil(100)].as_secs_f64();
+    let get_latency_ms = |percent: usize| get_percentile(&latencies, percent) * 1000.0;
+    let sealed_ms = closed_round.sealed_at_ms.map(|sealed_at_ms| seen_at_ms.saturating_sub(sealed_at_ms));
     let result = json!({
         "event": "closed",
         "round": round.round,
@@ -113,6 +124,9 @@ pub async fn measure_round(
         "reason": closed_round.reason,
         "upload_bytes": upload_bytes,
         "acknowledged_seconds": acknowledged.as_secs_f64(),
+        "acknowledgement_p50_seconds": get_percentile(&acknowledgements, 50),
+        "acknowledgement_p99_seconds": get_percentile(&acknowledgements, 99),
+        "seal_to_close_seconds": sealed_ms.map(|duration| duration as f64 / 1000.0),
         "last_acknowledgement_to_close_seconds": (closed - acknowledged).as_secs_f64(),
         "round_seconds": closed.as_secs_f64(),
         "status_p50_ms": get_latency_ms(50),

@@ -39,7 +39,7 @@ impl UploadTrainer {
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
         let train_learner = |(learner, site_model): &mut (SiteLearner, SiteModel)| {
             let mut tensors = learner.train_round(&model, position, &|| false)?;
-            site_model.get_evaluator().insert_tensor(&mut tensors);
+            site_model.get_evaluator().insert_tensors(&mut tensors);
             anyhow::Ok(tensors)
         };
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;

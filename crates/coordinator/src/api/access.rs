@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::request::Parts;
-use pessimist_ledger::{CommandError, Hash, Queries, Site, SiteId};
+use pessimist_ledger::{CommandError, Hash, Queries, Revision, Site, SiteId};
 use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
 
+use super::operator_requests::identify_request;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -34,7 +35,7 @@ pub fn check_revocation(parts: &Parts, coordinator: &Coordinator) -> Result<()> 
     Err(Error::new(ErrorCode::Forbidden, format!("the certificate of {identity} {cause}; ask for new credentials")))
 }
 
-fn has_pinned_key(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
+pub fn has_pinned_key(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
     if certificate.identity.role != Role::Site {
         return Ok(false);
     }
@@ -67,11 +68,23 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     }
 }
 
+fn has_lost_enrolment(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
+    let id = parse_site_id(certificate)?;
+    coordinator.read_ledger(|ledger| ledger.has_lost_enrolment(&id, Hash(certificate.key_hash)))
+}
+
 /// An operator. The read barrier has passed, so the handler's reads are linearizable.
-pub struct OperatorCaller;
+pub struct OperatorCaller {
+    pub name: String,
+    /// See `OperatorRequest`, also for `revision`.
+    pub request_id: Option<Hash>,
+    pub revision: Revision,
+}
 
 /// An operator, without a read barrier, for calls that concern one node and must work without a quorum.
-pub struct LocalOperatorCaller;
+pub struct LocalOperatorCaller {
+    pub name: String,
+}
 
 /// A monitoring system or an operator, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
@@ -126,10 +139,15 @@ impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
-        require_role(parts, &[Role::Operator])?;
+        let name = require_role(parts, &[Role::Operator])?.identity.name.clone();
         coordinator.wait_for_read_barrier().await?;
         coordinator.copy_revocations()?;
-        check_revocation(parts, coordinator).map(|()| Self)
+        check_revocation(parts, coordinator)?;
+        let (revision, request_id) = match identify_request(parts)? {
+            Some((revision, id)) => (revision, Some(id)),
+            None => (coordinator.read_ledger(|ledger| ledger.get_request_revision())?, None),
+        };
+        Ok(Self { name, request_id, revision })
     }
 }
 
@@ -137,7 +155,7 @@ impl FromRequestParts<Arc<Coordinator>> for LocalOperatorCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
-        require_role(parts, &[Role::Operator]).map(|_| Self)
+        require_role(parts, &[Role::Operator]).map(|certificate| Self { name: certificate.identity.name.clone() })
     }
 }
 
@@ -155,7 +173,11 @@ impl FromRequestParts<Arc<Coordinator>> for SiteCaller {
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         let certificate = require_role(parts, &[Role::Site])?;
         coordinator.wait_for_read_barrier().await?;
-        Ok(Self { id: find_authorized_site(coordinator, &certificate)?.id, certificate })
+        let result = find_authorized_site(coordinator, &certificate);
+        if result.is_err() && has_lost_enrolment(coordinator, &certificate)? {
+            coordinator.await_site(&parse_site_id(&certificate)?).await?;
+        }
+        Ok(Self { id: result?.id, certificate })
     }
 }
 

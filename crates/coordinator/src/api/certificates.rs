@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{ConnectInfo, Path, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId, Subject};
+use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
@@ -18,7 +18,7 @@ use super::access::{OperatorCaller, RenewalCaller, TokenCaller};
 use super::poll::list_addresses;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, propose_for};
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -49,19 +49,21 @@ fn describe_certificate(pem: &str) -> Result<SiteCertificate> {
 #[utoipa::path(post, path = "/v1/sites/{site}/token", tag = "operator", responses((status = OK, description = "The token", body = TokenReply)))]
 async fn create_token(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Path(site): Path<SiteId>,
     Json(request): Json<TokenRequest>,
 ) -> Result<Json<TokenReply>> {
-    let guard = coordinator.guard_subject(Subject::Site(site.clone()))?;
-    let addresses = list_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
+    let addresses = coordinator.read_ledger(list_addresses)?;
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    let token = EnrolmentToken::issue_for_site(get_authority(&coordinator)?, site.as_str(), addresses, lifetime);
+    let seed = operator.request_id.map_or_else(rand::random, |id| id.0);
+    let token = EnrolmentToken::issue_for_site(get_authority(&coordinator)?, site.as_str(), addresses, lifetime, seed);
     let token = token.map_err(Error::from_invalid_input)?;
     let info = token.get_certificate_info()?;
-    let expires_at_ms = convert_to_ms(info.not_after);
-    let record = pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms };
-    coordinator.propose_command(guard(Command::InviteSite { site, token: record })).await?;
+    let record =
+        pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms: convert_to_ms(info.not_after) };
+    let site = propose_for!(Site, coordinator.with_operator(&operator), Command::InviteSite { site, token: record });
+    // The token of a retry expires with that of the first attempt.
+    let expires_at_ms = site.token.unwrap_or(record).expires_at_ms;
     Ok(Json(TokenReply { token: token.encode_text(), expires_at_ms }))
 }
 
@@ -126,7 +128,7 @@ async fn list_revoked_identities(State(coordinator): CoordinatorState, _: Operat
 #[utoipa::path(post, path = "/v1/revoked-identities", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn revoke_identity(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     ConnectInfo(caller): ConnectInfo<Peer>,
     Json(identity): Json<Identity>,
 ) -> Result<StatusCode> {
@@ -142,7 +144,10 @@ async fn revoke_identity(
              and use those credentials"
         ),
         _ => {
-            coordinator.propose_command(Command::RevokeIdentity { identity: identity.to_string() }).await?;
+            coordinator
+                .with_operator(&operator)
+                .propose_command(Command::RevokeIdentity { identity: identity.to_string() })
+                .await?;
             return Ok(StatusCode::NO_CONTENT);
         }
     };

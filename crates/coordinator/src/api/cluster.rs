@@ -6,14 +6,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
-use pessimist_ledger::{Node, NodeRole, Queries, RoundTiming, export_ledger};
+use pessimist_ledger::{Node, NodeRequest, NodeRole, Queries, RoundTiming, export_ledger, list_undone_releases};
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
+use pessimist_protocol::wire::{
+    AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, REVISION_HEADER, StatusQuery,
+};
 use tokio::io::AsyncSeekExt;
 use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
@@ -22,8 +24,12 @@ use utoipa_axum::routes;
 use super::access::{LocalOperatorCaller, MonitoringCaller, OperatorCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
+use crate::maintenance::require_no_last_copy;
+use crate::peers::{PingQuery, PingReply};
+use crate::state::Coordinator;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -99,6 +105,7 @@ async fn get_status(
         Ok(ClusterStatus {
             applied_index,
             leader,
+            revision: (state.version.ledger >= 3).then_some(ledger.get_request_revision()?.to_string()),
             nodes: ledger.list_nodes()?,
             node_reports,
             live_site_count: 0,
@@ -106,6 +113,7 @@ async fn get_status(
             round: ledger.get_round(state.last_round)?,
             latest_version: ledger.get_latest_version()?,
             release: ledger.get_release()?,
+            undone_releases: Some(list_undone_releases(&ledger.list_known_releases(0)?)),
             schedule: ledger.get_schedule()?,
             state,
         })
@@ -117,7 +125,7 @@ async fn get_status(
 
 /// Export the whole history
 ///
-/// The body is `ledger.json`: one consistent snapshot with the lists `versions`, `rounds`, `uploads` and `releases`.
+/// The body is `ledger.json`: one snapshot with the lists `versions`, `rounds`, `uploads`, `releases` and `changes`.
 #[utoipa::path(get, path = "/v1/ledger", tag = "operator", responses((status = OK, description = "The history", body = Object)))]
 async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<impl IntoResponse> {
     // The file keeps memory flat, and keeps a slow client from holding the ledger's read transaction open.
@@ -138,7 +146,7 @@ async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller
 #[utoipa::path(put, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn add_node(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Path(name): Path<String>,
     Json(request): Json<AddNodeRequest>,
 ) -> Result<StatusCode> {
@@ -149,8 +157,21 @@ async fn add_node(
         ));
     }
     let peer = Peer { name, api_address: request.api_address, consensus_address: request.raft_address };
+    refuse_other_cluster(&coordinator, &peer).await?;
     let role = if request.worker { Role::Worker } else { Role::Voter };
-    coordinator.consensus.admit_node(peer.clone(), role).await?;
+    // An admission displaces a worker of that name at once, whereas a removal first copies its uploads.
+    let is_displaced = |member: &Member| {
+        (role, member.role, member.is_holder) == (Role::Worker, Role::Worker, true)
+            && member.peer.name == peer.name
+            && member.peer.consensus_address != peer.consensus_address
+    };
+    let admission = async {
+        if coordinator.consensus.get_status().members.iter().any(is_displaced) {
+            coordinator.consensus.remove_node(&peer.name).await?;
+        }
+        coordinator.consensus.admit_node(peer.clone(), role).await
+    };
+    coordinator.change_membership(&operator, NodeRequest::Add, &peer.name, admission).await?;
     let has_joined = |member: &Member| member.peer == peer && member.is_holder;
     let mut status = coordinator.consensus.watch_status();
     let wait_for_commit = async {
@@ -175,17 +196,51 @@ async fn add_node(
     }
 }
 
+/// A node that works in a cluster of its own never joins. A silent node may still be started later.
+async fn refuse_other_cluster(coordinator: &Coordinator, Peer { name, api_address, .. }: &Peer) -> Result<()> {
+    let (peer, query) =
+        (coordinator.peers.get_peer(name, api_address), PingQuery { max_age_ms: 0, heartbeat_cursor: None });
+    let Ok(PingReply { health, .. }) = peer.send_ping(query, PROBE_TIMEOUT).await else { return Ok(()) };
+    let members = coordinator.consensus.get_status().members;
+    if !health.is_ready || health.members.iter().any(|node| members.iter().any(|member| member.id == node.id)) {
+        return Ok(());
+    }
+    let message = format!(
+        "the node at {api_address} works in another cluster, as after a start with --bootstrap or a test of a backup; \
+         to add it, stop it, empty its data directory, and start it without --bootstrap"
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct RemoveNodeQuery {
+    /// Remove a replica even if it may hold the last copy of a version's file.
+    #[serde(default)]
+    force: bool,
+}
+
 /// Remove a node
 ///
 /// The call returns when every live blob has f+1 verified copies on the remaining nodes, and the node has left. A
 /// name that is not a member counts as removed.
-#[utoipa::path(delete, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+#[utoipa::path(
+    delete, path = "/v1/nodes/{name}", tag = "operator", params(RemoveNodeQuery),
+    responses((status = NO_CONTENT, description = "Done")),
+)]
 async fn remove_node(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Path(name): Path<String>,
+    Query(query): Query<RemoveNodeQuery>,
 ) -> Result<StatusCode> {
-    coordinator.consensus.remove_node(&name).await?;
+    let removal = async {
+        if !query.force {
+            require_no_last_copy(&coordinator, &name).await?;
+        }
+        coordinator.consensus.remove_node(&name).await
+    };
+    coordinator.change_membership(&operator, NodeRequest::Remove, &name, removal).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -195,13 +250,22 @@ async fn remove_node(
 /// Acknowledged data can be lost only if the disk of a running replica was rolled back.
 #[utoipa::path(
     post, path = "/v1/waived-replicas", tag = "operator", request_body(content = String, content_type = "application/json"),
+    params(("Pessimist-Revision" = Option<String>, Header, description = "The `wait_revision` of this node's health.")),
     responses((status = NO_CONTENT, description = "Done")),
 )]
 async fn waive_replica(
     State(coordinator): CoordinatorState,
-    _: LocalOperatorCaller,
+    operator: LocalOperatorCaller,
+    headers: HeaderMap,
     Json(name): Json<String>,
 ) -> Result<StatusCode> {
+    let contact = coordinator.consensus.get_contact();
+    if headers.get(REVISION_HEADER).is_some_and(|revision| *revision != coordinator.update_wait_revision(&contact)) {
+        let message = format!("the node began to wait for {name} after the request was made");
+        let is_awaited = contact.awaited_names.contains(&name);
+        return if is_awaited { Err(Error::new(ErrorCode::Conflict, message)) } else { Ok(StatusCode::NO_CONTENT) };
+    }
     coordinator.consensus.waive_voter(&name)?;
+    coordinator.record_waiver(operator.name, name);
     Ok(StatusCode::NO_CONTENT)
 }

@@ -9,10 +9,14 @@ use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use pessimist_protocol::pki::Role;
 use pessimist_protocol::tls::TlsListener;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_http::add_extension::AddExtension;
 use tower_http::timeout::RequestBodyTimeout;
+
+use super::ApiRouter;
+use super::connection_limits::ConnectionLimits;
 
 /// From the last response to the end of the next request's headers. Clients drop idle connections sooner, after 90 s.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -20,11 +24,19 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A connection keeps its read buffer, which would otherwise grow to 400 kB with the first upload.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// The buffers of a large fleet's sites shrink to share this memory, down to hyper's minimum.
+const BUFFER_BUDGET_BYTES: usize = 16 << 20;
+const MIN_BUFFER_BYTES: usize = 8 << 10;
 
-pub async fn serve_connections(mut listener: TlsListener, router: Router) -> Infallible {
+pub async fn serve_connections(mut listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
+    let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;
-        tokio::spawn(serve_connection(stream, router.clone(), peer));
+        let sharing_count = if peer.certificate.identity.role == Role::Site { limits.count_keys() } else { 1 };
+        let buffer_bytes =
+            (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+        let task = tokio::spawn(serve_connection(stream, router.clone(), peer.clone(), buffer_bytes));
+        limits.add_connection(&coordinator, &peer, task.abort_handle());
     }
 }
 
@@ -32,11 +44,12 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     peer: Peer,
+    buffer_bytes: usize,
 ) -> hyper::Result<()> {
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
     http1::Builder::new()
         .timer(TokioTimer::new())
-        .max_buf_size(MAX_BUFFER_BYTES)
+        .max_buf_size(buffer_bytes)
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
         .await
@@ -62,7 +75,7 @@ mod tests {
         ] {
             let (mut client, server) = tokio::io::duplex(1024);
             let router = Router::new().route("/", post(async |_: String| sleep(HANDLER_DURATION).await));
-            tokio::spawn(serve_connection(server, router, ()));
+            tokio::spawn(serve_connection(server, router, (), MIN_BUFFER_BYTES));
             let (start, mut response) = (Instant::now(), String::new());
             client.write_all(request.as_bytes()).await.unwrap();
             timeout(2 * HANDLER_DURATION, client.read_to_string(&mut response)).await.unwrap().unwrap();

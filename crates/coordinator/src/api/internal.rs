@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -16,7 +16,7 @@ use pessimist_protocol::wire::ErrorCode;
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
-use crate::driver::HealthCheckRequest;
+use crate::driver::{HealthCheckRequest, InstalledCheck};
 use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
@@ -28,6 +28,8 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_versions))
         .route("/v1/internal/scores", post(compute_scores))
+        .route("/v1/internal/task", get(get_installed_task))
+        .route("/v1/internal/check/{run}", get(get_installed_check))
         .route("/v1/internal/trial", post(run_health_check))
 }
 
@@ -36,10 +38,12 @@ async fn answer_ping(
     _: NodeCaller,
     Query(query): Query<PingQuery>,
 ) -> Json<PingReply> {
-    let heartbeats = coordinator.heartbeats.list_direct_heartbeats(Duration::from_millis(query.max_age_ms));
+    let (heartbeats, cursor) =
+        coordinator.heartbeats.list_direct_heartbeats(Duration::from_millis(query.max_age_ms), query.heartbeat_cursor);
     Json(PingReply {
         health: coordinator.get_health(),
         heartbeats,
+        heartbeat_cursor: Some(cursor),
         scoring_thread_count: coordinator.scorer.get_thread_count(),
         clock: Some(ClockReading::read_own_clocks()),
         reachable_names: coordinator.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
@@ -92,7 +96,7 @@ async fn compute_scores(
     _: NodeCaller,
     Json(request): Json<ScoreRequest>,
 ) -> Result<Response> {
-    if coordinator.read_ledger(|ledger| ledger.get_round(request.probes.round))?.is_none() {
+    if coordinator.read_ledger(|ledger| ledger.get_round(request.key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
     Ok(match coordinator.compute_scores(&request).await? {
@@ -101,10 +105,26 @@ async fn compute_scores(
     })
 }
 
+async fn get_installed_task(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Option<String>>> {
+    match coordinator.read_own_task().await {
+        Err(error) if error.get_code() == ErrorCode::Unavailable => Err(error),
+        result => Ok(Json(result.ok())),
+    }
+}
+
+async fn get_installed_check(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Path(run): Path<u64>,
+) -> Result<Json<Option<InstalledCheck>>> {
+    coordinator.wait_for_read_barrier().await?;
+    coordinator.read_installed_check(run).await.map(Json)
+}
+
 async fn run_health_check(
     State(coordinator): CoordinatorState,
     _: NodeCaller,
     Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
-    coordinator.run_health_check(request).await.map(Json)
+    coordinator.use_task_directory(coordinator.run_health_check(request)).await.map(Json)
 }

@@ -1,4 +1,4 @@
-//! What applies to every request: expiry, revocation, one error format, and delivery of early errors.
+//! What applies to every request: expiry, revocation, admission, one error format, and delivery of early errors.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -6,34 +6,78 @@ use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
+use pessimist_ledger::Queries;
+use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::CoordinatorState;
 use super::access::{check_revocation, get_certificate};
+use super::operator_requests::buffer_body;
 use crate::error::Error;
+use crate::state::Coordinator;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DRAIN_BYTES: usize = 64 << 20;
+/// In a larger fleet, the memory of idle connections for uploads and pings costs more than new handshakes.
+const MAX_KEEP_ALIVE_ROSTER_SIZE: u32 = 2000;
 
 pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {
-    let (parts, mut body) = request.into_parts();
+    let (mut parts, mut body) = request.into_parts();
     if !body.is_end_stream() {
         body = Body::from_stream(DrainingBody(Some(body.into_data_stream())));
     }
-    // TLS checks expiry only at the handshake. A holder that has renewed since then succeeds on a new connection.
-    if !get_certificate(&parts).is_valid_now() {
-        let error = Error::new(ErrorCode::Unavailable, "the certificate of this connection has expired");
-        return ([(header::CONNECTION, "close")], error).into_response();
-    }
-    if let Err(error) = check_revocation(&parts, &coordinator) {
-        return error.into_response();
+    if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
+        return refusal;
     }
     let route = (parts.method.clone(), parts.uri.clone());
-    let response = next.run(Request::from_parts(parts, body)).await;
+    let identity = &get_certificate(&parts).identity;
+    let is_change = identity.role == Role::Operator && !parts.method.is_safe();
+    if is_change {
+        body = match buffer_body(&mut parts, body).await {
+            Ok(body) => body,
+            Err(rejection) => return convert_plain_error(rejection.into_response(), &route).await,
+        };
+        // A body can take any time to arrive.
+        if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
+            return refusal;
+        }
+    }
+    let is_upload = identity.role == Role::Site && parts.method == Method::PUT;
+    let upload_slot = if is_upload { Some(coordinator.admission.admit_upload().await) } else { None };
+    if let Some(Err(error)) = upload_slot {
+        return error.into_response();
+    }
+    let mut response = next.run(Request::from_parts(parts, body)).await;
+    if (is_upload || route.1.path() == "/v1/ping")
+        && response.status().is_success()
+        && coordinator
+            .read_ledger(|ledger| ledger.get_state())
+            .is_ok_and(|state| state.roster_size > MAX_KEEP_ALIVE_ROSTER_SIZE)
+    {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    if is_change {
+        let (operator, status) = (&identity.name, response.status().as_u16());
+        tracing::info!(operator, method = %route.0, path = route.1.path(), status, "answered an operator's request");
+    }
+    convert_plain_error(response, &route).await
+}
+
+fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<Response> {
+    // TLS checks expiry only at the handshake. A holder that has renewed since then succeeds on a new connection.
+    if !get_certificate(parts).is_valid_now() {
+        let error = Error::new(ErrorCode::Unavailable, "the certificate of this connection has expired");
+        return Some(([(header::CONNECTION, "close")], error).into_response());
+    }
+    check_revocation(parts, coordinator).err().map(Error::into_response)
+}
+
+async fn convert_plain_error(response: Response, route: &(Method, Uri)) -> Response {
     let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "application/json");
     if is_json || !response.status().is_client_error() {
         return response;
@@ -48,6 +92,8 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
             Error::from_missing_item(format!("the route {} {}", route.0, route.1.path()))
         }
         StatusCode::PAYLOAD_TOO_LARGE => Error::new(ErrorCode::TooLarge, text),
+        // axum gives a body that stalled or broke off the status of an invalid one.
+        _ if text.starts_with("Failed to buffer the request body") => Error::new(ErrorCode::TransferFailed, text),
         _ => Error::from_invalid_input(text),
     }
     .into_response()
@@ -78,5 +124,27 @@ impl Drop for DrainingBody {
                 byte_count += chunk.len();
             }
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::extract::FromRequest;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unreadable_json_body_may_be_repeated_and_an_invalid_one_not() {
+        let stalled_body =
+            futures::stream::iter([Err::<bytes::Bytes, _>(std::io::Error::from(std::io::ErrorKind::TimedOut))]);
+        for (body, expected) in
+            [(Body::from_stream(stalled_body), "transfer_failed"), (Body::from("{"), "invalid_request")]
+        {
+            let request = Request::builder().header(header::CONTENT_TYPE, "application/json").body(body).unwrap();
+            let rejection = axum::Json::<u8>::from_request(request, &()).await.unwrap_err();
+            let response = convert_plain_error(rejection.into_response(), &Default::default()).await;
+            let body = axum::body::to_bytes(response.into_body(), 4096).await.unwrap();
+            assert_eq!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["code"], expected);
+        }
     }
 }

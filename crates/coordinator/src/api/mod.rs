@@ -1,12 +1,16 @@
 //! The HTTP API. Every node serves every call, and the handlers' comments become `docs/openapi.json`.
 
 mod access;
+mod admission;
 mod certificates;
+mod changes;
 mod cluster;
+mod connection_limits;
 mod connections;
 mod internal;
 mod middleware;
 mod openapi;
+mod operator_requests;
 mod poll;
 mod releases;
 mod restore;
@@ -18,6 +22,7 @@ mod versions;
 use std::sync::Arc;
 
 pub use access::find_authorized_site;
+pub use admission::Admission;
 use axum::Router;
 use axum::extract::State;
 pub use connections::serve_connections;
@@ -33,6 +38,7 @@ type Routes = OpenApiRouter<Arc<Coordinator>>;
 fn create_public_routes() -> Routes {
     [
         certificates::create_routes(),
+        changes::create_routes(),
         cluster::create_routes(),
         poll::create_routes(),
         releases::create_routes(),
@@ -51,11 +57,18 @@ pub fn generate_openapi_json() -> String {
     openapi::complete_document(create_public_routes().into_openapi())
 }
 
-pub fn create_router(coordinator: Arc<Coordinator>) -> Router {
-    Router::from(create_public_routes())
+/// The routes, with the node whose ledger decides each caller's connection limit.
+pub struct ApiRouter {
+    router: Router,
+    coordinator: Arc<Coordinator>,
+}
+
+pub fn create_router(coordinator: Arc<Coordinator>) -> ApiRouter {
+    let router = Router::from(create_public_routes())
         .merge(internal::create_routes())
         .layer(axum::middleware::from_fn_with_state(coordinator.clone(), middleware::handle_request))
-        .with_state(coordinator)
+        .with_state(coordinator.clone());
+    ApiRouter { router, coordinator }
 }
 
 fn clamp_page_size(limit: Option<usize>) -> usize {

@@ -1,7 +1,7 @@
 //! The parts of the OpenAPI description that no single handler owns.
 
 use pessimist_ledger::MergedUpload;
-use pessimist_protocol::wire::ApiError;
+use pessimist_protocol::wire::{ApiError, REVISION_HEADER};
 use serde_json::json;
 use utoipa::OpenApi;
 
@@ -30,7 +30,7 @@ pub fn create_base_document() -> utoipa::openapi::OpenApi {
     BaseDocument::openapi()
 }
 
-/// Adds mutual TLS and the error response to every operation.
+/// Adds mutual TLS and the error response to every operation, and the revision to an operator's changes.
 pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
     let mut document = serde_json::to_value(document).expect("the description serializes");
     document["components"]["securitySchemes"] = json!({"certificate": {"type": "mutualTLS"}});
@@ -40,7 +40,15 @@ pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
         "content": {"application/json": {"schema": {"$ref": "#/components/schemas/ApiError"}}},
     });
     let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
-    for operation in paths.filter_map(|path| path.as_object_mut()).flat_map(|path| path.values_mut()) {
+    let revision_parameter = json!({
+        "name": REVISION_HEADER, "in": "header", "required": false, "schema": {"type": "string"},
+        "description": "The `revision` of `GET /v1/status`, read before the first attempt and sent with each one.",
+    });
+    for (method, operation) in paths.filter_map(|path| path.as_object_mut()).flatten() {
+        if method != "get" && operation["tags"] == json!(["operator"]) && operation["operationId"] != "waive_replica" {
+            let parameters = operation["parameters"].as_array().into_iter().flatten();
+            operation["parameters"] = parameters.chain([&revision_parameter]).cloned().collect();
+        }
         operation["responses"]["default"] = error_response.clone();
     }
     format!("{document:#}\n")

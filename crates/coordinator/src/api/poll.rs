@@ -1,11 +1,13 @@
 //! A site's long poll, which is also its heartbeat.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use pessimist_ledger::{Queries, SiteStatus};
+use pessimist_consensus::{Phase, Status};
+use pessimist_ledger::{NodeRole, Queries, ReadStore, Release, Site, SiteStatus, StoreResult, list_undone_releases};
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
@@ -20,16 +22,17 @@ pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(poll_cluster))
 }
 
-/// Wakes the long polls when a site's revision can have changed.
+/// Wakes the long polls when a site's revision or the nodes' addresses can have changed.
 ///
 /// If each poll watched the ledger itself, each of n uploads would wake n polls.
 pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
     let mut status = coordinator.consensus.watch_status();
-    let mut previous_key = None;
+    let mut previous_key = (None, None, false);
     loop {
         let state = coordinator.read_ledger(|ledger| ledger.get_state()).ok();
-        // The roster's size changes with a site's status.
+        // `roster_size` changes with a site's status.
         let key = state.map(|state| (SiteView::compute_revision(&state, SiteStatus::Active), state.roster_size));
+        let key = (key, coordinator.read_ledger(list_addresses).ok(), is_removed(&coordinator));
         if key != previous_key {
             previous_key = key;
             coordinator.poll_signal.send_replace(());
@@ -38,27 +41,69 @@ pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
     }
 }
 
+/// A removed node receives no further entries, so a poll that waits there would miss rounds and revocations.
+fn is_removed(coordinator: &Coordinator) -> bool {
+    let Status { phase, node_id, members, .. } = coordinator.consensus.get_status();
+    phase == Phase::Removed || (phase == Phase::Ready && members.iter().all(|member| Some(member.id) != node_id))
+}
+
 /// Wait for work
 ///
-/// Returns at once unless `revision` equals the current one. Then it returns when the revision changes, or after
-/// `wait_ms` (at most 30,000). The revision changes when a round opens, a run starts or ends, a version is released, or
-/// the site's status changes. The reply is never older than `highest_seen`, except during a restore.
+/// Returns at once unless `revision` equals the current one. Then it returns when the revision or
+/// `node_addresses` changes, or after `wait_ms` (at most 30,000). The revision changes when a round opens, a run starts or ends, a version is released, or
+/// the site's status changes. The reply is never older than `highest_seen`. During a restore, `latest_version` only tells
+/// a site that sent `highest_seen` which versions to return. Other sites get none, and no site may install `release`.
 #[utoipa::path(post, path = "/v1/poll", tag = "site", responses((status = OK, description = "The site's view", body = SiteView)))]
 async fn poll_cluster(
     State(coordinator): CoordinatorState,
     caller: SiteCaller,
     Json(request): Json<PollRequest>,
 ) -> Result<Json<SiteView>> {
-    let PollRequest { revision, wait_ms, highest_seen, progress, health } = request;
-    coordinator.heartbeats.record_heartbeat(Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health }, true);
+    let PollRequest { revision, wait_ms, highest_seen, progress, health, instance_id, revocations_epoch } = request;
+    let (agent_learner_version, installed_release) = (health.learner_version, health.release);
+    coordinator
+        .heartbeats
+        .record_heartbeat(Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id }, true);
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
-    let mut view = read_site_view(&coordinator, &caller, revision.as_ref())?;
-    while revision.as_ref() == Some(&view.revision) && Instant::now() < deadline {
-        timeout_at(deadline, wait_for_change(&mut signal)).await.ok();
-        view = read_site_view(&coordinator, &caller, revision.as_ref())?;
+    let seen_epoch = highest_seen.map_or(0, |seen| seen.epoch);
+    let mut view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+    let has_lost_version =
+        highest_seen.is_some_and(|seen| seen.epoch < view.epoch && Some(seen.version) > view.latest_version);
+    if !view.is_restoring && (has_lost_version || revocations_epoch.is_some_and(|epoch| epoch < view.epoch)) {
+        coordinator.await_site(&caller.id).await?;
+        view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+    }
+    let addresses = view.node_addresses.clone();
+    while revision.as_ref() == Some(&view.revision) && view.node_addresses == addresses && Instant::now() < deadline {
+        let is_refused = tokio::select! {
+            _ = timeout_at(deadline, wait_for_change(&mut signal)) => false,
+            () = coordinator.refusal_signal.notified() => true,
+        };
+        if is_refused || is_removed(&coordinator) {
+            return Err(Error::new(
+                ErrorCode::Unavailable,
+                "this node was removed from the cluster, or its certificate is refused",
+            ));
+        }
+        view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+    }
+    if view.is_restoring {
+        view.latest_hash = view.latest_hash.filter(|_| highest_seen.is_some());
+        view.latest_version = view.latest_version.filter(|_| highest_seen.is_some());
+    }
+    if let Some(installed_release) = installed_release
+        && agent_learner_version.is_some_and(|version| Some(version) < view.learner_version)
+    {
+        offer_only_reversals(&coordinator, &mut view, installed_release)?;
     }
     let latest = view.latest_version.map(|version| VersionMark { epoch: view.epoch, version });
+    if let Some(version) =
+        view.latest_version.filter(|&version| highest_seen.is_some_and(|seen| seen.version < version))
+    {
+        let bytes = coordinator.read_ledger(|ledger| ledger.get_manifest_bytes(version))?;
+        view.latest_manifest = bytes.and_then(|bytes| String::from_utf8(bytes).ok());
+    }
     match highest_seen {
         Some(seen) if !view.is_restoring && view.epoch <= seen.epoch && latest < Some(seen) => {
             let message = format!(
@@ -72,32 +117,74 @@ async fn poll_cluster(
     }
 }
 
-fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, known_revision: Option<&String>) -> Result<SiteView> {
-    let site_status = find_authorized_site(coordinator, &caller.certificate)?.status;
+/// An agent of an earlier learner would derive a worse policy from a new model than the one that it has installed.
+/// It must still follow the last rollback or withdrawal that undoes that one, also if later releases hide it.
+fn offer_only_reversals(coordinator: &Coordinator, view: &mut SiteView, installed_release: u64) -> Result<()> {
+    let releases = coordinator.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
+    let installed = releases.iter().find(|release| release.release == installed_release).copied();
+    let is_reversal = |release: &Release| match &installed {
+        Some(installed) if !installed.is_withdrawal => release.undoes_release(installed),
+        _ => release.is_withdrawal || release.restored_release.is_some(),
+    };
+    let offered = releases.into_iter().find(|release| {
+        release.release == installed_release || release.release > installed_release && is_reversal(release)
+    });
+    if view.withdrawal.is_none() {
+        view.release = offered.filter(|release| !release.is_withdrawal);
+        view.withdrawal = offered.filter(|release| release.is_withdrawal);
+    }
+    Ok(())
+}
+
+fn read_site_view(
+    coordinator: &Coordinator,
+    caller: &SiteCaller,
+    known_revision: Option<&String>,
+    seen_epoch: u64,
+) -> Result<SiteView> {
+    let Site { status: site_status, statistics, .. } = find_authorized_site(coordinator, &caller.certificate)?;
     coordinator.read_ledger(|ledger| {
         let state = ledger.get_state()?;
         let revision = SiteView::compute_revision(&state, site_status);
+        let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
+        let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
+        // A list from before the epoch of the site's last version may be of a history that a restore abandoned.
+        let releases = ledger.list_known_releases(seen_epoch)?;
+        let (release, withdrawal) = (ledger.get_release()?, ledger.get_withdrawal()?);
         Ok(SiteView {
             revocations: if known_revision == Some(&revision) { None } else { ledger.get_signed_revocations()? },
             revision,
             epoch: state.epoch,
             is_restoring: state.restore.is_some(),
             site_status,
+            roster_size: state.roster_size,
             active_run: state.active_run,
             round: state.active_round.map_or(Ok(None), |round| ledger.get_round(round))?,
             latest_version: state.latest_version,
             latest_hash: ledger.get_latest_version()?.map(|version| version.hash),
-            release: ledger.get_release()?,
-            withdrawal: ledger.get_withdrawal()?,
+            latest_manifest: None,
+            release,
+            is_release_withheld: ledger.is_release_withheld()?,
+            withdrawal,
+            returned_release: releases.first().copied().filter(|&last| Some(last) != release.or(withdrawal)),
+            undone_releases: list_undone_releases(&releases),
             learner_version: state.version.learner,
+            diagnosis: statistics.last_diagnosis,
+            is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
-            node_addresses: list_addresses(ledger.list_nodes()?),
+            node_addresses: list_addresses(ledger)?,
         })
     })
 }
 
-/// Returns the sorted API addresses. A node that is rejoining is a member twice, under one address.
-pub fn list_addresses(nodes: Vec<pessimist_ledger::Node>) -> Vec<String> {
-    let addresses: std::collections::BTreeSet<String> = nodes.into_iter().map(|node| node.address).collect();
-    addresses.into_iter().collect()
+/// Returns the sorted API addresses that sites may use. A node that is rejoining is a member twice, under one address.
+///
+/// A node that has not joined may belong to another cluster, whose refusal would end an agent. The exception is the
+/// other replicas of a restore, without which a site would know only one address.
+pub fn list_addresses(ledger: &impl ReadStore) -> StoreResult<Vec<String>> {
+    let mut nodes = ledger.list_nodes()?;
+    if ledger.get_state()?.epoch == 0 || nodes.iter().filter(|node| node.role == NodeRole::Voter).count() > 1 {
+        nodes.retain(|node| node.role != NodeRole::Learner);
+    }
+    Ok(Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| node.address))))
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Queries, Release, Subject};
+use pessimist_ledger::{Command, Queries, Release};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, HoldRequest, MAX_PAGE_SIZE, NextReleaseRequest, PageQuery, ReleaseRequest};
 use utoipa_axum::routes;
@@ -42,12 +42,16 @@ async fn list_releases(
 #[utoipa::path(post, path = "/v1/releases", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn release_version(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<ReleaseRequest>,
 ) -> Result<Json<Release>> {
     let ReleaseRequest { release, version } = request;
     check_releasable(&coordinator, version).await?;
-    Ok(Json(propose_for!(Release, coordinator, Command::ReleaseVersion { release, version, now_ms: get_now_ms() })))
+    Ok(Json(propose_for!(
+        Release,
+        coordinator.with_operator(&operator),
+        Command::ReleaseVersion { release, version, now_ms: get_now_ms() }
+    )))
 }
 
 /// After a restore, the ledger can name a model that no node has. Manifests of ledger version 1 lack `is_untrained`.
@@ -64,7 +68,7 @@ async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()>
 #[utoipa::path(post, path = "/v1/releases/rollback", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn roll_back_release(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
     let (last_release, existing, targets) = coordinator.read_ledger(|ledger| {
@@ -87,7 +91,7 @@ async fn roll_back_release(
             }
         }
         let command = Command::RollBackRelease { release, target: target.release, now_ms: get_now_ms() };
-        return Ok(Json(propose_for!(Release, coordinator, command)));
+        return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)));
     }
     let message = "no trained version was released before; `pessimist releases withdraw` returns the plants to their own controllers";
     Err(Error::new(ErrorCode::Conflict, message))
@@ -97,22 +101,26 @@ async fn roll_back_release(
 #[utoipa::path(post, path = "/v1/releases/withdrawal", tag = "operator", responses((status = OK, description = "The withdrawal", body = Release)))]
 async fn withdraw_release(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
-    Ok(Json(propose_for!(Release, coordinator, Command::WithdrawRelease { release, now_ms: get_now_ms() })))
+    Ok(Json(propose_for!(
+        Release,
+        coordinator.with_operator(&operator),
+        Command::WithdrawRelease { release, now_ms: get_now_ms() }
+    )))
 }
 
 /// Hold or resume automatic releases
 #[utoipa::path(put, path = "/v1/release-hold", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn set_release_hold(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<HoldRequest>,
 ) -> Result<StatusCode> {
-    let guard = coordinator.guard_subject(Subject::ReleaseHold)?;
     coordinator
-        .propose_command(guard(Command::SetReleaseHold { held: request.held }))
+        .with_operator(&operator)
+        .propose_command(Command::SetReleaseHold { held: request.held })
         .await
         .map(|_| StatusCode::NO_CONTENT)
 }

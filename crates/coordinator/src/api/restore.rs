@@ -1,10 +1,11 @@
-//! Routes by which sites hand back what a restored ledger has lost.
+//! Routes by which sites return what a restored ledger has lost.
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Hash, Queries, SiteHistory, Version};
+use pessimist_ledger::{Command, Hash, Queries, SiteHistory, SiteId, Upload, Version};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList, RevocationsRequest};
 use utoipa_axum::routes;
 
@@ -23,12 +24,25 @@ pub fn create_routes() -> Routes {
         .routes(routes!(restore_manifests))
         .routes(routes!(restore_model))
         .routes(routes!(restore_revocations))
+        .routes(routes!(restore_outcome))
         .routes(routes!(finish_restore))
+}
+
+impl Coordinator {
+    /// Makes a restore wait for `site`, unless it is too late to recover that site's versions.
+    pub(super) async fn await_site(&self, site: &SiteId) -> Result<()> {
+        if self.read_ledger(|ledger| ledger.can_await_site(site))? {
+            self.propose_command(Command::AwaitSite { site: site.clone(), now_ms: get_now_ms() }).await?;
+        }
+        Ok(())
+    }
 }
 
 fn require_restore(coordinator: &Coordinator) -> Result<()> {
     let restore = coordinator.read_ledger(|ledger| ledger.get_state())?.restore;
-    restore.map(drop).ok_or_else(|| Error::new(ErrorCode::Conflict, "no restore is in progress"))
+    restore.ok_or_else(|| Error::new(ErrorCode::Conflict, "no restore is in progress"))?;
+    // The rules of an earlier release's backup would discard part of what the site returns.
+    coordinator.require_own_version()
 }
 
 /// Report the highest numbers that the site has seen
@@ -46,19 +60,23 @@ async fn report_history(
         .map(|_| StatusCode::NO_CONTENT)
 }
 
-/// Hand back the signed revocation list during a restore
+/// Return the signed list of revocations and releases during a restore
+///
+/// Afterwards it is accepted only if it holds a revocation, withdrawal or rollback that the restore lost.
 #[utoipa::path(post, path = "/v1/restore/revocations", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
 async fn restore_revocations(
     State(coordinator): CoordinatorState,
     _: SiteCaller,
     Json(request): Json<RevocationsRequest>,
 ) -> Result<StatusCode> {
-    require_restore(&coordinator)?;
+    if !coordinator.read_ledger(|ledger| ledger.has_lost_decisions(&request.revocations))? {
+        require_restore(&coordinator)?;
+    }
     coordinator.propose_command(Command::AdoptRevocations { list: request.revocations }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Hand back manifests during a restore
+/// Return manifests during a restore
 ///
 /// They are adopted in order. Each must be known already or be a signed child of the latest version.
 #[utoipa::path(post, path = "/v1/restore/manifests", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
@@ -78,7 +96,7 @@ async fn restore_manifests(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Hand back a version's model during a restore
+/// Return a version's model during a restore
 #[utoipa::path(
     put, path = "/v1/restore/models/{version}", tag = "site",
     request_body(content = Binary, content_type = "application/octet-stream"),
@@ -110,14 +128,29 @@ async fn restore_model(
     coordinator.propose_command(Command::AdoptVersion { manifest, model }).await.map(|_| StatusCode::NO_CONTENT)
 }
 
+/// Return the outcome of an upload during a restore
+///
+/// It has an effect only on the site's own upload with the same receipt, if that was pending in the restored state.
+#[utoipa::path(post, path = "/v1/restore/outcomes", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn restore_outcome(
+    State(coordinator): CoordinatorState,
+    caller: SiteCaller,
+    Json(upload): Json<Upload>,
+) -> Result<StatusCode> {
+    caller.require_own_site(&upload.receipt.site)?;
+    require_restore(&coordinator)?;
+    coordinator.propose_command(Command::AdoptOutcome(upload)).await.map(|_| StatusCode::NO_CONTENT)
+}
+
 /// End a restore
 ///
-/// A restore ends by itself once every active site has reported and the latest model is back.
+/// A restore ends by itself once every enrolled site has reported and the latest model is back.
 #[utoipa::path(post, path = "/v1/restore/finish", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn finish_restore(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<FinishRestoreRequest>,
 ) -> Result<StatusCode> {
-    coordinator.finish_restore(request.force).await.map(|()| StatusCode::NO_CONTENT)
+    let command = coordinator.prepare_restore_finish(request.force).await?;
+    coordinator.with_operator(&operator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
 }

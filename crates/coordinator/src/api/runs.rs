@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule, Subject};
+use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{NextTask, PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
-use crate::run_context::{create_run_spec, read_installed_task};
+use crate::run_context::create_run_spec;
 use crate::state::propose_for;
 
 pub fn create_routes() -> Routes {
@@ -27,21 +27,21 @@ pub fn create_routes() -> Routes {
 
 /// Start a run
 ///
-/// One run is active at a time. It continues the latest version, unless the task or the policy's widths have changed:
+/// One run is active at a time. It continues the latest version, unless the task has changed:
 /// then it starts a new policy. The answering node first checks that it can load the reference log and check.
 #[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn start_run(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<StartRunRequest>,
 ) -> Result<Json<Run>> {
     let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms } = request;
     coordinator.require_own_version()?;
     let finish_by_ms = finish_within_ms.map(|duration_ms| get_now_ms().saturating_add(duration_ms)).or(finish_by_ms);
-    let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
+    let spec = create_run_spec(parameters, &coordinator).await?;
     let command =
         Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
-    Ok(Json(propose_for!(Run, coordinator, command)))
+    Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
 }
 
 /// List runs
@@ -96,7 +96,7 @@ async fn get_run_description(
 async fn get_next_task(State(coordinator): CoordinatorState, _: ReadCaller) -> Result<Json<NextTask>> {
     let task_text = match coordinator.read_ledger(|ledger| ledger.get_schedule())? {
         Some(schedule) => schedule.spec.task_text,
-        None => read_installed_task(&coordinator.config.task_directory)?,
+        None => coordinator.read_own_task().await?,
     };
     Ok(Json(NextTask { task_text }))
 }
@@ -107,11 +107,11 @@ async fn get_next_task(State(coordinator): CoordinatorState, _: ReadCaller) -> R
 #[utoipa::path(post, path = "/v1/runs/{run}/cancel", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn cancel_run(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Path(run): Path<u64>,
 ) -> Result<Json<Run>> {
     let command = Command::FinishRun { run, status: RunStatus::Cancelled, detail: None, now_ms: get_now_ms() };
-    Ok(Json(propose_for!(Run, coordinator, command)))
+    Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
 }
 
 /// List rounds
@@ -133,22 +133,27 @@ async fn list_rounds(
 #[utoipa::path(put, path = "/v1/schedule", tag = "operator", responses((status = OK, description = "The schedule", body = Schedule)))]
 async fn set_schedule(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<ScheduleRequest>,
 ) -> Result<Json<Schedule>> {
-    let guard = coordinator.guard_subject(Subject::Schedule)?;
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
     coordinator.require_own_version()?;
-    let spec = create_run_spec(parameters, &coordinator.config.task_directory).await?;
+    let spec = create_run_spec(parameters, &coordinator).await?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
     schedule.validate_fields()?;
-    coordinator.propose_command(guard(Command::SetSchedule { schedule: Some(schedule.clone()) })).await?;
+    coordinator
+        .with_operator(&operator)
+        .propose_command(Command::SetSchedule { schedule: Some(schedule.clone()) })
+        .await?;
     Ok(Json(schedule))
 }
 
 /// Remove the schedule
 #[utoipa::path(delete, path = "/v1/schedule", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
-async fn clear_schedule(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<StatusCode> {
-    let guard = coordinator.guard_subject(Subject::Schedule)?;
-    coordinator.propose_command(guard(Command::SetSchedule { schedule: None })).await.map(|_| StatusCode::NO_CONTENT)
+async fn clear_schedule(State(coordinator): CoordinatorState, operator: OperatorCaller) -> Result<StatusCode> {
+    coordinator
+        .with_operator(&operator)
+        .propose_command(Command::SetSchedule { schedule: None })
+        .await
+        .map(|_| StatusCode::NO_CONTENT)
 }

@@ -1,9 +1,9 @@
-//! Routes that manage the roster.
+//! Routes that manage sites.
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Site, SiteId, Subject};
+use pessimist_ledger::{Command, Queries, Site, SiteId};
 use pessimist_protocol::wire::{RegisterSitesRequest, SitePageQuery, SiteReport, SiteStatusRequest};
 use utoipa_axum::routes;
 
@@ -33,25 +33,7 @@ async fn list_sites(
 ) -> Result<Json<Vec<SiteReport>>> {
     let sites =
         coordinator.read_ledger(|ledger| ledger.list_sites(page.after.as_ref(), clamp_page_size(page.limit)))?;
-    let learner_version = coordinator.read_ledger(|ledger| ledger.get_state())?.version.learner;
-    Ok(Json(
-        sites
-            .into_iter()
-            .map(|site| report_outdated_learner(coordinator.heartbeats.create_report(site), learner_version))
-            .collect(),
-    ))
-}
-
-/// An agent of learner version 1 reports no version, and cannot know that it is outdated.
-fn report_outdated_learner(mut report: SiteReport, cluster_version: Option<u32>) -> SiteReport {
-    if let Some((health, required)) = report.health.as_mut().zip(cluster_version)
-        && let version = health.learner_version.unwrap_or(1)
-        && version < required
-    {
-        health.problem =
-            Some(format!("must upgrade: it has learner version {version}, and the cluster has {required}"));
-    }
-    report
+    Ok(Json(sites.into_iter().map(|site| coordinator.heartbeats.create_report(site)).collect()))
 }
 
 /// Add sites whose certificates were issued without a token
@@ -60,11 +42,11 @@ fn report_outdated_learner(mut report: SiteReport, cluster_version: Option<u32>)
 #[utoipa::path(post, path = "/v1/sites", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn register_sites(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Json(request): Json<RegisterSitesRequest>,
 ) -> Result<StatusCode> {
     for sites in request.sites.chunks(REGISTRATION_BATCH_SIZE) {
-        coordinator.propose_command(Command::RegisterSites { sites: sites.to_vec() }).await?;
+        coordinator.with_operator(&operator).propose_command(Command::RegisterSites { sites: sites.to_vec() }).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -75,10 +57,13 @@ async fn register_sites(
 #[utoipa::path(put, path = "/v1/sites/{site}/status", tag = "operator", responses((status = OK, description = "The site", body = Site)))]
 async fn set_site_status(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    operator: OperatorCaller,
     Path(site): Path<SiteId>,
     Json(request): Json<SiteStatusRequest>,
 ) -> Result<Json<Site>> {
-    let guard = coordinator.guard_subject(Subject::Site(site.clone()))?;
-    Ok(Json(propose_for!(Site, coordinator, guard(Command::SetSiteStatus { site, status: request.status }))))
+    Ok(Json(propose_for!(
+        Site,
+        coordinator.with_operator(&operator),
+        Command::SetSiteStatus { site, status: request.status }
+    )))
 }

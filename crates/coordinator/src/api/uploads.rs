@@ -50,9 +50,13 @@ async fn send_upload(
     body: Body,
 ) -> Result<Json<Upload>> {
     caller.require_own_site(&site)?;
+    // The wait precedes the test for a conflict, so a request that waited for another file of its round stores nothing.
+    let request_slot = coordinator.partial_uploads.acquire_request_slot(&site).await;
     // A separate task is not cancelled when the connection breaks, so it keeps a partial body and commits a whole one.
-    let task =
-        tokio::spawn(async move { coordinator.ingest_upload(&caller.certificate, site, round, query, body).await });
+    let task = tokio::spawn(async move {
+        let _request_slot = request_slot;
+        coordinator.ingest_upload(&caller.certificate, site, round, query, body).await
+    });
     task.await?.map(Json)
 }
 

@@ -1,21 +1,31 @@
 //! Routes that read versions. Hashed documents are served as the exact bytes that were hashed.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use pessimist_consensus::LedgerView;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{MergedUpload, Queries, Version};
-use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{DownloadQuery, ErrorCode, ManifestList, PageQuery};
+use pessimist_ledger::{MergedUpload, Queries, SiteId, StoreResult, Version, is_stale};
+use pessimist_nn::TensorMap;
+use pessimist_protocol::wire::{DownloadQuery, ErrorCode, MAX_WAIT_MS, ManifestList, PageQuery};
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
-use super::access::ReadCaller;
+use super::access::{ReadCaller, find_authorized_site};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, wait_for_change};
+
+/// A page up to this size, such as an agent needs in a run, does not wait behind audits.
+const SMALL_PAGE_SIZE: u64 = 64;
+const JSON_HEADER: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -23,8 +33,45 @@ pub fn create_routes() -> Routes {
         .routes(routes!(get_version))
         .routes(routes!(list_manifests))
         .routes(routes!(get_upload_list))
+        .routes(routes!(get_compressed_upload_list))
         .routes(routes!(download_model))
         .routes(routes!(download_policy))
+}
+
+async fn run_queued_read(
+    coordinator: &Arc<Coordinator>,
+    caller: &ReadCaller,
+    create_reply: impl FnOnce(&Coordinator) -> Result<Vec<u8>> + Send + 'static,
+) -> Result<Bytes> {
+    let queue = match caller {
+        ReadCaller::Operator => &coordinator.admission.operator_reads,
+        ReadCaller::Site(_) => &coordinator.admission.site_reads,
+    };
+    let coordinator = coordinator.clone();
+    queue.run_read(move || create_reply(&coordinator)).await
+}
+
+/// Replies with what `convert_versions` makes of the versions of `page`.
+async fn read_version_page<T: Serialize + 'static>(
+    coordinator: Arc<Coordinator>,
+    caller: ReadCaller,
+    page: PageQuery,
+    convert_versions: fn(&LedgerView, Vec<Version>) -> StoreResult<T>,
+) -> Result<impl IntoResponse> {
+    let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
+    let create_reply = move |coordinator: &Coordinator| {
+        let reply = coordinator.read_ledger(|ledger| convert_versions(ledger, ledger.list_versions(from, limit)?))?;
+        Ok(serde_json::to_vec(&reply).expect("a manifest has no maps"))
+    };
+    let remaining_count = coordinator.read_ledger(|ledger| ledger.get_state())?.next_version.saturating_sub(from);
+    if remaining_count.min(limit as u64) <= SMALL_PAGE_SIZE {
+        return Ok((JSON_HEADER, create_reply(&coordinator)?.into()));
+    }
+    Ok((JSON_HEADER, run_queued_read(&coordinator, &caller, create_reply).await?))
+}
+
+fn require_upload_list(version: u64, bytes: Option<Vec<u8>>) -> Result<Vec<u8>> {
+    bytes.ok_or_else(|| Error::from_missing_item(format!("the upload list of version {version}")))
 }
 
 async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
@@ -35,6 +82,23 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
     coordinator.load_version_blob(hash).await
 }
 
+/// Models of learner version 2 describe single plants. A site that joined later gets one only while it is in use.
+fn check_site_access(coordinator: &Coordinator, site: &SiteId, version: u64, model: &[u8]) -> Result<()> {
+    let (first_base_version, release) = coordinator.read_ledger(|ledger| {
+        let first_round = ledger.get_site(site)?.map_or(u64::MAX, |site| site.first_round);
+        let base_version = ledger.list_rounds(first_round, 1)?.pop().map(|round| round.base_version);
+        Ok((base_version.or(ledger.get_state()?.latest_version), ledger.get_release()?))
+    })?;
+    if !is_stale(version, first_base_version.unwrap_or(0))
+        || release.is_some_and(|release| release.version == version)
+        || !TensorMap::from_bytes(model).is_ok_and(|tensors| tensors.get_tensor("fleet_prior").is_ok())
+    {
+        return Ok(());
+    }
+    let message = format!("the model of version {version} describes single plants, and predates this site");
+    Err(Error::new(ErrorCode::Forbidden, message))
+}
+
 /// List versions
 #[utoipa::path(
     get, path = "/v1/versions", tags = ["site", "operator"], params(PageQuery),
@@ -42,12 +106,10 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
 )]
 async fn list_versions(
     State(coordinator): CoordinatorState,
-    _: ReadCaller,
+    caller: ReadCaller,
     Query(page): Query<PageQuery>,
-) -> Result<Json<Vec<Version>>> {
-    coordinator
-        .read_ledger(|ledger| ledger.list_versions(page.from.unwrap_or(0), clamp_page_size(page.limit)))
-        .map(Json)
+) -> Result<impl IntoResponse> {
+    read_version_page(coordinator, caller, page, |_, versions| Ok(versions)).await
 }
 
 /// Get a version
@@ -72,17 +134,18 @@ async fn get_version(
 )]
 async fn list_manifests(
     State(coordinator): CoordinatorState,
-    _: ReadCaller,
+    caller: ReadCaller,
     Query(page): Query<PageQuery>,
-) -> Result<Json<ManifestList>> {
-    coordinator.read_ledger(|ledger| {
+) -> Result<impl IntoResponse> {
+    read_version_page(coordinator, caller, page, |ledger, versions| {
         let mut manifests = Vec::new();
-        for version in ledger.list_versions(page.from.unwrap_or(0), clamp_page_size(page.limit))? {
+        for version in versions {
             let bytes = ledger.get_manifest_bytes(version.manifest.version)?;
             manifests.extend(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()));
         }
-        Ok(Json(ManifestList { manifests }))
+        Ok(ManifestList { manifests })
     })
+    .await
 }
 
 /// Get the uploads that a version used
@@ -94,12 +157,29 @@ async fn list_manifests(
 )]
 async fn get_upload_list(
     State(coordinator): CoordinatorState,
-    _: ReadCaller,
+    caller: ReadCaller,
     Path(version): Path<u64>,
 ) -> Result<impl IntoResponse> {
-    let bytes = coordinator.read_ledger(|ledger| ledger.get_upload_list_bytes(version))?;
-    let bytes = bytes.ok_or_else(|| Error::from_missing_item(format!("the upload list of version {version}")))?;
-    Ok(([(CONTENT_TYPE, "application/json")], bytes))
+    let reply = run_queued_read(&coordinator, &caller, move |coordinator| {
+        require_upload_list(version, coordinator.read_ledger(|ledger| ledger.get_upload_list_bytes(version))?)
+    });
+    Ok((JSON_HEADER, reply.await?))
+}
+
+/// Get the uploads that a version used, compressed
+#[utoipa::path(
+    get, path = "/v1/versions/{version}/uploads.deflate", tags = ["site", "operator"],
+    responses((status = OK, description = "The stored list as raw DEFLATE (RFC 1951)", body = Binary, content_type = "application/octet-stream")),
+)]
+async fn get_compressed_upload_list(
+    State(coordinator): CoordinatorState,
+    caller: ReadCaller,
+    Path(version): Path<u64>,
+) -> Result<Bytes> {
+    run_queued_read(&coordinator, &caller, move |coordinator| {
+        require_upload_list(version, coordinator.read_ledger(|ledger| ledger.get_compressed_upload_list(version))?)
+    })
+    .await
 }
 
 /// Download a version's model
@@ -111,11 +191,22 @@ async fn get_upload_list(
 )]
 async fn download_model(
     State(coordinator): CoordinatorState,
-    _: ReadCaller,
+    caller: ReadCaller,
     Path(version): Path<u64>,
-    Query(DownloadQuery { offset }): Query<DownloadQuery>,
+    Query(DownloadQuery { offset, wait_ms }): Query<DownloadQuery>,
 ) -> Result<Bytes> {
+    let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
+    // The next round or the end of the run follows each publication, and signals the polls.
+    let mut signal = coordinator.poll_signal.subscribe();
+    while Instant::now() < deadline && coordinator.read_ledger(|ledger| ledger.get_state())?.next_version <= version {
+        timeout_at(deadline, wait_for_change(&mut signal)).await.ok();
+    }
     let model = load_model(&coordinator, version).await?;
+    if let ReadCaller::Site(caller) = caller {
+        // The site may have been revoked during the wait.
+        find_authorized_site(&coordinator, &caller.certificate)?;
+        check_site_access(&coordinator, &caller.id, version, &model)?;
+    }
     if offset > model.len() as u64 {
         return Err(Error::from_invalid_input(format!("offset is {offset}, but the model has {} bytes", model.len())));
     }
@@ -129,11 +220,11 @@ async fn download_model(
 )]
 async fn download_policy(
     State(coordinator): CoordinatorState,
-    _: ReadCaller,
+    caller: ReadCaller,
     Path(version): Path<u64>,
-) -> Result<Vec<u8>> {
+) -> Result<Bytes> {
     let bytes = load_model(&coordinator, version).await?;
-    run_blocking(move || {
+    run_queued_read(&coordinator, &caller, move |_| {
         // The bytes match their hash, so a retry cannot succeed.
         let model = GlobalModel::from_bytes(&bytes).map_err(|error| Error::new(ErrorCode::Conflict, error))?;
         Ok(model.get_policy().to_onnx())

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use pessimist_ledger::SiteId;
-use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
+use tokio::sync::{Notify, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use super::{BlobError, BlobKey, BlobStore, BlobWriter, StagedBlob};
 
@@ -48,6 +48,13 @@ impl Transfer {
 }
 
 impl PartialUploads {
+    /// Waits until `site` may start another upload. Its files use the disk until the commit, so the slot is held as long.
+    pub async fn acquire_request_slot(&self, site: &SiteId) -> OwnedSemaphorePermit {
+        let create_slots = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_SITE));
+        let request_slots = self.request_slots.lock().entry(site.clone()).or_insert_with(create_slots).clone();
+        request_slots.acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     fn find_transfer(&self, site: &SiteId, key: BlobKey) -> Option<Arc<Transfer>> {
         self.transfers.lock().get(site).filter(|transfer| transfer.key == key).cloned()
     }
@@ -70,9 +77,6 @@ impl PartialUploads {
         offset: u64,
         body: &mut (impl Stream<Item = Result<Bytes, E>> + Unpin),
     ) -> Result<StagedBlob, BlobError> {
-        let create_slots = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_SITE));
-        let request_slots = self.request_slots.lock().entry(site.clone()).or_insert_with(create_slots).clone();
-        let _request_slot = request_slots.acquire().await;
         let (transfer, mut slot) = if offset == 0 {
             let writer = Arc::new(tokio::sync::Mutex::new(Some(store.create_writer(key, size_bytes).await?)));
             let slot = writer.clone().lock_owned().await;

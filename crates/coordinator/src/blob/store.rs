@@ -33,6 +33,8 @@ pub(super) struct StoreState {
     pub disk_history: Mutex<DiskHistory>,
     /// Bytes that open writers have declared and not yet written.
     pub unwritten_bytes: AtomicU64,
+    /// Held from the test for free space until the new writer is counted in `unwritten_bytes`.
+    reservation_lock: Mutex<()>,
     pub writer_count: AtomicUsize,
     pub write_slots: Semaphore,
     pub sync_slots: Semaphore,
@@ -56,6 +58,7 @@ impl BlobStore {
             reserved_bytes,
             disk_history: Mutex::default(),
             unwritten_bytes: AtomicU64::new(0),
+            reservation_lock: Mutex::default(),
             writer_count: AtomicUsize::new(0),
             write_slots: Semaphore::new(MAX_WRITER_COUNT),
             sync_slots: Semaphore::new(MAX_WRITER_COUNT),
@@ -91,9 +94,11 @@ impl BlobStore {
 
     /// Returns the disk's free space, less what open writers will still write.
     pub fn measure_free_bytes(&self) -> io::Result<u64> {
+        // In this order, a concurrent write is subtracted twice instead of not at all.
+        let unwritten_bytes = self.0.unwritten_bytes.load(Ordering::Acquire);
         let statistics = rustix::fs::statvfs(&self.0.staging_directory)?;
         let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-        Ok(free_bytes.saturating_sub(self.0.unwritten_bytes.load(Ordering::Relaxed)))
+        Ok(free_bytes.saturating_sub(unwritten_bytes))
     }
 
     /// Returns how many corrupt files this process has found.
@@ -107,11 +112,12 @@ impl BlobStore {
         self.run_file_operation(move || {
             // Versions may use half of the reserve, because finishing a round is what makes uploads deletable.
             let reserved_bytes = if key.round.is_some() { store.0.reserved_bytes } else { store.0.reserved_bytes / 2 };
+            let _guard = store.0.reservation_lock.lock();
             if store.measure_free_bytes()? < size_bytes.saturating_add(reserved_bytes) {
                 return Err(BlobError::DiskFull);
             }
             let file = NamedTempFile::new_in(&store.0.staging_directory)?;
-            Ok(BlobWriter::new(store, key, size_bytes, file))
+            Ok(BlobWriter::new(store.clone(), key, size_bytes, file))
         })
         .await
     }

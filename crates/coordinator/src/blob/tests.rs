@@ -135,6 +135,29 @@ async fn write_that_would_use_the_reserve_is_refused() {
 }
 
 #[tokio::test]
+async fn simultaneous_writers_do_not_reserve_the_same_space() {
+    let Fixture { store, key, directory: _directory, .. } = Fixture::new();
+    for _ in 0..300 {
+        let size_bytes = store.measure_free_bytes().unwrap() / 4 * 3;
+        let writers = futures::future::join_all((0..16).map(|_| store.create_writer(key, size_bytes))).await;
+        assert_eq!(writers.iter().flatten().count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn buffered_bytes_stay_reserved_until_they_are_written() {
+    let Fixture { store, key, content, directory: _directory, .. } = Fixture::new();
+    let get_unwritten_bytes = || store.0.unwritten_bytes.load(std::sync::atomic::Ordering::SeqCst) as usize;
+    let mut writer = store.create_writer(key, content.len() as u64).await.unwrap();
+    writer.append_chunk(content.slice(..100)).await.unwrap();
+    assert_eq!(get_unwritten_bytes(), content.len());
+    writer.append_chunk(content.slice(100..)).await.unwrap();
+    assert!((1..content.len()).contains(&get_unwritten_bytes()));
+    drop(writer);
+    assert_eq!(get_unwritten_bytes(), 0);
+}
+
+#[tokio::test]
 async fn sweep_spares_a_blob_that_was_counted_after_marking() {
     let fixture = Fixture::new();
     let contents = [&b"confirmed"[..], b"rewritten", b"unused"].map(Bytes::from_static);

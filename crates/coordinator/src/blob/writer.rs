@@ -27,6 +27,8 @@ pub struct BlobWriter {
     size_bytes: u64,
     /// The number of bytes accepted, `block` included.
     offset: u64,
+    /// The number of bytes in the file.
+    written_bytes: u64,
     block: Vec<u8>,
     block_bytes: usize,
     /// `None` while a block is being written, and after such a write failed or was cancelled.
@@ -53,7 +55,7 @@ impl BlobWriter {
         let writer_count = store.0.writer_count.fetch_add(1, Ordering::Relaxed) + 1;
         let block_bytes =
             (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-        Self { store, key, size_bytes, offset: 0, block: Vec::new(), block_bytes, output }
+        Self { store, key, size_bytes, offset: 0, written_bytes: 0, block: Vec::new(), block_bytes, output }
     }
 
     /// Returns the offset at which the transfer can continue.
@@ -71,7 +73,6 @@ impl BlobWriter {
             self.block.reserve_exact(self.block_bytes.min(self.size_bytes as usize) - self.block.len());
             self.block.extend_from_slice(head);
             self.offset += head.len() as u64;
-            self.store.0.unwritten_bytes.fetch_sub(head.len() as u64, Ordering::Relaxed);
             if self.block.len() == self.block_bytes {
                 self.flush_block().await?;
             }
@@ -112,6 +113,8 @@ impl BlobWriter {
             Ok::<_, BlobError>((Some(output), block))
         };
         (self.output, self.block) = self.store.run_file_operation(write_block).await?;
+        self.store.0.unwritten_bytes.fetch_sub(self.offset - self.written_bytes, Ordering::Release);
+        self.written_bytes = self.offset;
         Ok(())
     }
 
@@ -140,7 +143,7 @@ fn start_writeback(_file: &File) {
 impl Drop for BlobWriter {
     fn drop(&mut self) {
         self.store.0.writer_count.fetch_sub(1, Ordering::Relaxed);
-        self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.offset, Ordering::Relaxed);
+        self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.written_bytes, Ordering::Relaxed);
     }
 }
 

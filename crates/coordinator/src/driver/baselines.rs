@@ -6,11 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Baselines, Command};
+use pessimist_ledger::{Baselines, Command, Manifest, Queries, RunSpec, Version};
 use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
-use pessimist_protocol::wire::DriverPhase;
-use pessimist_round::Check;
+use pessimist_protocol::wire::{DriverPhase, ErrorCode, MAX_PAGE_SIZE};
+use pessimist_round::{
+    Check, find_observation_indices, has_narrower_constraints, has_narrower_limits, has_same_objective,
+    is_policy_comparable,
+};
+use pessimist_task::Task;
 
 use super::Driver;
 use crate::error::{Error, Result};
@@ -24,9 +28,11 @@ impl Driver {
     pub(super) async fn create_initial_version(&self, run: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
         let context = self.coordinator.get_run_context(run).await?;
-        let (check, bytes) = (context.get_reference_check().await?, create_initial_model(context).await?);
-        let (model, score) =
-            tokio::try_join!(self.coordinator.store_version_blob(bytes.clone()), score_with_retries(&check, bytes))?;
+        self.require_current_check(run, None).await?;
+        let (check, bytes) = (context.get_reference_check().await?, create_initial_model(context.clone()).await?);
+        let inherited = self.inherit_policy(&context.task, &check).await?;
+        let (bytes, score) = select_first_model(&check, bytes, inherited).await?;
+        let model = self.coordinator.store_version_blob(bytes).await?;
         Ok(Command::PublishInitialVersion {
             run,
             model,
@@ -36,13 +42,73 @@ impl Driver {
         })
     }
 
+    /// Returns the previous version's policy as a model of `task`, if `task` can continue from it (P5).
+    async fn inherit_policy(&self, task: &Task, check: &ReferenceCheck) -> Result<Option<GlobalModel>> {
+        let previous = self.coordinator.read_ledger(|ledger| ledger.get_latest_version())?;
+        let Some(Version { manifest, .. }) = previous else { return Ok(None) };
+        let indices = (self.find_version_task(&manifest)?)
+            // The conversion applies the action ranges, but no constraint. The gate would keep a policy that violates one.
+            .filter(|earlier| !has_narrower_constraints(earlier, task))
+            // The policy of a wrong reward is a worse start than none, and the fleet check cannot tell that yet.
+            .filter(|earlier| !check.is_fleet() || has_same_objective(earlier, task))
+            .and_then(|earlier| find_observation_indices(&earlier, task));
+        let Some(indices) = indices else { return Ok(None) };
+        let bytes = match self.coordinator.load_version_blob(manifest.model_hash).await {
+            Err(error) if error.get_code() == ErrorCode::NotFound => {
+                tracing::warn!(version = manifest.version, %error, "the previous task's model is lost");
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let model = GlobalModel::from_bytes(&bytes).and_then(|previous| previous.convert_to_task(task, &indices));
+        model.map(Some).map_err(Error::from_invalid_input)
+    }
+
+    /// Returns the task of a version. After a restore has lost its run, another run or the schedule may have the task.
+    pub(super) fn find_version_task(&self, manifest: &Manifest) -> Result<Option<Task>> {
+        let has_task = |spec: &RunSpec| spec.task_hash == manifest.task_hash;
+        let spec = self.coordinator.read_ledger(|ledger| {
+            if let Some(spec) = ledger.get_run_spec(manifest.run)?.filter(has_task) {
+                return Ok(Some(spec));
+            }
+            match ledger.list_runs(None, MAX_PAGE_SIZE)?.iter().find(|run| run.task_hash == manifest.task_hash) {
+                Some(run) => ledger.get_run_spec(run.run),
+                None => Ok(ledger.get_schedule()?.map(|schedule| schedule.spec).filter(has_task)),
+            }
+        })?;
+        Ok(spec.and_then(|spec| Task::parse_toml(&spec.task_text).ok()))
+    }
+
     pub(super) async fn score_baselines(&self, run: u64, previous: u64, best: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
-        let check = self.coordinator.get_run_context(run).await?.get_reference_check().await?;
+        let context = self.coordinator.get_run_context(run).await?;
+        self.require_current_check(run, Some(self.coordinator.get_version(previous)?.manifest.model_hash)).await?;
+        let check = context.get_reference_check().await?;
+        let check_id = check.get_id().to_owned();
+        let forbidden_version = self.find_forbidden_release(&context.task)?;
         let previous_score = self.score_version(&check, previous).await?;
         let best_score = if best == previous { previous_score } else { self.score_version(&check, best).await? };
-        let baselines = Baselines { check_id: check.get_id().to_owned(), previous_score, best_score };
+        let mut run_best = self.coordinator.read_ledger(|ledger| ledger.get_run(run))?.and_then(|run| run.best);
+        if let Some(scored) = &mut run_best {
+            scored.score = match scored.version {
+                version if version == previous => previous_score,
+                version if version == best => best_score,
+                version => self.score_version(&check, version).await?,
+            };
+        }
+        let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, run_best };
         Ok(Command::RecordBaselines { run, version: previous, baselines })
+    }
+
+    /// Returns the released version if it can break a limit of `task`. Its score could come from doing so.
+    /// After a change of the columns, the operator decides.
+    fn find_forbidden_release(&self, task: &Task) -> Result<Option<u64>> {
+        let Some(release) = self.coordinator.read_ledger(|ledger| ledger.get_release())? else { return Ok(None) };
+        let manifest = self.coordinator.get_version(release.version)?.manifest;
+        Ok(self
+            .find_version_task(&manifest)?
+            .filter(|earlier| is_policy_comparable(earlier, task) && has_narrower_limits(earlier, task))
+            .map(|_| release.version))
     }
 
     async fn score_version(&self, check: &Arc<ReferenceCheck>, version: u64) -> Result<f64> {
@@ -58,6 +124,24 @@ pub(super) async fn create_initial_model(context: Arc<RunContext>) -> Result<Byt
         Ok(model.map_err(Error::from_invalid_input)?.to_bytes().into())
     })
     .await
+}
+
+/// Returns the better model and its score. The fleet check has no evaluators before a task's first version, but the
+/// previous policy needs no comparison with itself.
+async fn select_first_model(
+    check: &Arc<ReferenceCheck>,
+    untrained: Bytes,
+    inherited: Option<GlobalModel>,
+) -> Result<(Bytes, f64)> {
+    let add_score = async |model: Bytes| score_with_retries(check, model.clone()).await.map(|score| (model, score));
+    let inherited = inherited.filter(|model| model.is_trained() || !check.is_fleet());
+    let Some(model) = inherited.map(|model| Bytes::from(model.to_bytes())) else { return add_score(untrained).await };
+    let (mut inherited, untrained) = (add_score(model.clone()).await, add_score(untrained).await?);
+    // A failure is due to the policy, and not to an outage, only if it recurs after another model has got a score.
+    if inherited.is_err() {
+        inherited = add_score(model).await;
+    }
+    Ok(inherited.ok().filter(|&(_, score)| check.is_fleet() || score > untrained.1).unwrap_or(untrained))
 }
 
 pub(super) async fn score_model(check: Arc<ReferenceCheck>, model: Bytes) -> anyhow::Result<f64> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use pessimist_consensus::Member;
 use pessimist_ledger::{Hash, Queries};
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ const MIN_HEALTH_CHECK_WAIT: Duration = Duration::from_secs(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks a replica to load a run's reference files and to score a model.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HealthCheckRequest {
     pub run: u64,
     /// Without it, the run's untrained model is scored.
@@ -51,22 +52,36 @@ impl Driver {
         if count == MAX_TRANSFER_COUNT {
             return Ok(());
         }
-        let (mut voters, request) = (coordinator.consensus.get_status().get_voters(), &request);
+        let mut voters = coordinator.consensus.get_status().get_voters();
         voters.retain(|voter| voter.peer.name != coordinator.config.name);
-        let health_checks = voters.into_iter().map(async |voter| {
-            let peer = coordinator.peers.get_peer(&voter.peer.name, &voter.peer.api_address);
-            tokio::select! {
-                result = peer.request_health_check(request) => result.is_ok().then_some(voter),
-                () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
-            }
-        });
-        let health_checks: FuturesUnordered<_> = health_checks.collect();
-        let Some(successor) = health_checks.filter_map(std::future::ready).next().await else { return Ok(()) };
-
-        let name = successor.peer.name;
+        let Some(successor) = self.find_healthy_voter(voters, &request).await else { return Ok(()) };
+        let name = &successor.peer.name;
         tracing::error!(cause, successor = name, "the reference check fails only on this node; passing the leadership");
         *coordinator.leadership_transfers.lock() = (position, count + 1);
-        coordinator.consensus.transfer_leadership(successor.id).await?;
+        self.pass_leadership(&successor).await
+    }
+
+    /// Returns the first of `voters` that passes the health check.
+    pub(super) async fn find_healthy_voter(&self, voters: Vec<Member>, request: &HealthCheckRequest) -> Option<Member> {
+        let health_checks =
+            voters.into_iter().map(async |voter| self.request_score(&voter, request).await.map(|_| voter));
+        let health_checks: FuturesUnordered<_> = health_checks.collect();
+        health_checks.filter_map(std::future::ready).next().await
+    }
+
+    /// Returns the score of the health check, or `None` if `voter` fails it.
+    pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Option<f64> {
+        let peer = self.coordinator.peers.get_member_peer(voter);
+        tokio::select! {
+            result = peer.request_health_check(request) => result.ok(),
+            () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
+        }
+    }
+
+    /// Returns only if the transfer has failed.
+    pub(super) async fn pass_leadership(&self, successor: &Member) -> Result<()> {
+        let name = &successor.peer.name;
+        self.coordinator.consensus.transfer_leadership(successor.id).await?;
         tokio::time::sleep(TRANSFER_TIMEOUT).await;
         Err(Error::new(ErrorCode::Unavailable, format!("node {name} has not taken over the leadership")))
     }

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Hash, Manifest, Queries, SealedRound, Version};
+use pessimist_ledger::{Command, Hash, Queries, SealedRound, Version};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
-use pessimist_round::{RoundInput, has_same_interface, merge_round};
+use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
 use pessimist_task::Task;
 use tokio::sync::oneshot;
 
@@ -29,7 +29,7 @@ impl Driver {
         self.set_phase(DriverPhase::Scoring);
         let collector = self.get_collector(&sealed.round).await?;
         let models = self.load_compared_models(&sealed, &context.task).await?;
-        let uploads = collector.collect_scores(&sealed.receipts).await;
+        let uploads = collector.collect_scores(&sealed.receipts).await?;
         let start = coordinator.metrics.record_phase("scoring", start);
 
         self.set_phase(DriverPhase::Merging);
@@ -38,8 +38,13 @@ impl Driver {
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&check, |check| {
-                let input =
-                    RoundInput { sealed: &sealed, probes: &round_scores.probes, uploads, models: &models, check };
+                let input = RoundInput {
+                    sealed: &sealed,
+                    probes: &round_scores.evaluation_states,
+                    uploads,
+                    models: &models,
+                    check,
+                };
                 let mut decision = merge_round(&input);
                 // The receiver is gone if the run was cancelled or the leadership lost.
                 if blob_sender.send(decision.list_blobs()).is_ok() {
@@ -70,12 +75,14 @@ impl Driver {
     async fn load_compared_models(&self, sealed: &SealedRound, task: &Task) -> Result<Vec<(u64, GlobalModel)>> {
         let mut models = Vec::new();
         for Version { manifest, .. } in &sealed.compared_versions {
-            if manifest.task_hash != sealed.run.task_hash && !self.is_comparable(manifest, task)? {
-                continue;
-            }
+            let is_other_task = manifest.task_hash != sealed.run.task_hash;
             match self.coordinator.load_version_blob(manifest.model_hash).await {
                 Ok(bytes) => {
-                    models.push((manifest.version, GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?))
+                    let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
+                    // A restore can have lost the text of its task.
+                    if !is_other_task || is_policy_comparable(&model.replace_columns(task), task) {
+                        models.push((manifest.version, model));
+                    }
                 }
                 Err(error) if sealed.optional_version == Some(manifest.version) => {
                     tracing::error!(version = manifest.version, %error, "cannot load the released model");
@@ -84,13 +91,5 @@ impl Driver {
             }
         }
         Ok(models)
-    }
-
-    fn is_comparable(&self, manifest: &Manifest, task: &Task) -> Result<bool> {
-        let spec = self.coordinator.read_ledger(|ledger| ledger.get_run_spec(manifest.run))?;
-        let spec = spec.filter(|spec| spec.task_hash == manifest.task_hash);
-        Ok(spec
-            .and_then(|spec| Task::parse_toml(&spec.task_text).ok())
-            .is_some_and(|other| has_same_interface(&other, task)))
     }
 }

@@ -4,6 +4,7 @@
 //! therefore continues in any phase, and a deposed one can only propose commands that are valid or refused.
 
 mod baselines;
+mod installed_check;
 mod leadership_transfer;
 mod merge;
 mod upgrade;
@@ -11,12 +12,14 @@ mod upgrade;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use pessimist_ledger::{
     Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus, RunStatus,
 };
 use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
+pub use self::installed_check::InstalledCheck;
 pub use self::leadership_transfer::HealthCheckRequest;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
@@ -27,6 +30,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The planner's times are on the wall clock, which can jump while the driver sleeps on the monotonic one.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// How long an overdue run waits for its task directory, which tells whether its scores are current.
+const OVERDUE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CLOCK_STEP_MS: u64 = 2000;
 
 /// The driver of one leadership term.
@@ -48,6 +53,13 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
             _ = status.wait_for(|status| !status.is_leader() || status.term != term) => {}
         }
         *coordinator.driver_phase.lock() = None;
+    }
+}
+
+/// Never returns without `deadline_ms`.
+async fn wait_for_deadline(deadline_ms: Option<u64>) {
+    while let remaining_ms @ 1.. = deadline_ms.unwrap_or(u64::MAX).saturating_sub(get_now_ms()) {
+        tokio::time::sleep(Duration::from_millis(remaining_ms).min(MAX_SLEEP)).await;
     }
 }
 
@@ -102,8 +114,15 @@ impl Driver {
 
     async fn plan_and_execute(&self, planner: &mut Planner, active_run: Option<u64>) -> Result<()> {
         let coordinator = &self.coordinator;
+        let run = coordinator.read_ledger(|ledger| active_run.map_or(Ok(None), |run| ledger.get_run(run)))?;
+        let finish_by_ms = run.and_then(|run| run.finish_by_ms).filter(|_| !planner.is_clock_unconfirmed);
         let check = match active_run {
-            Some(run) => Some(coordinator.get_run_context(run).await?.get_reference_check().await?),
+            // The task directory may hang, and the planner needs no check to end a run.
+            Some(run) => tokio::select! {
+                biased;
+                () = wait_for_deadline(finish_by_ms).then(|()| tokio::time::sleep(OVERDUE_LOAD_TIMEOUT)) => None,
+                check = async { coordinator.get_run_context(run).await?.get_reference_check().await } => Some(check?),
+            },
             None => None,
         };
         let check_id = check.as_ref().map_or("", |check| check.get_id());
@@ -131,7 +150,7 @@ impl Driver {
                 }
                 Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await.map(Some),
                 Action::Propose(Command::FinishRestore { force, .. }) => {
-                    coordinator.finish_restore(force).await.map(|()| None)
+                    coordinator.prepare_restore_finish(force).await.map(Some)
                 }
                 Action::Propose(command) => Ok(Some(command)),
                 Action::CreateInitialVersion { run } => self.create_initial_version(run).await.map(Some),
@@ -141,17 +160,22 @@ impl Driver {
                 Action::Merge { round } => self.merge_round(round).await.map(Some),
             }
         };
-        // A merge or a reference check can take minutes. It is abandoned when an operator cancels its run.
+        // A merge or a reference check can take minutes. It is abandoned when its run is cancelled or overdue.
         let run_ended = coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.active_run != active_run));
         let command = tokio::select! {
             biased;
-            command = prepare_command => command?,
-            () = run_ended => {
+            command = prepare_command => command,
+            _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(finish_by_ms))) => {
                 check.iter().for_each(|check| check.cancel_commands());
-                None
+                Ok(None)
             }
         };
-        match command {
+        // The next plan loads the check again, and its new ID gets the baselines scored again.
+        if check.is_some_and(|check| check.is_outdated()) {
+            tracing::warn!("the reference command's files have changed, so the step's scores are discarded");
+            return Ok(());
+        }
+        match command? {
             Some(command) => self.commit_command(command).await,
             None => Ok(()),
         }
@@ -202,10 +226,13 @@ impl Driver {
     async fn prepare_seal(&self, round: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Scoring);
         let (record, receipts) = (self.get_round(round)?, self.list_round_receipts(round)?);
-        Ok(match self.get_collector(&record).await?.find_unusable_upload(receipts, record.quorum_size as usize).await {
-            Some((Receipt { site, round, .. }, rejection)) => Command::RejectUpload { site, round, rejection },
-            None => Command::SealRound { round, now_ms: get_now_ms() },
-        })
+        Ok(
+            match self.get_collector(&record).await?.find_unusable_upload(receipts, record.quorum_size as usize).await?
+            {
+                Some((Receipt { site, round, .. }, rejection)) => Command::RejectUpload { site, round, rejection },
+                None => Command::SealRound { round, now_ms: get_now_ms() },
+            },
+        )
     }
 
     /// Requests each upload's scores as soon as it is committed. The merge requests whatever this has missed.
@@ -228,7 +255,7 @@ impl Driver {
         for receipt in self.list_round_receipts(round)? {
             drop(collector.request_scores(&receipt));
         }
-        // The scan is linear in the roster. The pause keeps it under 5% of a core, however many uploads arrive.
+        // The scan is linear in the site count. The pause keeps it under 5% of a core, however many uploads arrive.
         tokio::time::sleep(start.elapsed().min(Duration::from_millis(5)) * 20).await;
         Ok(())
     }

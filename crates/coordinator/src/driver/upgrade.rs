@@ -1,7 +1,8 @@
 //! Rolling upgrades. The cluster keeps its old version, under a leader of the old build, until every node is upgraded.
 
 use pessimist_learn::{LEARNER_VERSION, Settings};
-use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Queries, RunSpec, SigningKey, Subject};
+use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Hash, Queries, RunSpec, SigningKey, Subject};
+use pessimist_protocol::pki::{Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::create_run_spec;
@@ -59,6 +60,25 @@ impl Driver {
         }
         if !has_key && state.restore.is_none() {
             self.commit_command(Command::SetSigningKey { key: SigningKey(rand::random()) }).await?;
+        }
+        self.rotate_signing_key().await
+    }
+
+    /// Adds a key that no revoked node, and no backup from before the authority's rotation, holds.
+    async fn rotate_signing_key(&self) -> Result<()> {
+        let Coordinator { credentials, consensus, .. } = &*self.coordinator;
+        // The new key would exclude nobody, and would refuse the decisions that a late site returns after a restore.
+        if !credentials.has_access_changed() {
+            return Ok(());
+        }
+        let access_hash = Hash(credentials.compute_access_hash().into());
+        if !self.coordinator.read_ledger(|ledger| ledger.is_key_rotation_due(access_hash))? {
+            return Ok(());
+        }
+        // A member would get the new key with the log.
+        let mut members = consensus.get_status().members.into_iter();
+        if !members.any(|member| credentials.is_revoked(&Identity::new(Role::Node, member.peer.name))) {
+            self.commit_command(Command::RotateSigningKey { key: SigningKey(rand::random()), access_hash }).await?;
         }
         Ok(())
     }

@@ -1,17 +1,22 @@
 //! Makes a membership change wait until every live blob has f+1 verified copies in the new membership.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{BoxFuture, Either};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use pessimist_consensus::{BlobHook, Consensus, Member, Role};
-use pessimist_ledger::{Node, NodeRole, Queries, count_required_copies};
+use pessimist_consensus::{BlobHook, Consensus, Error as ConsensusError, Member, Role};
+use pessimist_ledger::{Hash, Node, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::error::{Error, Result};
+use crate::peers::Peer;
 use crate::state::Coordinator;
+
+/// A leaving replica that needs longer to verify its version blobs counts as unreachable.
+const LEAVING_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The future members, and where the verdict goes.
 type MembershipRequest = (Vec<Member>, oneshot::Sender<Result<()>>);
@@ -40,15 +45,49 @@ pub async fn serve_membership_requests(
     mut requests: mpsc::UnboundedReceiver<MembershipRequest>,
 ) {
     while let Some((members, mut sender)) = requests.recv().await {
-        let convert_member = |member: Member| {
-            let role = if member.role == Role::Worker { NodeRole::Worker } else { NodeRole::Voter };
-            Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
-        };
         let nodes: Vec<Node> = members.into_iter().map(convert_member).collect();
         tokio::select! {
             result = prepare_membership(&coordinator, &nodes) => drop(sender.send(result)),
             () = sender.closed() => {}
         }
+    }
+}
+
+fn convert_member(member: Member) -> Node {
+    let role = if member.role == Role::Worker { NodeRole::Worker } else { NodeRole::Voter };
+    Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
+}
+
+/// Fails if the other voters lack a version blob, unless the replica `name` confirms that it lacks the blob too.
+pub async fn require_no_last_copy(coordinator: &Arc<Coordinator>, name: &str) -> Result<(), ConsensusError> {
+    coordinator.consensus.wait_for_read_barrier().await?;
+    let mut members = coordinator.consensus.get_status().members;
+    members.retain(|member| member.role == Role::Voter && (member.is_holder || member.peer.name == name));
+    let (leaving, remaining): (Vec<_>, Vec<_>) =
+        members.into_iter().map(convert_member).partition(|node| node.name == name);
+    let Some(peer) = leaving.first().map(|node| coordinator.peers.get_node_peer(node)) else { return Ok(()) };
+    let result = synchronize_voters(coordinator, &remaining).await;
+    let mut missing = result.map_err(|error| ConsensusError::Unavailable(error.to_string()))?;
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let reply = tokio::time::timeout(LEAVING_REPLICA_TIMEOUT, synchronize_replica(coordinator, &peer)).await;
+    if let Ok(Ok(lost)) = reply {
+        missing.retain(|hash| !lost.contains(hash));
+    }
+    let Some(hash) = missing.first() else { return Ok(()) };
+    Err(ConsensusError::InvalidRequest(format!(
+        "{name} may hold the last copy of {} version file(s), such as {hash}; let the other replicas reach it, or, if \
+         its disk is lost, run `pessimist nodes remove {name} --force`",
+        missing.len()
+    )))
+}
+
+/// Makes `peer` verify and repair its version blobs, and returns those that it still lacks.
+async fn synchronize_replica(coordinator: &Arc<Coordinator>, peer: &Peer) -> Result<Vec<Hash>> {
+    match coordinator.is_own_peer(peer) {
+        true => coordinator.scrub_version_blobs().await,
+        false => peer.synchronize_versions().await,
     }
 }
 
@@ -59,18 +98,13 @@ async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> R
 }
 
 /// Waits until a majority of the future voters has verified every version blob. If this node is one of them, it must
-/// be part of that majority.
-async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
+/// be part of that majority. Returns the blobs that no future voter can get.
+async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<Vec<Hash>> {
     let voters =
         nodes.iter().filter(|node| node.role == NodeRole::Voter).map(|node| coordinator.peers.get_node_peer(node));
     let voters: Vec<_> = voters.collect();
-    let mut replies: FuturesUnordered<_> = voters
-        .iter()
-        .map(|peer| match coordinator.is_own_peer(peer) {
-            true => Either::Left(coordinator.scrub_version_blobs().map(move |result| (peer, result))),
-            false => Either::Right(peer.synchronize_versions().map(move |result| (peer, result))),
-        })
-        .collect();
+    let mut replies: FuturesUnordered<_> =
+        voters.iter().map(|peer| synchronize_replica(coordinator, peer).map(move |result| (peer, result))).collect();
     let mut is_own_copy_needed = voters.iter().any(|peer| coordinator.is_own_peer(peer));
     let (mut complete_count, mut missing_lists, mut causes) = (0, Vec::new(), Vec::new());
     while let Some((peer, result)) = replies.next().await {
@@ -86,13 +120,13 @@ async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> R
             Err(error) => causes.push(error),
         }
         if complete_count >= count_required_copies(nodes) && !is_own_copy_needed {
-            return Ok(());
+            return Ok(Vec::new());
         }
     }
     // Waiting cannot bring back a blob that no future voter can get, and would keep the cluster from being repaired.
     if missing_lists.len() == voters.len() && missing_lists.windows(2).all(|pair| pair[0] == pair[1]) {
-        tracing::error!(hashes = ?missing_lists.first(), "changing the membership although version blobs are lost");
-        return Ok(());
+        tracing::error!(hashes = ?missing_lists.first(), "no future voter can get these version blobs");
+        return Ok(missing_lists.pop().unwrap_or_default());
     }
     Err(Error::from_causes(ErrorCode::Unavailable, "too few replicas have every version", &causes))
 }

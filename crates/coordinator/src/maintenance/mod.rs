@@ -1,6 +1,7 @@
-//! Background work that keeps a node's files and certificate in order.
+//! Background work that keeps a node's files, certificate and leadership in order.
 
 mod credentials;
+mod leadership;
 mod membership;
 mod renewal;
 mod repair;
@@ -8,7 +9,8 @@ mod restore;
 mod retention;
 
 pub use credentials::{get_joined_marker_path, maintain_credentials};
-pub use membership::{MembershipHook, serve_membership_requests};
+pub use leadership::step_down_while_impaired;
+pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requests};
 pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
 pub use retention::{sweep_uploads, sweep_version_blobs};

@@ -38,7 +38,15 @@ async fn replace_certificate(coordinator: &Coordinator, stored: &mut Certificate
             return Ok(credentials.present_certificate(&authority.extend_certificate(stored)?)?);
         }
         Some(_) => return Ok(()),
-        None => _ = Client::new(credentials.clone(), ClientOptions::default())?.renew_certificate_if_due().await?,
+        None => {
+            // The replicas in replicas.toml may all have been replaced.
+            let voters = coordinator.consensus.get_status().get_voters();
+            let addresses: Vec<_> = voters.into_iter().map(|voter| voter.peer.api_address).collect();
+            if !addresses.is_empty() {
+                credentials.set_replica_addresses(&addresses)?;
+            }
+            Client::new(credentials.clone(), ClientOptions::default())?.renew_certificate_if_due().await?;
+        }
     }
     tracing::info!("renewed the node's certificate");
     *stored = credentials.get_certificate_info();

@@ -1,4 +1,4 @@
-//! Keeps every version on every replica, and every pending upload on f+1 nodes.
+//! Keeps every version on every replica, and every pending upload on f+1 nodes that include a replica.
 //!
 //! Each node repairs its own files, since only it can see that they are missing. The leader replaces the copies of
 //! nodes that have left or stopped answering.
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, count_required_copies};
+use pessimist_ledger::{BlobKind, Command, Hash, Node, NodeRole, Queries, Receipt, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
@@ -86,15 +86,16 @@ impl Coordinator {
     async fn repair_upload(&self, receipt: Receipt, nodes: &[Node]) -> Result<()> {
         let key = BlobKey::for_upload(receipt.round, receipt.hash);
         let Some(blob) = self.read_ledger(|ledger| ledger.get_blob(key.hash))? else { return Ok(()) };
-        let attempts = self.rank_peers(nodes, key.hash, &blob.holders).into_iter().map(|peer| {
-            (peer.health.clone(), async move {
+        let required_count = count_required_copies(nodes);
+        let peers = self.select_holder_candidates(nodes, key.hash, &blob.holders, required_count);
+        let attempts = peers.iter().map(|peer| {
+            (peer.health.clone(), move || async move {
                 let own_copy = async { self.ensure_own_copy(key).await.and_then(|()| self.get_node_id()) };
-                if self.is_own_peer(&peer) { Either::Left(own_copy) } else { Either::Right(peer.ensure_copy(key)) }
-                    .await
+                if self.is_own_peer(peer) { Either::Left(own_copy) } else { Either::Right(peer.ensure_copy(key)) }.await
             })
         });
         let hedge_delay = compute_hedge_delay(blob.size_bytes);
-        match collect_successes(attempts.collect(), count_required_copies(nodes), hedge_delay).await {
+        match collect_successes(attempts.collect(), required_count, hedge_delay).await {
             Ok(mut added) => {
                 added.retain(|id| !blob.holders.contains(id));
                 if !added.is_empty() {
@@ -203,7 +204,7 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Returns the pending uploads with fewer than f+1 reachable holders, and the membership.
+/// Returns the pending uploads with fewer than f+1 reachable holders or no replica among them, and the membership.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
         let nodes = ledger.list_nodes()?;
@@ -212,7 +213,9 @@ fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<
         let mut receipts = Vec::new();
         for receipt in ledger.list_pending_uploads()? {
             let holders = ledger.get_blob(receipt.hash)?.map(|blob| blob.holders).unwrap_or_default();
-            if reachable.iter().filter(|node| holders.contains(&node.id)).count() < count_required_copies(&nodes) {
+            let roles: Vec<_> =
+                reachable.iter().filter(|node| holders.contains(&node.id)).map(|node| node.role).collect();
+            if roles.len() < count_required_copies(&nodes) || !roles.contains(&NodeRole::Voter) {
                 receipts.push(receipt);
             }
         }

@@ -10,13 +10,14 @@ use crate::error::Result;
 use crate::state::Coordinator;
 
 impl Coordinator {
-    pub async fn finish_restore(&self, force: bool) -> Result<()> {
+    /// Returns the command that ends the restore.
+    pub async fn prepare_restore_finish(&self, force: bool) -> Result<Command> {
         self.require_own_version()?;
         while let Some(hash) = self.find_lost_model(force).await? {
             tracing::error!(%hash, "no node has a model that the restored ledger names");
             self.propose_command(Command::ForgetModel { hash }).await?;
         }
-        self.propose_command(Command::FinishRestore { force, now_ms: get_now_ms() }).await.map(drop)
+        Ok(Command::FinishRestore { force, now_ms: get_now_ms() })
     }
 
     /// Returns the latest or the best model if every node answers that it has no copy. A silent node is an error even

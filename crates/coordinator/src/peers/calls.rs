@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClockReading, Peer};
 use crate::blob::BlobKey;
-use crate::driver::HealthCheckRequest;
+use crate::driver::{HealthCheckRequest, InstalledCheck};
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::scoring::{ScoreOutcome, ScoreRequest};
@@ -24,12 +24,15 @@ const WORK_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct PingQuery {
     /// Older heartbeats are omitted from the reply.
     pub max_age_ms: u64,
+    /// From the previous reply, whose heartbeats are omitted too.
+    pub heartbeat_cursor: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PingReply {
     pub health: NodeHealth,
     pub heartbeats: Vec<Heartbeat>,
+    pub heartbeat_cursor: Option<u64>,
     pub scoring_thread_count: usize,
     pub clock: Option<ClockReading>,
     /// The nodes to which this one can relay a copy.
@@ -51,8 +54,8 @@ pub struct CopyReply {
 }
 
 impl Peer {
-    pub async fn send_ping(&self, max_age_ms: u64, timeout: Duration) -> Result<PingReply> {
-        self.fetch_json(self.build_request(Method::GET, "ping", timeout).query(&PingQuery { max_age_ms })).await
+    pub async fn send_ping(&self, query: PingQuery, timeout: Duration) -> Result<PingReply> {
+        self.fetch_json(self.build_request(Method::GET, "ping", timeout).query(&query)).await
     }
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.
@@ -82,6 +85,16 @@ impl Peer {
             (StatusCode::OK, scores) => Ok(Ok(scores)),
             (_, rejection) => self.parse_json(&rejection).map(Err),
         }
+    }
+
+    /// Returns the text of the node's task.toml, if it can read one.
+    pub async fn fetch_installed_task(&self, timeout: Duration) -> Result<Option<String>> {
+        self.fetch_json(self.build_request(Method::GET, "task", timeout)).await
+    }
+
+    /// Returns the node's files for the reference command of `run`, if it has that command.
+    pub async fn fetch_installed_check(&self, run: u64) -> Result<Option<InstalledCheck>> {
+        self.fetch_json(self.build_request(Method::GET, &format!("check/{run}"), WORK_TIMEOUT)).await
     }
 
     /// Returns the score that the node's own reference check gives.

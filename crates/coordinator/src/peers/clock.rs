@@ -1,11 +1,14 @@
 //! The cluster's time, which a minority of wrong system clocks cannot move. See `journal/cluster-clock.md`.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pessimist_protocol::runtime::{get_cluster_time_ms, get_system_time_ms, set_cluster_time};
+use futures::future::join_all;
+use pessimist_protocol::runtime::{get_cluster_time_ms, get_system_time_ms, is_clock_confirmed, set_cluster_time};
+use pessimist_protocol::tls::create_clock_client_builder;
 use serde::{Deserialize, Serialize};
 
+use super::{Peer, Peers, PingQuery};
 use crate::state::Coordinator;
 
 /// Clocks agree if they differ by at most this. It exceeds the error of a reading over the slowest supported link.
@@ -14,6 +17,9 @@ pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
 const MIN_CORRECTION_MS: u64 = 500;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_READING_AGE: Duration = Duration::from_secs(3);
+const FETCH_INTERVAL: Duration = Duration::from_secs(2);
+/// Covers a new connection over the slowest supported link.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReading {
@@ -66,22 +72,68 @@ impl Coordinator {
     pub fn update_cluster_time(&self) {
         let voters = self.list_clock_readings();
         let readings: Vec<_> = voters.iter().filter_map(|(_, reading)| *reading).collect();
-        let agreed_ms = find_agreed_time(readings.iter().map(|reading| reading.system_time_ms).collect(), voters.len());
-        let corrected_ms = match get_cluster_time_ms() {
-            Some(current_ms) => agreed_ms.filter(|agreed_ms| agreed_ms.abs_diff(current_ms) > MIN_CORRECTION_MS),
-            None => agreed_ms.or_else(|| readings.iter().find_map(|reading| reading.cluster_time_ms)),
+        apply_readings(&readings, voters.len());
+    }
+
+    /// Asks the stored or else the configured replicas for the time, whatever this clock says of their certificates.
+    async fn fetch_cluster_time(&self) -> reqwest::Result<()> {
+        let peers = Peers::from_builder(create_clock_client_builder(&self.credentials))?;
+        let replicas: Vec<_> = match self.consensus.read_stored_membership() {
+            Some((members, _)) => {
+                members.iter().filter(|member| member.is_voter).map(|voter| peers.get_member_peer(voter)).collect()
+            }
+            None => {
+                let replicas = self.config.nodes.iter().filter(|node| !node.worker);
+                replicas.map(|node| peers.get_peer(&node.name, &node.api_address)).collect()
+            }
         };
-        if let Some(time_ms) = corrected_ms {
-            set_cluster_time(time_ms);
+        let fetch_reading = async |peer: &Arc<Peer>| {
+            if self.is_own_peer(peer) {
+                return Some((ClockReading::read_own_clocks(), Instant::now()));
+            }
+            let reply =
+                peer.send_ping(PingQuery { max_age_ms: 0, heartbeat_cursor: None }, FETCH_TIMEOUT).await.ok()?;
+            Some((reply.clock.filter(|_| reply.health.name == peer.name)?, Instant::now()))
+        };
+        let replies = join_all(replicas.iter().map(fetch_reading)).await.into_iter().flatten();
+        let readings: Vec<_> = replies.map(|(reading, read_at)| reading.add_duration(read_at.elapsed())).collect();
+        // A membership from an old disk can name this node alone, which confirms nothing.
+        if replicas.iter().any(|peer| !self.is_own_peer(peer)) && !is_clock_confirmed() {
+            apply_readings(&readings, replicas.len());
         }
+        Ok(())
+    }
+}
+
+fn apply_readings(readings: &[ClockReading], voter_count: usize) {
+    let agreed_ms = find_agreed_time(readings.iter().map(|reading| reading.system_time_ms).collect(), voter_count);
+    let corrected_ms = match get_cluster_time_ms() {
+        Some(current_ms) => agreed_ms.filter(|agreed_ms| agreed_ms.abs_diff(current_ms) > MIN_CORRECTION_MS),
+        None => agreed_ms.or_else(|| readings.iter().find_map(|reading| reading.cluster_time_ms)),
+    };
+    if let Some(time_ms) = corrected_ms {
+        set_cluster_time(time_ms);
     }
 }
 
 pub async fn maintain_cluster_time(coordinator: Arc<Coordinator>) {
-    loop {
-        coordinator.update_cluster_time();
-        tokio::time::sleep(UPDATE_INTERVAL).await;
-    }
+    let follow_pings = async {
+        loop {
+            coordinator.update_cluster_time();
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        }
+    };
+    // A clock outside the validity of the replicas' certificates refuses every connection, and with it the pings.
+    let obtain_first_time = async {
+        tokio::time::sleep(FETCH_INTERVAL).await;
+        while !is_clock_confirmed() {
+            if let Err(error) = coordinator.fetch_cluster_time().await {
+                tracing::warn!(%error, "cannot ask the replicas for the time");
+            }
+            tokio::time::sleep(FETCH_INTERVAL).await;
+        }
+    };
+    tokio::join!(follow_pings, obtain_first_time);
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 /// How long a node that failed or stalled a request is tried last.
 const PENALTY_DURATION: Duration = Duration::from_secs(10);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct Health {
@@ -52,22 +53,37 @@ impl Health {
     }
 }
 
+/// Repeats `attempt` with a doubling delay, but only while its node is reachable.
+async fn retry_until_success<T, E, F: Future<Output = Result<T, E>>>(health: &Health, attempt: impl Fn() -> F) -> T {
+    let mut delay = FIRST_RETRY_DELAY;
+    loop {
+        tokio::time::sleep(delay).await;
+        health.is_reachable.subscribe().wait_for(|is_reachable| *is_reachable).await.ok();
+        if let Ok(value) = attempt().await {
+            return value;
+        }
+        delay *= 2;
+    }
+}
+
 /// Runs attempts, in order, until `required_count` have succeeded, and cancels the rest.
 ///
 /// The next attempt starts when one fails, takes longer than `hedge_delay`, or has an unreachable node. If too few
 /// succeed, the errors are returned. Each attempt needs its own timeout.
-pub async fn collect_successes<T, E>(
-    attempts: Vec<(Arc<Health>, impl Future<Output = Result<T, E>>)>,
+///
+/// While an attempt is overdue, the failed ones are repeated: a restarted node returns before a paused one times out.
+pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
+    attempts: Vec<(Arc<Health>, impl Fn() -> F)>,
     required_count: usize,
     hedge_delay: Duration,
 ) -> Result<Vec<T>, Vec<E>> {
-    let mut waiting = attempts.into_iter();
+    let mut waiting = attempts.iter();
     let (mut punctual, mut overdue) = (FuturesUnordered::new(), FuturesUnordered::new());
-    let (mut values, mut errors) = (Vec::new(), Vec::new());
+    let (mut values, mut errors, mut retries) = (Vec::new(), Vec::new(), FuturesUnordered::new());
     while values.len() < required_count {
         for (health, attempt) in waiting.by_ref().take((required_count - values.len()).saturating_sub(punctual.len())) {
             punctual.push(async move {
-                let mut attempt = Box::pin(attempt);
+                let mut attempt = Box::pin(async move { attempt().await.map_err(|error| (error, health, attempt)) });
                 tokio::select! {
                     result = &mut attempt => return Either::Left(result),
                     _ = tokio::time::timeout(hedge_delay, health.wait_until_unreachable()) => health.add_penalty(),
@@ -81,10 +97,14 @@ pub async fn collect_successes<T, E>(
         let event = tokio::select! {
             Some(event) = punctual.next() => event,
             Some(result) = overdue.next() => Either::Left(result),
+            Some(value) = retries.next(), if !overdue.is_empty() => Either::Left(Ok(value)),
         };
         match event {
             Either::Left(Ok(value)) => values.push(value),
-            Either::Left(Err(error)) => errors.push(error),
+            Either::Left(Err((error, health, attempt))) => {
+                errors.push(error);
+                retries.push(retry_until_success(health, attempt));
+            }
             Either::Right(attempt) => overdue.push(attempt),
         }
     }
@@ -103,7 +123,7 @@ mod tests {
         let attempts = attempts.iter().enumerate().map(|(index, &(seconds, succeeds, is_reachable))| {
             let health = Arc::new(Health::default());
             health.set_reachable(is_reachable);
-            (health, async move {
+            (health, move || async move {
                 tokio::time::sleep(Duration::from_secs(seconds)).await;
                 if succeeds { Ok(index) } else { Err(index) }
             })
@@ -125,6 +145,21 @@ mod tests {
     async fn overdue_attempt_still_counts() {
         let attempts = [(20, true, false), (1, true, true), (1, false, true)];
         assert_eq!(run_attempts(&attempts, 2).await, (Ok(vec![1, 0]), 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn restarted_node_is_tried_again_beside_a_paused_one() {
+        let start = Instant::now();
+        let attempts = [true, false].map(|is_paused| {
+            let health = Arc::new(Health::default());
+            health.set_reachable(!is_paused);
+            (health, move || async move {
+                tokio::time::sleep(Duration::from_secs(if is_paused { 60 } else { 0 })).await;
+                if is_paused || start.elapsed() < Duration::from_secs(1) { Err(()) } else { Ok(()) }
+            })
+        });
+        assert_eq!(collect_successes(attempts.into(), 1, Duration::from_secs(10)).await, Ok(vec![()]));
+        assert_eq!(start.elapsed().as_secs(), 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -29,6 +29,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Requests beyond a peer's thread count, which keep its threads busy during a round trip.
 const SPARE_SCORING_SLOT_COUNT: usize = 2;
+/// A small upload is scored in less than a round trip, so this many of them share a slot.
+pub const PERMITS_PER_SCORING_SLOT: usize = 4;
 
 /// Every node that this one has heard of, itself included.
 pub struct Peers {
@@ -60,13 +62,17 @@ pub struct AnsweredPing {
 impl Peer {
     /// Adds a scoring slot for each of the peer's threads, the first time that their number is known.
     pub fn set_scoring_thread_count(&self, thread_count: usize) {
-        self.scoring_slots_sized.call_once(|| self.scoring_slots.add_permits(thread_count));
+        self.scoring_slots_sized.call_once(|| self.scoring_slots.add_permits(thread_count * PERMITS_PER_SCORING_SLOT));
     }
 }
 
 impl Peers {
     pub fn new(credentials: &Credentials) -> reqwest::Result<Self> {
-        let http = create_http_client_builder(credentials)
+        Self::from_builder(create_http_client_builder(credentials))
+    }
+
+    fn from_builder(builder: reqwest::ClientBuilder) -> reqwest::Result<Self> {
+        let http = builder
             .connect_timeout(CONNECTION_TIMEOUT)
             .tcp_user_timeout(CONNECTION_TIMEOUT)
             .tcp_keepalive(KEEPALIVE_INTERVAL)
@@ -82,7 +88,7 @@ impl Peers {
             http: self.http.clone(),
             health: Arc::default(),
             last_ping: Mutex::default(),
-            scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT),
+            scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT * PERMITS_PER_SCORING_SLOT),
             scoring_slots_sized: Once::new(),
         };
         self.peers

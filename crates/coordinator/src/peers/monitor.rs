@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pessimist_consensus::Status;
 use pessimist_protocol::wire::{ErrorCode, NodeReport};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{AnsweredPing, Peer};
+use super::{AnsweredPing, Peer, PingQuery};
 use crate::state::{Coordinator, wait_for_change};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,14 +34,33 @@ pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
     }
 }
 
+/// Returns once `peer`, which leads now, was replaced during a late ping. Raft notices a silence before the ping's timeout.
+async fn wait_for_replacement(coordinator: &Coordinator, peer: &Peer) {
+    let mut status = coordinator.consensus.watch_status();
+    let is_leader = |status: &Status| {
+        status.members.iter().any(|member| Some(member.id) == status.leader && member.peer.name == peer.name)
+    };
+    if !is_leader(&status.borrow()) {
+        return std::future::pending().await;
+    }
+    tokio::time::sleep(coordinator.consensus.scale_timeout(PING_INTERVAL)).await;
+    status.wait_for(|status| !is_leader(status)).await.ok();
+}
+
 async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
-    let mut last_answered_start: Option<Instant> = None;
+    let (mut last_answered_start, mut heartbeat_cursor) = (None::<Instant>, None);
     loop {
         let start = Instant::now();
         let timeout = coordinator.consensus.scale_timeout(PING_TIMEOUT);
         // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
-        let result = peer.send_ping(max_age_ms, timeout).await.and_then(|reply| match &reply.health.name {
+        let result = tokio::select! {
+            result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,
+            () = wait_for_replacement(&coordinator, &peer) => {
+                Err(peer.create_error(ErrorCode::Unavailable, "it fell silent as the leader"))
+            }
+        };
+        let result = result.and_then(|reply| match &reply.health.name {
             name if *name == peer.name => Ok(reply),
             name => Err(peer.create_error(ErrorCode::Unavailable, format!("node {name} answers at its address"))),
         });
@@ -49,8 +69,11 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
             (true, Err(error)) => tracing::warn!(node = peer.name, %error, "node is unreachable"),
             (false, _) => {}
         }
+        if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Forbidden) {
+            coordinator.refusal_signal.notify_waiters();
+        }
         if let Ok(reply) = result {
-            last_answered_start = Some(start);
+            (last_answered_start, heartbeat_cursor) = (Some(start), reply.heartbeat_cursor);
             peer.set_scoring_thread_count(reply.scoring_thread_count);
             // After a pause of this process, the reply is older than the round trip suggests.
             let answered_at = start + start.elapsed().min(timeout) / 2;
@@ -73,6 +96,17 @@ impl Coordinator {
     pub fn is_silent(&self, peer: &Peer) -> bool {
         !peer.health.is_reachable()
             && peer.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() > REPORTED_SILENCE)
+    }
+
+    /// Returns once a request to `peer` is not worth awaiting. One missed ping does not show that, and the first wait
+    /// lets a node that has just started answer.
+    pub async fn wait_until_silent(&self, peer: &Peer) {
+        loop {
+            tokio::time::sleep(self.consensus.scale_timeout(PING_TIMEOUT)).await;
+            if self.is_silent(peer) {
+                return;
+            }
+        }
     }
 
     /// Returns the other members that answered their last ping.

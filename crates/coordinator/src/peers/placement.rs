@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, select};
+use parking_lot::Mutex;
 use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
@@ -36,11 +37,30 @@ impl Coordinator {
         candidates.into_iter().filter(|(node, _)| names.insert(&node.name)).map(|(_, peer)| peer).collect()
     }
 
+    /// [`Self::rank_peers`] with so few other nodes that any `copy_count` of the result include a replica.
+    ///
+    /// Rounds need only a majority of the replicas, so they must not depend on uploads that only workers hold.
+    pub fn select_holder_candidates(
+        &self,
+        nodes: &[Node],
+        hash: Hash,
+        preferred_ids: &[NodeId],
+        copy_count: usize,
+    ) -> Vec<Arc<Peer>> {
+        let (mut peers, mut other_count) = (self.rank_peers(nodes, hash, preferred_ids), 0);
+        peers.retain(|peer| {
+            let is_replica = nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Voter);
+            other_count += usize::from(!is_replica);
+            is_replica || other_count < copy_count
+        });
+        peers
+    }
+
     pub fn is_own_peer(&self, peer: &Peer) -> bool {
         peer.name == self.config.name
     }
 
-    /// Makes `bytes` durable on f+1 nodes. This node is one of them if `write_own_copy` succeeds.
+    /// Makes `bytes` durable on f+1 nodes that include a replica. This node is one of them if `write_own_copy` succeeds.
     pub async fn store_copies(
         &self,
         key: BlobKey,
@@ -48,30 +68,46 @@ impl Coordinator {
         write_own_copy: impl Future<Output = Result<(), BlobError>>,
     ) -> Result<Blob> {
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
-        let required_count = count_required_copies(&nodes);
         nodes.retain(|node| key.round.is_some() || node.role != NodeRole::Worker);
         let (own_id, size_bytes) = (self.get_node_id()?, bytes.len() as u64);
-        let mut write_own_copy = Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?)));
+        // A worker also keeps a copy beside a sole replica, so that it can score the upload.
+        let is_worker = nodes.iter().any(|node| node.id == own_id && node.role == NodeRole::Worker);
+        let required_count = count_required_copies(&nodes).max(1 + usize::from(is_worker));
+        let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 
-        let nodes = &nodes;
-        let attempts = self.rank_peers(nodes, key.hash, &[own_id]).into_iter().map(|peer| {
-            let (own_copy, bytes) = (write_own_copy.take_if(|_| self.is_own_peer(&peer)), bytes.clone());
-            let relay = if peer.health.is_reachable() { None } else { self.find_relay(&peer) };
-            (relay.as_ref().unwrap_or(&peer).health.clone(), async move {
-                let copy = own_copy.map_or_else(|| Either::Right(self.deliver_copy(&peer, key, bytes)), Either::Left);
-                let node_id = copy.await.inspect_err(|_| peer.health.add_penalty())?;
-                // Comparing the name too keeps two names that lead to one node from counting as two copies.
-                let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
-                is_member.then_some(node_id).ok_or_else(|| peer.create_error(ErrorCode::Unavailable, "it is rejoining"))
-            })
-        });
-        match collect_successes(attempts.collect(), required_count, compute_hedge_delay(size_bytes)).await {
+        let (nodes, bytes) = (&nodes, &bytes);
+        let store_copy = move |peer: Arc<Peer>| async move {
+            let own_copy = write_own_copy.lock().take_if(|_| self.is_own_peer(&peer));
+            let copy =
+                own_copy.map_or_else(|| Either::Right(self.deliver_copy(&peer, key, bytes.clone())), Either::Left);
+            let node_id = copy.await.inspect_err(|_| peer.health.add_penalty())?;
+            // Comparing the name too keeps two names that lead to one node from counting as two copies.
+            let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
+            is_member.then_some(node_id).ok_or_else(|| peer.create_error(ErrorCode::Unavailable, "it is rejoining"))
+        };
+        let attempts =
+            self.select_holder_candidates(nodes, key.hash, &[own_id], required_count).into_iter().map(|peer| {
+                let relay = if peer.health.is_reachable() { None } else { self.find_relay(&peer) };
+                (relay.as_ref().unwrap_or(&peer).health.clone(), move || store_copy(peer.clone()))
+            });
+        let transfers =
+            Box::pin(collect_successes(attempts.collect(), required_count, compute_hedge_delay(size_bytes)));
+        match self.run_while_in_quorum(transfers).await? {
             Ok(holders) => Ok(Blob { hash: key.hash, size_bytes, holders }),
             Err(causes) => {
                 let is_disk_full = causes.iter().any(|cause| cause.get_code() == ErrorCode::DiskFull);
                 let code = if is_disk_full { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
                 Err(Error::from_causes(code, &format!("cannot store {required_count} durable copies"), &causes))
             }
+        }
+    }
+
+    /// A node that is cut off still answers its sites' pings, so they would wait for the timeouts of its transfers.
+    async fn run_while_in_quorum<T>(&self, transfers: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = transfers => Ok(result),
+            error = self.consensus.wait_for_quorum_loss() => Err(error.into()),
         }
     }
 
@@ -111,27 +147,49 @@ impl Coordinator {
         self.version_blobs.get_or_load(hash, load_bytes).await
     }
 
+    /// Whether a majority of the voters answers that it has no valid copy of the version blob `hash`.
+    pub async fn is_absent_on_majority(&self, hash: Hash) -> Result<bool> {
+        let (key, mut voters) = (BlobKey::for_version(hash), self.read_ledger(|ledger| ledger.list_nodes())?);
+        voters.retain(|node| node.role == NodeRole::Voter);
+        let confirm_absence = move |peer: Arc<Peer>| async move {
+            let error = match self.is_own_peer(&peer) {
+                true => self.blobs.confirm_copy(key).await.err().map(Error::from),
+                false => peer.download_blob(key).await.err(),
+            };
+            error.filter(|error| error.get_code() == ErrorCode::NotFound).ok_or(())
+        };
+        let peers = self.rank_peers(&voters, hash, &[]).into_iter();
+        let attempts = peers.map(|peer| (peer.health.clone(), move || confirm_absence(peer.clone())));
+        let replies = collect_successes(attempts.collect(), count_required_copies(&voters), compute_hedge_delay(0));
+        Ok(Box::pin(replies).await.is_ok())
+    }
+
     /// Downloads a blob from another node, after reading this node's copy failed with `own_error`.
     ///
-    /// The error is `not_found` only if every node says that it has no copy.
+    /// The error is `not_found` only if every node says that it has no copy. For a pending upload, the failure of a node
+    /// that the ledger does not name as a holder is ignored.
     pub async fn fetch_blob(&self, key: BlobKey, own_error: BlobError) -> Result<Bytes> {
         let (mut nodes, blob) = self.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(key.hash)?)))?;
         nodes.retain(|node| node.name != self.config.name);
+        let has_known_holders = key.round.is_some() && blob.is_some();
         let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
-        let attempts = self.rank_peers(&nodes, key.hash, &holders).into_iter().map(|peer| {
-            (peer.health.clone(), async move {
-                let bytes = peer.download_blob(key).await?;
-                run_blocking(move || match Hash::digest_bytes(&bytes) {
-                    hash if hash == key.hash => Ok(bytes),
-                    hash => {
-                        Err(peer.create_error(ErrorCode::Unavailable, format!("its copy arrived with hash {hash}")))
-                    }
-                })
-                .await
+        let may_hold_copy = &|peer: &Peer| {
+            !has_known_holders || nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id))
+        };
+        let download_copy = move |peer: Arc<Peer>| async move {
+            let convert_error =
+                |error| if may_hold_copy(&peer) { error } else { Error::new(ErrorCode::NotFound, error) };
+            let bytes = peer.download_blob(key).await.map_err(convert_error)?;
+            run_blocking(move || match Hash::digest_bytes(&bytes) {
+                hash if hash == key.hash => Ok(bytes),
+                hash => Err(peer.create_error(ErrorCode::Unavailable, format!("its copy arrived with hash {hash}"))),
             })
-        });
-        let result = collect_successes(attempts.collect(), 1, compute_hedge_delay(size_bytes)).await;
-        result.map(|mut copies| copies.remove(0)).map_err(|mut causes| {
+            .await
+        };
+        let peers = self.rank_peers(&nodes, key.hash, &holders);
+        let attempts = peers.into_iter().map(|peer| (peer.health.clone(), move || download_copy(peer.clone())));
+        let transfers = Box::pin(collect_successes(attempts.collect(), 1, compute_hedge_delay(size_bytes)));
+        self.run_while_in_quorum(transfers).await?.map(|mut copies| copies.remove(0)).map_err(|mut causes| {
             causes.push(own_error.into());
             if causes.iter().all(|cause| cause.get_code() == ErrorCode::NotFound) {
                 Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))

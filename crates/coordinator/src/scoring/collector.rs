@@ -1,46 +1,53 @@
 //! The leader's side of scoring: one task for each pending upload, which retries until some node delivers its scores.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use pessimist_ledger::{Hash, Queries, Receipt, Rejection, RejectionReason, Round};
+use pessimist_ledger::{Hash, NodeRole, Queries, Receipt, Rejection, RejectionReason, Round};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::ScoredUpload;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ProbeKey, RoundScores, ScoreRequest, get_software_version};
+use super::{EvaluationKey, RoundScores, ScoreRequest, get_software_version};
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::peers::{Peer, collect_successes};
+use crate::peers::{PERMITS_PER_SCORING_SLOT, Peer, collect_successes};
 use crate::state::Coordinator;
 
 /// A node that answers pings gets this long before another holder is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// How long the driver waits for an upload whose holders are all unreachable.
-const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The timeout also passes while this process is paused, so several more attempts must fail after it.
-const MAX_OVERDUE_FAILURE_COUNT: u32 = 8;
+/// After this time the driver plans again, so that a run can end at its finish-by time. The tasks continue meanwhile.
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_SMALL_UPLOAD_BYTES: u64 = 1 << 20;
 
 type Outcome = Result<Arc<ScoredUpload>, Rejection>;
 
 /// Gathers the scores for one round. Dropping it cancels the outstanding requests.
 pub struct ScoreCollector {
     coordinator: Arc<Coordinator>,
-    key: ProbeKey,
+    key: EvaluationKey,
     pub round_scores: Arc<RoundScores>,
     tasks: Mutex<HashMap<Hash, Shared<BoxFuture<'static, Outcome>>>>,
-    /// When the driver began to wait for the scores. Until then, no upload is given up.
-    awaited_since: Arc<OnceLock<Instant>>,
+    progress: Arc<Progress>,
+}
+
+/// What the driver and the tasks tell each other.
+#[derive(Default)]
+struct Progress {
+    /// Until the driver waits for the scores, no upload is given up.
+    is_awaited: AtomicBool,
+    last_error: Mutex<Option<Error>>,
 }
 
 impl ScoreCollector {
-    /// Builds the probes of `round`, which must be the active one.
+    /// Builds the evaluation states of `round`, which must be the active one.
     pub async fn new(coordinator: Arc<Coordinator>, round: &Round) -> Result<Self> {
         let (state, parent) =
             coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, ledger.get_version(round.base_version)?)))?;
@@ -50,30 +57,35 @@ impl ScoreCollector {
         if let Some(hash) = merge_state_hash
             && let Err(error) = coordinator.load_version_blob(hash).await
         {
-            if error.get_code() != ErrorCode::NotFound {
+            // It was stored on a majority. Trust can be learned again, so no round waits for a silent node's copy.
+            if error.get_code() != ErrorCode::NotFound && !coordinator.is_absent_on_majority(hash).await? {
                 return Err(error);
             }
             tracing::error!(%error, "the merge state is lost, so the sites' trust starts over");
             merge_state_hash = None;
         }
-        let key = ProbeKey {
+        let key = EvaluationKey {
             run: round.run,
             round: round.round,
+            roster_size: round.roster_size,
             model_hash: parent.manifest.model_hash,
             merge_state_hash,
             reference_digest: coordinator.get_run_context(round.run).await?.get_reference_log().await?.digest,
             software_version: get_software_version(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;
-        Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), awaited_since: Arc::default() })
+        Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), progress: Arc::default() })
     }
 
     /// Starts scoring `receipt`, unless that has begun.
     pub fn request_scores(&self, receipt: &Receipt) -> Shared<BoxFuture<'static, Outcome>> {
         let spawn_task = || {
-            let request =
-                ScoreRequest { probes: self.key.clone(), upload: BlobKey::for_upload(receipt.round, receipt.hash) };
-            let task = tokio::spawn(obtain_scores(self.coordinator.clone(), request, self.awaited_since.clone()));
+            let request = ScoreRequest {
+                key: self.key.clone(),
+                site: receipt.site.clone(),
+                upload: BlobKey::for_upload(receipt.round, receipt.hash),
+            };
+            let task = tokio::spawn(obtain_scores(self.coordinator.clone(), request, self.progress.clone()));
             let reject_panic = |error: tokio::task::JoinError| {
                 Err(Rejection { reason: RejectionReason::Malformed, detail: Some(error.to_string()) })
             };
@@ -87,63 +99,75 @@ impl ScoreCollector {
         &self,
         receipts: Vec<Receipt>,
         required_count: usize,
-    ) -> Option<(Receipt, Rejection)> {
-        self.awaited_since.get_or_init(Instant::now);
+    ) -> Result<Option<(Receipt, Rejection)>> {
         let request_outcome = |receipt| self.request_scores(&receipt).map(|outcome| Some((receipt, outcome.err()?)));
         let outcomes: FuturesUnordered<_> = receipts.into_iter().map(request_outcome).collect();
-        outcomes.take(required_count).filter_map(std::future::ready).next().await
+        self.wait_for_outcomes(outcomes.take(required_count).filter_map(std::future::ready).next()).await
     }
 
     /// Waits for the outcome of each sealed upload, and returns them in the same order.
-    pub async fn collect_scores(&self, sealed_receipts: &[Receipt]) -> Vec<Outcome> {
-        self.awaited_since.get_or_init(Instant::now);
-        join_all(sealed_receipts.iter().map(|receipt| self.request_scores(receipt))).await
+    pub async fn collect_scores(&self, sealed_receipts: &[Receipt]) -> Result<Vec<Outcome>> {
+        self.wait_for_outcomes(join_all(sealed_receipts.iter().map(|receipt| self.request_scores(receipt)))).await
+    }
+
+    async fn wait_for_outcomes<T>(&self, outcomes: impl Future<Output = T>) -> Result<T> {
+        self.progress.is_awaited.store(true, Ordering::Relaxed);
+        tokio::time::timeout(STEP_TIMEOUT, outcomes).await.map_err(|_| {
+            let summary = format!("round {} still waits for the scores of an upload", self.key.round);
+            Error::from_causes(ErrorCode::Unavailable, &summary, self.progress.last_error.lock().take().as_slice())
+        })
     }
 }
 
-async fn obtain_scores(
-    coordinator: Arc<Coordinator>,
-    request: ScoreRequest,
-    awaited_since: Arc<OnceLock<Instant>>,
-) -> Outcome {
-    let (start, mut failure_count) = (Instant::now(), 0);
+/// An upload is lost only if its holders say so. No silence, however long, shows that a disk has lost it.
+async fn obtain_scores(coordinator: Arc<Coordinator>, request: ScoreRequest, progress: Arc<Progress>) -> Outcome {
     loop {
         let error = match ask_holders(&coordinator, &request).await {
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
-        let is_lost = error.get_code() == ErrorCode::NotFound;
-        let is_overdue = awaited_since.get().is_some_and(|&since| since.max(start).elapsed() > UNREACHABLE_TIMEOUT);
-        failure_count += u32::from(is_overdue);
-        if (is_lost && awaited_since.get().is_some()) || failure_count > MAX_OVERDUE_FAILURE_COUNT {
+        if error.get_code() == ErrorCode::NotFound && progress.is_awaited.load(Ordering::Relaxed) {
             tracing::error!(hash = %request.upload.hash, %error, "an acknowledged upload is lost");
             return Err(Rejection { reason: RejectionReason::BytesLost, detail: Some(error.to_string()) });
         }
         tracing::debug!(hash = %request.upload.hash, %error, "cannot score an upload yet");
+        *progress.last_error.lock() = Some(error);
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
-/// Asks the first holder that has a free slot, then the other holders, and at last this node, which can fetch the upload.
+/// Asks the first holder that has a free slot, then the other holders, and at last the nodes that can fetch the upload:
+/// this one, and a relay for each unreachable holder.
 async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Result<Outcome> {
     let hash = request.upload.hash;
-    let task = &coordinator.get_run_context(request.probes.run).await?.task;
+    let task = &coordinator.get_run_context(request.key.run).await?.task;
     let (mut nodes, blob) = coordinator.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
-    let holders = blob.map(|blob| blob.holders).unwrap_or_default();
+    let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
+    let permit_count = if size_bytes > MAX_SMALL_UPLOAD_BYTES { PERMITS_PER_SCORING_SLOT as u32 } else { 1 };
     nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
-    let ranked_peers = coordinator.rank_peers(&nodes, hash, &holders);
+    // Every upload has a copy on a replica, but workers exist to take the scoring off the replicas.
+    let is_worker = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Worker);
+    let mut ranked_peers = coordinator.rank_peers(&nodes, hash, &holders);
+    ranked_peers.sort_by_cached_key(|peer| (peer.health.get_sort_key(), !is_worker(peer)));
     let is_holder = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
     // The choice is made when a slot is free, not on arrival, so faster nodes take more and all finish together.
     let candidates = ranked_peers.iter().enumerate().filter(|(_, peer)| is_holder(peer) && peer.health.is_reachable());
-    let acquire_slot = candidates.map(|(index, peer)| peer.scoring_slots.acquire().map(move |slot| (index, slot)));
+    let acquire_slot =
+        candidates.map(|(index, peer)| peer.scoring_slots.acquire_many(permit_count).map(move |slot| (index, slot)));
     let slot = acquire_slot.collect::<FuturesUnordered<_>>().next().await;
     let mut peers = ranked_peers.clone();
     if let Some((index, _)) = slot {
         peers[..=index].rotate_right(1);
     }
-    let attempts = peers.into_iter().map(|peer| {
-        (peer.health.clone(), async move {
-            let is_own = coordinator.is_own_peer(&peer);
+    let unreachable_holders = ranked_peers.iter().filter(|peer| !peer.health.is_reachable());
+    for relay in unreachable_holders.filter_map(|holder| coordinator.find_relay(holder)) {
+        if peers.iter().all(|peer| peer.name != relay.name) {
+            peers.push(relay);
+        }
+    }
+    let attempts = peers.iter().map(|peer| {
+        (peer.health.clone(), move || async move {
+            let is_own = coordinator.is_own_peer(peer);
             let call = if is_own {
                 Either::Left(coordinator.take_scores(request))
             } else {
@@ -152,6 +176,10 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
             match call.await {
                 Ok(Ok(bytes)) => match ScoredUpload::from_bytes(&bytes, task) {
                     Ok(scores) => Ok(Ok(Arc::new(scores))),
+                    // No repetition would change this node's own result.
+                    Err(error) if is_own => {
+                        Ok(Err(Rejection { reason: RejectionReason::Malformed, detail: Some(error.to_string()) }))
+                    }
                     Err(error) => Err(peer.create_error(ErrorCode::Unavailable, error)),
                 },
                 Ok(Err(rejection)) => Ok(Err(rejection)),

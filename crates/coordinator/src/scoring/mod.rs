@@ -1,4 +1,4 @@
-//! Scores uploads on a round's probes.
+//! Scores uploads on a round's evaluation states.
 //!
 //! The leader asks a holder for each upload's scores as soon as the upload is committed, so little is left at the seal.
 //! Scores can be recomputed from the upload, so they live only in memory.
@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
 use pessimist_learn::{EvaluationStates, GlobalModel, LEARNER_VERSION, MergeState};
-use pessimist_ledger::{Hash, Rejection};
+use pessimist_ledger::{Hash, Rejection, SiteId};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::score_upload;
@@ -29,26 +29,28 @@ use crate::state::Coordinator;
 
 /// The nice value of scoring threads. An acknowledgement or a Raft heartbeat is more urgent than a score.
 const SCORING_NICE_VALUE: i32 = 10;
-/// Memory for the uploads that are being scored.
-const SCORING_BUDGET_BYTES: u32 = 200 << 20;
-/// Memory for the results that a node keeps for the next leader: those of 120 sites. The rest would be recomputed.
+/// Memory for the uploads that are being scored: 6 of 20 MB.
+const SCORING_BUDGET_BYTES: u32 = 120 << 20;
+/// Memory for the results that a node keeps for the next leader: those of about 700 sites. The rest would be recomputed.
 const RESULT_BUDGET_BYTES: usize = 40 << 20;
 
-/// Everything that determines a round's probes.
+/// Everything that determines a round's evaluation states.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ProbeKey {
+pub struct EvaluationKey {
     pub run: u64,
     pub round: u64,
+    pub roster_size: u32,
     pub model_hash: Hash,
     pub merge_state_hash: Option<Hash>,
     pub reference_digest: Hash,
-    /// Another build may draw other probes.
+    /// Another build may draw other evaluation states.
     pub software_version: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScoreRequest {
-    pub probes: ProbeKey,
+    pub key: EvaluationKey,
+    pub site: SiteId,
     pub upload: BlobKey,
 }
 
@@ -60,12 +62,12 @@ pub struct Scorer {
     /// One for each thread. Requests queue here, where they hold no memory and can be cancelled.
     slots: Arc<Semaphore>,
     buffers: BufferPool,
-    current_round: RecentCache<ProbeKey, Arc<RoundScores>>,
+    current_round: RecentCache<EvaluationKey, Arc<RoundScores>>,
 }
 
-/// A round's probes and this node's results, which a new leader gets without recomputation.
+/// A round's evaluation states and this node's results, which a new leader gets without recomputation.
 pub struct RoundScores {
-    pub probes: EvaluationStates,
+    pub evaluation_states: EvaluationStates,
     context: Arc<RunContext>,
     outcomes: Mutex<HashMap<Hash, Arc<OnceCell<ScoreOutcome>>>>,
 }
@@ -96,12 +98,12 @@ impl Scorer {
 }
 
 impl Coordinator {
-    /// Builds the probes that `key` describes, once.
-    pub async fn get_round_scores(&self, key: &ProbeKey) -> Result<Arc<RoundScores>> {
-        self.scorer.current_round.get_or_load(key.clone(), self.build_probes(key)).await
+    /// Builds the evaluation states that `key` describes, once.
+    pub async fn get_round_scores(&self, key: &EvaluationKey) -> Result<Arc<RoundScores>> {
+        self.scorer.current_round.get_or_load(key.clone(), self.build_evaluation_states(key)).await
     }
 
-    async fn build_probes(&self, key: &ProbeKey) -> Result<Arc<RoundScores>> {
+    async fn build_evaluation_states(&self, key: &EvaluationKey) -> Result<Arc<RoundScores>> {
         let context = self.get_run_context(key.run).await?;
         let reference = context.get_reference_log().await?;
         if (reference.digest, &get_software_version()) != (key.reference_digest, &key.software_version) {
@@ -113,21 +115,23 @@ impl Coordinator {
             Some(hash) => Some(self.load_version_blob(hash).await?),
             None => None,
         };
-        let round = key.round;
-        let build_probes = move || -> Result<_, pessimist_learn::Error> {
+        let (round, roster_size) = (key.round, key.roster_size as usize);
+        let build_evaluation_states = move || -> Result<_, pessimist_learn::Error> {
             let model = GlobalModel::from_bytes(&model)?;
             let merge_state = merge_state.as_deref().map(MergeState::decode_or_reset).unwrap_or_default();
-            let probes = EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?;
-            Ok(Arc::new(RoundScores { probes, context, outcomes: Mutex::default() }))
+            let evaluation_states =
+                EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?
+                    .with_roster_size(roster_size);
+            Ok(Arc::new(RoundScores { evaluation_states, context, outcomes: Mutex::default() }))
         };
-        run_blocking(move || build_probes().map_err(Error::from_invalid_input)).await
+        run_blocking(move || build_evaluation_states().map_err(Error::from_invalid_input)).await
     }
 
     /// Scores an upload on this node, and fetches it first if this node has no valid copy.
     pub async fn compute_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        let round = self.get_round_scores(&request.probes).await?;
+        let round = self.get_round_scores(&request.key).await?;
         let outcome = round.outcomes.lock().entry(request.upload.hash).or_default().clone();
-        let outcome = outcome.get_or_try_init(|| self.run_scoring_job(round.clone(), request.upload)).await?.clone();
+        let outcome = outcome.get_or_try_init(|| self.run_scoring_job(round.clone(), request)).await?.clone();
         let mut outcomes = round.outcomes.lock();
         if outcome.as_ref().is_ok_and(|bytes| outcomes.len() * bytes.len() > RESULT_BUDGET_BYTES) {
             outcomes.remove(&request.upload.hash);
@@ -137,12 +141,13 @@ impl Coordinator {
 
     /// [`Self::compute_scores`] for the leader's own collector, which keeps the result, so that the cache need not.
     async fn take_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        let round = self.get_round_scores(&request.probes).await?;
+        let round = self.get_round_scores(&request.key).await?;
         let cached_outcome = round.outcomes.lock().remove(&request.upload.hash).unwrap_or_default();
-        cached_outcome.get_or_try_init(|| self.run_scoring_job(round, request.upload)).await.cloned()
+        cached_outcome.get_or_try_init(|| self.run_scoring_job(round, request)).await.cloned()
     }
 
-    async fn run_scoring_job(&self, round: Arc<RoundScores>, key: BlobKey) -> Result<ScoreOutcome> {
+    async fn run_scoring_job(&self, round: Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
+        let (key, site) = (request.upload, request.site.clone());
         let slot = self.scorer.slots.clone().acquire_owned().await;
         let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.buffers).await {
             Ok(blob) => (blob.bytes.clone(), Some(blob)),
@@ -152,7 +157,7 @@ impl Coordinator {
         let duration_histogram = self.metrics.scoring_seconds.clone();
         self.scorer.threads.spawn(move || {
             let start = Instant::now();
-            let result = score_upload(&bytes, &round.probes, &round.context.task);
+            let result = score_upload(&bytes, &site, &round.evaluation_states, &round.context.task);
             duration_histogram.observe(start.elapsed().as_secs_f64());
             drop((bytes, own_copy, slot));
             // The copy drops the encoder's spare capacity, which would nearly double the memory of the cached results.

@@ -1,5 +1,6 @@
 //! Starts and stops nodes, and plays the operator and the sites.
 
+use std::cell::OnceCell;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -15,10 +16,18 @@ use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::{AddNodeRequest, ApiError, PageQuery, RunParameters, encode_upload_header};
 use pessimist_protocol::{Client, ClientOptions};
 use tempfile::TempDir;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 /// Only a hang reaches this, even on an overloaded machine.
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// All nodes share this process's CPU time. With a cluster for each core, their heartbeats starve the scoring threads.
+static TEST_SLOTS: Semaphore = Semaphore::const_new(8);
+
+thread_local! {
+    /// Held until the test's thread ends, so that one test may start several clusters.
+    static TEST_SLOT: OnceCell<SemaphorePermit<'static>> = const { OnceCell::new() };
+}
 
 pub const TASK_TEXT: &str = r#"
 name = "toy"
@@ -83,6 +92,10 @@ impl Cluster {
         site_count: usize,
         edit_config: impl Fn(&mut CoordinatorConfig),
     ) -> Self {
+        if TEST_SLOT.with(|slot| slot.get().is_none()) {
+            let permit = TEST_SLOTS.acquire().await.unwrap();
+            TEST_SLOT.with(|slot| slot.set(permit).unwrap());
+        }
         let (directory, authority) = (TempDir::new().unwrap(), Authority::generate_self_signed().unwrap());
         // With a random loopback address, concurrent tests cannot take a stopped node's ports.
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
@@ -109,6 +122,9 @@ impl Cluster {
                 raft_listen_address: node.raft_address.parse().unwrap(),
                 scoring_thread_count: Some(2.try_into().unwrap()),
                 certificate_lifetime_seconds: None,
+                exclusion_delay_seconds: None,
+                is_sole_replica: false,
+                has_unique_names: false,
                 storage: StorageConfig::default(),
                 nodes: nodes.clone(),
             };
@@ -127,7 +143,8 @@ impl Cluster {
         let mut cluster = Self { directory, authority, configs, operator, sites, running_nodes };
 
         fs::write(cluster.directory.path().join("task.toml"), TASK_TEXT).unwrap();
-        fs::write(cluster.directory.path().join("check.sh"), ". ./behavior.sh").unwrap();
+        fs::write(cluster.directory.path().join("check.sh"), ". state/behavior.sh").unwrap();
+        fs::create_dir(cluster.directory.path().join("state")).unwrap();
         cluster.set_check_behavior("echo 100");
         (0..nodes.len()).for_each(|index| cluster.start_node(index));
         for node in nodes.iter().filter(|node| node.worker) {
@@ -141,11 +158,11 @@ impl Cluster {
         cluster
     }
 
-    /// Replaces what the reference command does, without changing its ID.
+    /// Sets the result of the next policies' checks. The file is no input of the command, so its ID stays.
     pub fn set_check_behavior(&self, script: &str) {
-        let temporary_path = self.directory.path().join("behavior.tmp");
+        let temporary_path = self.directory.path().join("state/behavior.tmp");
         fs::write(&temporary_path, script).unwrap();
-        fs::rename(temporary_path, self.directory.path().join("behavior.sh")).unwrap();
+        fs::rename(temporary_path, self.directory.path().join("state/behavior.sh")).unwrap();
     }
 
     /// Gives the node its own runtime, so that stopping it ends all its tasks and connections.

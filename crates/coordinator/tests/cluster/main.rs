@@ -1,7 +1,11 @@
 //! Whole clusters in one process, over real sockets and disks, driven through the public API.
 
 mod access;
+mod changed_tasks;
 mod harness;
+mod installed_checks;
+mod releases;
 mod repair;
 mod rounds;
+mod unreachable;
 mod uploads;

@@ -47,6 +47,33 @@ async fn same_upload_gets_one_receipt_on_every_node_and_other_bytes_conflict() {
 }
 
 #[tokio::test]
+async fn conflicting_uploads_beyond_the_limit_of_a_site_are_not_stored() {
+    let cluster = Cluster::start_with_sites(5).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let mut tensors = cluster.create_tensors(0, &round).await;
+    let create_request = |index: usize| {
+        tensors.metadata.insert("attempt".into(), index.to_string());
+        let bytes = tensors.to_bytes();
+        (format_upload_path(0, 1, &bytes), bytes)
+    };
+    let requests: Vec<_> = (0..32).map(create_request).collect();
+    let replies = join_all(requests.iter().map(|(path, bytes)| put_upload(&cluster, 0, 0, path, bytes))).await;
+    assert_eq!(replies.iter().flatten().count(), 1);
+    assert!(
+        replies.iter().filter_map(|reply| reply.as_ref().err()).all(|error| error.code == ErrorCode::UploadConflict)
+    );
+
+    let mut upload = replies.into_iter().flatten().next().unwrap();
+    let is_stored = |(_, bytes): &&(String, Vec<u8>)| {
+        upload.receipt.hash = Hash::digest_bytes(bytes);
+        !cluster.list_holders(&upload).is_empty()
+    };
+    let stored_count = requests.iter().filter(is_stored).count();
+    assert!((1..=4).contains(&stored_count), "{stored_count} files are stored");
+}
+
+#[tokio::test]
 async fn defective_uploads_are_recorded_with_their_reason() {
     let cluster = Cluster::start_with_sites(6).await;
     cluster.start_run(1).await;
@@ -75,6 +102,16 @@ async fn defective_uploads_are_recorded_with_their_reason() {
         assert_eq!((upload.status, upload.reason), (UploadStatus::Rejected, Some(expected_reason)));
         assert!(upload.detail.is_some());
     }
+}
+
+#[tokio::test]
+async fn malformed_upload_keeps_its_reason_after_the_run_ends() {
+    let cluster = Cluster::start_with_sites(1).await;
+    let run = cluster.start_run(1).await;
+    cluster.wait_until_opened(1).await;
+    cluster.operator.cancel_run(run.run).await.unwrap();
+    let upload = put_upload(&cluster, 0, 0, &format_upload_path(0, 1, b"text"), b"text").await.unwrap();
+    assert_eq!(upload.reason, Some(RejectionReason::Malformed));
 }
 
 #[tokio::test]

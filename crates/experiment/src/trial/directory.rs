@@ -38,6 +38,7 @@ impl<'a> DirectoryTrial<'a> {
             plant.advisor.set_policy(Ok(AdvicePolicy::load_file(&policy_path, &plant.fleet.create_task())?));
             (0..day_count).for_each(|_| plant.run_day());
             plant.advisor.get_trial_state().map(|state| state.save_file(&policy_path)).transpose()?;
+            plant.advisor.get_supervisor_state().save_file(&policy_path)?;
             site.write_rows(&plant.rows, &self.sites_directory.join(format!("{}.parquet", site.id)))
         })
     }

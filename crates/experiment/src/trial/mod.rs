@@ -6,7 +6,7 @@ mod report;
 
 use anyhow::Result;
 pub use directory::DirectoryTrial;
-use pessimist_advice::{AdvicePolicy, fit_trial_model};
+use pessimist_advice::{AdviceHistory, AdvicePolicy};
 use pessimist_plant::Evaluator;
 use pessimist_plant::field::FieldFleet;
 use plant::{TrialPlant, create_trial_config};
@@ -70,8 +70,12 @@ pub(crate) fn run_trial(
         site_indices.par_iter().map(|&index| TrialPlant::new(fleet, index, options)).collect::<Result<_>>()?;
     let create_site = |plant: &TrialPlant| {
         let (truth, log) = (&fleet.sites[plant.site_index], plant.import_log()?);
-        let model =
-            fit_trial_model(&create_trial_config(options), plant.advisor.get_trial_state(), &truth.id, task, &log)?;
+        let history = AdviceHistory {
+            trial: Some(&create_trial_config(options)),
+            trial_state: plant.advisor.get_trial_state(),
+            supervisor_state: plant.advisor.get_supervisor_state(),
+        };
+        let model = history.fit_site_model(&truth.id, task, &log)?;
         let mut site = SimulatedSite::with_model(task, &log, settings, &truth.id, model)?;
         site.fault = truth.fault;
         Ok(site)

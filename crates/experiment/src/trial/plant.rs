@@ -168,7 +168,8 @@ impl<'a> TrialPlant<'a> {
     /// Runs what the policy's blocks now apply, without the dither, on a copy of `plant`.
     pub fn run_advised_episode(&self, plant: &LivePlant) -> Totals {
         let reader = RowReader::new(&self.fleet.create_task(), &self.fleet.create_plant_config(self.site_index));
-        let (mut reader, mut advisor) = (reader.expect("the same config was accepted"), self.advisor.freeze_trial());
+        let (mut reader, mut advisor) =
+            (reader.expect("the same config was accepted"), self.advisor.copy_for_evaluation());
         run_episode(plant, |plant| request_advice(self.fleet, self.site_index, &mut reader, &mut advisor, plant))
     }
 }

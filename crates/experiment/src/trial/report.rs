@@ -141,7 +141,7 @@ impl fmt::Display for TrialReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(
             formatter,
-            "with the trial's offsets {:+.1}% (worst plant {:+.1}%, worst 14 days on the way {:+.1}%)",
+            "after the trial {:+.1}% (worst plant {:+.1}%, worst 14 days on the way {:+.1}%)",
             self.cost_change_percent, self.worst_plant_cost_change_percent, self.worst_fortnight_cost_change_percent
         )
     }

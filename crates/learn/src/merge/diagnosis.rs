@@ -1,63 +1,75 @@
-//! Finds faulty sites. Each site has one vote, and no test uses the merge's weights or an earlier round, so a minority
-//! cannot win by being the best supported, and a corrected log is trusted at once.
+//! Finds faulty sites. Each site has one vote, and no test uses the merge's weights, so a minority cannot win by being the
+//! best supported. Only a round with too few voters uses the run's earlier rounds, so a corrected log is trusted at once.
 
 use pessimist_task::Role;
 use rayon::prelude::*;
 
 use super::MergeInput;
-use super::fleet::{pool_moments, pool_partial_r_squared, scale_moments};
+use super::fleet::{pool_action_variations, pool_moments, pool_partial_r_squared, scale_moments};
+use super::trust::measure_trusts;
 use crate::constants::*;
-use crate::evaluation::Estimate;
 use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
-use crate::statistics::{compute_mean, compute_median, compute_quantile};
+use crate::statistics::compute_median;
 use crate::upload::LogStatistics;
 use crate::{Contribution, Diagnosis};
 
-/// Bounds the time of the comparisons in a large fleet.
-const MAX_PEER_COUNT: usize = 64;
-
-/// Returns, for each contribution and action, how well the logged variation identifies the action's effect, from 0 to 1.
-pub fn measure_identifiabilities(input: MergeInput) -> Vec<Vec<f32>> {
-    let sites = list_statistics(input);
-    let compute_threshold = |action: usize| {
-        let variation = compute_quantile(sites.iter().map(|site| site.action_variations[action]), TYPICAL_QUANTILE);
-        let scale = compute_quantile(sites.iter().map(|site| site.moments.action.scale[action]), TYPICAL_QUANTILE);
-        (MIN_RELATIVE_VARIATION * variation).max(MIN_ABSOLUTE_VARIATION * scale).max(f32::MIN_POSITIVE)
-    };
-    let thresholds: Vec<f32> = (0..input.states.parent.count_actions()).map(compute_threshold).collect();
-    let compute_identifiability =
-        |(variation, threshold): (&f32, &f32)| (1.0 + (threshold / variation).powi(4)).recip().max(1e-3);
-    sites
-        .iter()
-        .map(|site| site.action_variations.iter().zip(&thresholds).map(compute_identifiability).collect())
-        .collect()
+/// Returns, for each site and action, how well the logged variation identifies the action's effect, from 0 to 1.
+pub fn measure_identifiabilities(sites: &[&LogStatistics]) -> Vec<Vec<f32>> {
+    if sites.is_empty() {
+        return Vec::new();
+    }
+    let typical_variations = pool_action_variations(sites);
+    sites.iter().map(|site| site.measure_identifiabilities(&typical_variations)).collect()
 }
 
-fn list_statistics(input: MergeInput<'_>) -> Vec<&LogStatistics> {
-    input.contributions.iter().map(|contribution| &contribution.scores.summary.statistics).collect()
-}
-
-/// Returns the most serious finding for each contribution.
-pub fn diagnose_sites(input: MergeInput, size_scaling: &SizeScaling) -> Vec<Option<Diagnosis>> {
-    let statistics = list_statistics(input);
-    let identifiabilities = measure_identifiabilities(input);
+/// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
+pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
+    let mut statistics: Vec<_> = input.contributions.iter().map(|site| &site.scores.summary.statistics).collect();
+    let identifiabilities = measure_identifiabilities(&statistics);
     let list_voters =
         |action: usize| (0..statistics.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
     let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();
+    let trusts = measure_trusts(input.contributions, &voters);
+    let run_sites = input.states.merge_state.list_run_sites(input.states.round, input.position.index_in_run);
+    if statistics.len() < MIN_VOTER_COUNT {
+        let is_absent = |name: &str| input.contributions.iter().all(|contribution| contribution.site != name);
+        statistics.extend(run_sites.iter().filter(|(name, ..)| is_absent(name)).map(|&(_, statistics, _)| statistics));
+    }
+    // The absent sites' gradients are not recorded, so their earlier verdict stands.
+    let find_earlier_reversal = |site: usize| {
+        let voter_count = voters.iter().filter(|voters| voters.contains(&site)).map(Vec::len).max()?;
+        let is_excluded =
+            |&(name, _, is_excluded): &(&str, _, bool)| is_excluded && name == input.contributions[site].site;
+        (voter_count < MIN_VOTER_COUNT && run_sites.iter().any(is_excluded)).then_some(Diagnosis::ReversedEffect)
+    };
     let roles = complete_roles(&input.states.parent.header.observations, &pool_partial_r_squared(&statistics));
     let findings = [
         diagnose_units(&statistics, &roles, size_scaling),
         diagnose_uploads(input.contributions, &voters),
-        diagnose_effects(input.contributions, &voters),
+        trusts.iter().map(|&trust| explain_trust(trust).filter(|_| input.states.settings.diagnose_effects)).collect(),
         diagnose_reward_changes(&statistics),
         identifiabilities
             .iter()
             .map(|site| site.iter().all(|&value| value <= 0.5).then_some(Diagnosis::LowVariation))
             .collect(),
     ];
-    (0..statistics.len()).map(|site| findings.iter().filter_map(|findings| findings[site]).min()).collect()
+    let assess_site = |(site, trust): (usize, f32)| {
+        let diagnosis = findings.iter().filter_map(|findings| findings[site]).min();
+        let diagnosis =
+            diagnosis.filter(|found| found.is_fault()).or_else(|| find_earlier_reversal(site)).or(diagnosis);
+        (if diagnosis.is_some_and(Diagnosis::is_fault) { 0.0 } else { trust }, diagnosis)
+    };
+    trusts.into_iter().enumerate().map(assess_site).unzip()
+}
+
+fn explain_trust(trust: f32) -> Option<Diagnosis> {
+    match trust {
+        0.0 => Some(Diagnosis::ReversedEffect),
+        ..0.5 => Some(Diagnosis::UnusualPlant),
+        _ => None,
+    }
 }
 
 /// Compares the mean and the standard deviation of each site's columns with the fleet's.
@@ -76,10 +88,15 @@ fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeS
         columns.iter().filter(|site| site[column].1 > 0.0).count() >= MIN_VOTER_COUNT.max(sites.len() / 2)
     };
     let comparable: Vec<usize> = (0..fleet.len()).filter(|&column| is_comparable(column)).collect();
+    let typical_scales: Vec<f32> = (0..fleet.len())
+        .map(|column| compute_median(columns.iter().map(|site| site[column].1).filter(|&scale| scale > 0.0)))
+        .collect();
     let is_disturbance = |column: usize| roles.get(column) == Some(&Role::Disturbance);
     let diagnose_site = |site: &Vec<(f32, f32)>| {
-        let is_outlying =
-            |&column: &usize| site[column].1 > 0.0 && is_outlier(site[column], fleet[column], is_disturbance(column));
+        let is_outlying = |&column: &usize| {
+            site[column].1 > 0.0
+                && is_outlier(site[column], fleet[column], typical_scales[column], is_disturbance(column))
+        };
         let outliers: Vec<usize> = comparable.iter().copied().filter(is_outlying).collect();
         let size = outliers.first().map(|&column| site[column].0 / fleet[column].0)?;
         // A plant of another size has several columns with one factor, among them a disturbance such as its load.
@@ -94,17 +111,24 @@ fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeS
     columns.iter().map(diagnose_site).collect()
 }
 
-/// Takes the mean and the standard deviation of one column at a site and in the fleet.
-fn is_outlier((mean, scale): (f32, f32), (fleet_mean, fleet_scale): (f32, f32), is_disturbance: bool) -> bool {
+/// Takes the mean and the standard deviation of one column at a site and in the fleet, and the median site's
+/// standard deviation.
+fn is_outlier(
+    (mean, scale): (f32, f32),
+    (fleet_mean, fleet_scale): (f32, f32),
+    typical_scale: f32,
+    is_disturbance: bool,
+) -> bool {
     // Operators move the other columns, so those differ more between sites.
     let max_distance = if is_disturbance { MAX_UNIT_DISTANCE } else { 2.0 * MAX_UNIT_DISTANCE };
     let is_far = (mean - fleet_mean).hypot(scale) > max_distance * fleet_scale;
     // Another unit also changes the standard deviation, or as kelvins do, multiplies the mean.
     let is_larger = scale > MIN_UNIT_SCALE_RATIO * fleet_scale || mean.abs() > MIN_UNIT_FACTOR * fleet_mean.abs();
+    // A smaller unit divides both by one factor, whereas an operator with a small margin reduces only the mean.
     let is_smaller = fleet_mean.abs() > 2.0 * fleet_scale
         && mean.abs() > scale
         && MIN_UNIT_FACTOR * mean.abs() < fleet_mean.abs()
-        && MIN_UNIT_FACTOR * scale < fleet_scale;
+        && MIN_UNIT_FACTOR * scale < typical_scale;
     // A site that alone varies its actions, as in a trial, widens a column around the same mean.
     let is_shifted =
         is_disturbance || (mean - fleet_mean).abs() > scale.max((MIN_UNIT_SCALE_RATIO - 1.0) * fleet_mean.abs());
@@ -121,70 +145,20 @@ fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
                 .map(|estimate| (estimate.gradient * estimate.standard_deviation).abs()),
         )
     };
-    let magnitudes: Vec<f32> = sites.iter().map(measure_magnitude).collect();
+    let magnitudes: Vec<f32> = sites.par_iter().map(measure_magnitude).collect();
     let typical_magnitude = compute_median(voters.iter().flatten().map(|&site| magnitudes[site]));
     let diagnose_site = |(site, &magnitude): (&Contribution, &f32)| {
         let is_inflated = sites.len() >= MIN_VOTER_COUNT
-            && typical_magnitude > 0.0
-            && magnitude > MAX_GRADIENT_RATIO * typical_magnitude;
-        (is_inflated || !site.scores.summary.logged_states.is_standardized()).then_some(Diagnosis::InconsistentUpload)
+            && magnitude > MAX_GRADIENT_RATIO * typical_magnitude.max(MIN_TYPICAL_GRADIENT);
+        (is_inflated || !site.scores.has_standardized_states).then_some(Diagnosis::InconsistentUpload)
     };
     sites.iter().zip(&magnitudes).map(diagnose_site).collect()
-}
-
-/// Compares the signs of the behavior critics' gradients. `voters` holds the sites that vary each action.
-fn diagnose_effects(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option<Diagnosis>> {
-    let measure_rate = |site: usize, action: usize| {
-        let iterate_peers = || {
-            voters[action].iter().step_by(voters[action].len().div_ceil(MAX_PEER_COUNT)).filter(|&&peer| peer != site)
-        };
-        let estimates =
-            sites[site].scores.behavior_estimates.iterate_estimates().enumerate().skip(action).step_by(voters.len());
-        compute_mean(estimates.map(|(index, estimate)| {
-            let peers: Vec<Estimate> =
-                iterate_peers().map(|&peer| sites[peer].scores.behavior_estimates.get_estimate(index)).collect();
-            f32::from(is_contradicted(&estimate, &peers))
-        }))
-    };
-    let measure_max_rate = |site: usize| {
-        let actions = (0..voters.len())
-            .filter(|&action| voters[action].len() >= MIN_VOTER_COUNT && voters[action].contains(&site));
-        actions.map(|action| measure_rate(site, action)).reduce(f32::max)
-    };
-    let rates: Vec<Option<f32>> = (0..sites.len()).into_par_iter().map(measure_max_rate).collect();
-    // Where models are inaccurate or operators differ widely, honest sites contradict each other too.
-    let typical_rate = compute_median(rates.iter().flatten().copied());
-    let threshold = (MIN_CONTRADICTION_RATE + 2.0 * typical_rate).min(MAX_CONTRADICTION_RATE);
-    let diagnose_rate = |rate: f32| match (rate - typical_rate) / (threshold - typical_rate).max(f32::EPSILON) {
-        1.0.. => Some(Diagnosis::ReversedEffect),
-        0.5.. => Some(Diagnosis::UnusualPlant),
-        _ => None,
-    };
-    rates.iter().map(|rate| rate.and_then(diagnose_rate)).collect()
-}
-
-/// Returns whether the gradient of `own` has one sign throughout its logged actions, and most `peers` find the opposite
-/// sign, at least one of them at actions that it shares with `own`.
-fn is_contradicted(own: &Estimate, peers: &[Estimate]) -> bool {
-    let sign = own.gradient.signum();
-    let get_gradient = |site: &Estimate, offset: f32| {
-        let radius = SHARED_ACTION_RADIUS * site.standard_deviation;
-        sign * (site.gradient - site.negated_hessian.max(0.0) * (offset - site.offset).clamp(-radius, radius))
-    };
-    let edge = own.offset + sign * own.standard_deviation;
-    // A peer whose actions all lie beyond the edge may have passed the maximum, which is no contradiction.
-    let is_comparable = |peer: &&Estimate| {
-        sign * (peer.offset - own.offset) < SHARED_ACTION_RADIUS * (own.standard_deviation + peer.standard_deviation)
-    };
-    let vote: f32 = peers.iter().map(|peer| get_gradient(peer, peer.offset).signum()).sum();
-    let contradiction_count = peers.iter().filter(is_comparable).filter(|peer| get_gradient(peer, edge) < 0.0).count();
-    get_gradient(own, edge) > 0.0 && vote < 0.0 && contradiction_count > 0
 }
 
 /// A change that many sites share is one of prices, and no fault.
 fn diagnose_reward_changes(sites: &[&LogStatistics]) -> Vec<Option<Diagnosis>> {
     let get_size = |site: &&LogStatistics| site.reward_change.get_size();
-    let threshold = MIN_REWARD_CHANGE + 2.0 * compute_median(sites.iter().map(get_size));
+    let threshold = 2.0 * (MIN_REWARD_CHANGE + compute_median(sites.iter().map(get_size)));
     let get_kind =
         |site: &LogStatistics| if site.reward_change.step == 0.0 { Diagnosis::Drift } else { Diagnosis::StepChange };
     sites.iter().map(|site| (get_size(site) > threshold).then(|| get_kind(site))).collect()
@@ -197,15 +171,12 @@ mod tests {
     #[test]
     fn another_unit_is_an_outlier_and_a_trial_is_not() {
         let sites = [(113.0, 0.18), (318.0, 0.1), (4.5, 0.01), (44.0, 2.0)];
-        assert_eq!(sites.map(|site| is_outlier(site, (45.0, 0.1), false)), [true, true, true, false]);
+        assert_eq!(sites.map(|site| is_outlier(site, (45.0, 0.1), 0.1, false)), [true, true, true, false]);
     }
 
     #[test]
-    fn only_a_peer_with_shared_actions_can_contradict_a_site() {
-        let create_estimate =
-            |gradient, offset| Estimate { gradient, offset, standard_deviation: 1.0, ..Estimate::default() };
-        let results =
-            [1.0, 5.0].map(|offset| is_contradicted(&create_estimate(1.0, 0.0), &[create_estimate(-1.0, offset); 3]));
-        assert_eq!(results, [true, false]);
+    fn a_small_margin_is_no_outlier() {
+        let results = [(0.13, 0.07), (0.07, 0.009)].map(|site| is_outlier(site, (0.68, 0.3), 0.09, false));
+        assert_eq!(results, [false, true]);
     }
 }

@@ -1,23 +1,14 @@
-//! Pools the sites' statistics: sizes, normalizations, roles, coverage and the distribution of states.
+//! Pools the sites' statistics: sizes, normalizations, roles, constants and coverage.
 
 use pessimist_task::{Coverage, Role};
-use rand::RngExt;
-use rand::distr::weighted::WeightedIndex;
 
-use super::MergeInput;
-use super::ensemble::Participation;
 use crate::GlobalModel;
 use crate::constants::*;
-use crate::mixture::{Component, Mixture};
 use crate::normalization::{Normalization, Normalizations};
 use crate::profile::SizeScaling;
-use crate::random::Generator;
 use crate::roles::complete_roles;
 use crate::statistics::{compute_median, compute_median_and_deviation, compute_quantile};
 use crate::upload::LogStatistics;
-
-/// Bounds the size of the merge state.
-const MAX_POOL_VALUE_COUNT: usize = 60_000;
 
 /// Finds the observations whose magnitudes differ widely between `sites`, all in the same proportion.
 pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScaling {
@@ -29,33 +20,63 @@ pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeS
         compute_median_and_deviation(&sites.iter().filter_map(|site| get_value(site)).collect::<Vec<_>>())
     };
     let get_spread = |index| summarize_sites(&|site| get_logarithm(site, index)).1;
+    let get_minority_spread = |get_value: &dyn Fn(&LogStatistics) -> Option<f32>| {
+        measure_minority_spread(sites.iter().filter_map(|site| get_value(site)).collect())
+    };
+    // Most plants may have similar sizes. Operators alone can spread a controlled observation at the others.
+    let differs_widely = |index: usize| match model.header.observations[index].role {
+        Some(Role::Controlled) => get_spread(index) > MIN_SIZE_SPREAD,
+        _ => get_minority_spread(&|site| get_logarithm(site, index)) > MIN_SIZE_SPREAD,
+    };
     let is_size = |&index: &usize| {
         let is_positive = |site: &&&LogStatistics| {
             (f32::MIN_POSITIVE..site.moments.observation.mean[index]).contains(&site.moments.observation.scale[index])
         };
         2 * sites.iter().filter(is_positive).count() > sites.len()
             && !model.header.observations[index].optional
-            && get_spread(index) > MIN_SIZE_SPREAD
+            && differs_widely(index)
     };
     let list_proportional = |size: usize| -> Vec<usize> {
         let is_proportional = |&index: &usize| {
-            let (_, spread) = summarize_sites(&|site| Some(get_logarithm(site, index)? - get_logarithm(site, size)?));
-            index != size && 2.0 * spread < get_spread(index)
+            let spread = get_minority_spread(&|site| Some(get_logarithm(site, index)? - get_logarithm(site, size)?));
+            index != size && 2.0 * spread < get_minority_spread(&|site| get_logarithm(site, index))
         };
         [size].into_iter().chain((0..roles.len()).filter(is_proportional)).collect()
     };
     // The operators move a controlled observation, so it measures size only together with another.
     let is_disturbance = |observations: &[usize]| roles[observations[0]] == Role::Disturbance;
+    // Several sensors of one setpoint's margin are proportional to each other too, and to the setpoint.
+    let is_set_by_operators = |index: usize| {
+        let is_proportional = |action: usize| {
+            let get_ratio = |site: &LogStatistics| {
+                let Normalization { mean, scale } = &site.moments.action;
+                Some(get_logarithm(site, index)? - mean[action].hypot(scale[action]).max(f32::MIN_POSITIVE).ln())
+            };
+            2.0 * summarize_sites(&get_ratio).1 < get_spread(index)
+        };
+        roles[index] == Role::Controlled && (0..model.count_actions()).any(is_proportional)
+    };
+    let is_varying = |index: usize| sites.iter().any(|site| site.get_constant(index).is_none());
     let groups = (0..roles.len())
         .rev()
         .filter(is_size)
         .map(list_proportional)
-        .filter(|group| group.len() > 1 || is_disturbance(group));
+        .filter(|group| group.len() > 1 || is_disturbance(group))
+        .filter(|group| group.iter().any(|&index| is_varying(index) && !is_set_by_operators(index)));
     let observations = groups.max_by_key(|group| (group.len(), is_disturbance(group)));
     observations.map_or_else(SizeScaling::default, |observations| SizeScaling {
-        unit_magnitude: summarize_sites(&|site| get_logarithm(site, observations[0])).0.exp(),
+        unit_magnitude: summarize_sites(&|site| get_logarithm(site, observations[0])).0.round().exp(),
         observations,
     })
+}
+
+/// Returns the largest deviation from the median that more than a quarter of `values` reach, and at least two if there
+/// are three or more. So neither a quarter of the sites nor one outvoted site can make equal plants seem unlike.
+fn measure_minority_spread(mut values: Vec<f32>) -> f32 {
+    let median = compute_median(values.iter().copied());
+    values.iter_mut().for_each(|value| *value = (*value - median).abs());
+    values.sort_unstable_by(|left, right| right.total_cmp(left));
+    values.get((values.len() / 4).max(usize::from(values.len() >= MIN_VOTER_COUNT))).copied().unwrap_or(0.0)
 }
 
 /// A site that never varies its actions measures no effect, so an upper quantile decides.
@@ -63,6 +84,25 @@ pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
     let pool_values =
         |index| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), TYPICAL_QUANTILE);
     (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
+}
+
+/// Returns each action's standard deviation at a typical site, and at least a fraction of that over a whole log.
+pub fn pool_action_variations(sites: &[&LogStatistics]) -> Vec<f32> {
+    let pool_variations = |action: usize| {
+        let variation = compute_quantile(sites.iter().map(|site| site.action_variations[action]), TYPICAL_QUANTILE);
+        let scale = compute_quantile(sites.iter().map(|site| site.moments.action.scale[action]), TYPICAL_QUANTILE);
+        variation.max(MIN_ABSOLUTE_VARIATION / MIN_RELATIVE_VARIATION * scale)
+    };
+    (0..sites[0].action_variations.len()).map(pool_variations).collect()
+}
+
+/// Returns the observations that are constant at most `sites`, with different values.
+pub fn find_site_constants(sites: &[&LogStatistics]) -> Vec<usize> {
+    let is_site_constant = |&observation: &usize| {
+        let values: Vec<f32> = sites.iter().filter_map(|site| site.get_constant(observation)).collect();
+        2 * values.len() > sites.len() && values.iter().any(|&value| value != values[0])
+    };
+    (0..sites.first().map_or(0, |site| site.moments.observation.mean.len())).filter(is_site_constant).collect()
 }
 
 /// Returns the moments that `site` would have at size 1, with a mean of NaN for an absent observation.
@@ -84,7 +124,8 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         size_scaling.unit_magnitude = header.size_scaling.unit_magnitude;
     }
     let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, &size_scaling)).collect();
-    let normalizations = pool_moments(&moments).replace_zero_scales();
+    let (normalizations, coverage) =
+        round_statistics(&pool_moments(&moments), &pool_coverages(sites, &size_scaling), sites);
     model.network = header.normalizations.convert_policy(&model.network, &normalizations);
     model.size_independent_network = model
         .size_independent_network
@@ -92,8 +133,34 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         .map(|network| header.normalizations.convert_policy(network, &normalizations));
     header.normalizations = normalizations;
     header.partial_r_squared = Some(pool_partial_r_squared(sites));
-    header.coverage = Some(pool_coverages(sites, &size_scaling));
+    header.coverage = Some(coverage);
     header.size_scaling = size_scaling;
+    header.site_constants = find_site_constants(sites);
+    header.action_variations = Some(pool_action_variations(sites));
+}
+
+/// A median or an extreme over the sites is one site's value, and every site downloads the model. So scales are
+/// rounded to two significant bits, and means and the ranges of constants to multiples of the scale.
+fn round_statistics(
+    moments: &Normalizations,
+    coverage: &Coverage,
+    sites: &[&LogStatistics],
+) -> (Normalizations, Coverage) {
+    let mut normalizations = moments.replace_zero_scales();
+    for Normalization { mean, scale } in [&mut normalizations.observation, &mut normalizations.action] {
+        for (mean, scale) in mean.iter_mut().zip(scale) {
+            let grid = (scale.log2().floor() - 1.0).exp2();
+            *scale = (*scale / grid).round() * grid;
+            *mean = (*mean / *scale).round() * *scale;
+        }
+    }
+    let (mut bounds, scales) = (coverage.to_values(), &normalizations.observation.scale);
+    for column in find_site_constants(sites) {
+        let (scale, upper_index) = (scales[column], scales.len() + column);
+        bounds[column] = (bounds[column] / scale).floor() * scale;
+        bounds[upper_index] = (bounds[upper_index] / scale).ceil() * scale;
+    }
+    (normalizations, Coverage::from_values(&bounds))
 }
 
 /// Adds the typical variance within a site to the variance between sites, using quantiles against outliers.
@@ -152,50 +219,4 @@ fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Cover
     };
     let (lows, highs): (Vec<f32>, Vec<f32>) = (0..observation_count).map(pool_bounds).unzip();
     Coverage::from_values(&[lows, highs].concat())
-}
-
-/// Draws the components of the next evaluation states' distribution. Most are states that the policy visits at the
-/// sites with the most weight. The rest are logged states, from which the policy has to recover. Earlier components
-/// represent the sites that are absent from this round.
-pub fn pool_distributions(
-    input: MergeInput,
-    participations: &[Participation],
-    participation_rate: f32,
-    model: &GlobalModel,
-    generator: &mut Generator,
-) -> Mixture {
-    let (mut components, mut weights): (Vec<Component>, Vec<f32>) = Default::default();
-    for (contribution, participation) in
-        input.contributions.iter().zip(participations).filter(|(_, site)| site.weight > 0.0)
-    {
-        let summary = &contribution.scores.summary;
-        let LogStatistics { profile, moments, .. } = &summary.statistics;
-        let conversion = moments
-            .observation
-            .replace_zero_scales()
-            .get_conversion(&model.get_site_normalizations(profile).observation);
-        let site_weight = participation.weight + MIN_STATE_SUPPLY / participations.len() as f32;
-        for (mixture, fraction) in
-            [(&summary.logged_states, LOGGED_STATE_FRACTION), (&summary.visited_states, 1.0 - LOGGED_STATE_FRACTION)]
-        {
-            let mixture = mixture.clone().normalize_states(&conversion);
-            // The square root favors rare states, where a policy can lose the most.
-            let total: f32 = mixture.components.iter().map(|component| component.weight.sqrt()).sum();
-            for mut component in mixture.components.into_iter().filter(|component| component.is_within(3.0 * MAX_INPUT))
-            {
-                let means = component.mean.iter_mut().enumerate();
-                means.filter(|(index, _)| profile.is_absent(*index)).for_each(|(_, mean)| *mean = f32::NAN);
-                weights.push(fraction * (site_weight * component.weight).sqrt() / total);
-                components.push(component);
-            }
-        }
-    }
-    let conversion =
-        input.states.parent.header.normalizations.observation.get_conversion(&model.header.normalizations.observation);
-    let previous = input.states.merge_state.distribution.clone().normalize_states(&conversion);
-    let Ok(distribution) = WeightedIndex::new(weights) else { return previous };
-    let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
-    let kept = previous.components.iter().take(((1.0 - participation_rate) * count as f32) as usize);
-    let drawn = (kept.len()..count).map(|_| &components[generator.sample(&distribution)]);
-    Mixture { components: drawn.chain(kept).cloned().collect() }
 }

@@ -1,82 +1,120 @@
 //! The first policy of a task.
 
+use std::collections::BTreeSet;
+
 use pessimist_nn::{Matrix, Mlp};
 use rayon::prelude::*;
 
-use super::ensemble::{Ensemble, Member};
-use super::{MergeInput, ScoreFunction};
+use super::aggregation::{Vote, compute_capped_median};
+use super::ensemble::{Ensemble, Member, MemberRow};
+use super::{MergeInput, REPEATED_REFUSAL_STEP_SCALE, ScoreFunction};
+use crate::EvaluationStates;
 use crate::constants::*;
+use crate::normalization::replace_inputs;
 use crate::random::Generator;
-use crate::statistics::{compute_weighted_mean, compute_weighted_median};
+use crate::statistics::{compute_mean, compute_median, compute_squared_distance, compute_weighted_mean};
 use crate::training::{TrainingOptions, compute_actions, scale_learning_rate};
-use crate::{EvaluationStates, GlobalModel};
 
-/// Returns a policy near the best operators' behavior cloning policies. With a check, those compete with it, since the
-/// median of different strategies may be none at all.
+/// Returns a policy near the best operators' behavior cloning policies. The median of different strategies may be none
+/// at all, so with a check, the medians of groups of similar operators compete with it. No candidate imitates one site.
 pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut Generator) -> Mlp {
-    let states = input.states;
+    let (states, inputs) = (input.states, &ensemble.policy_inputs);
     let action_ranges = states.parent.get_action_ranges();
+    let is_hidden = |input: usize| inputs.iterate_rows().all(|row| row[input] == 0.0);
+    let parent =
+        replace_inputs(&states.parent.network, inputs.get_column_count(), |input| is_hidden(input).then_some(0.0));
     let mut fit_policy = |targets: &Matrix| {
-        let mut policy = states.parent.network.clone();
+        let mut policy = parent.clone();
         let learning_rate = scale_learning_rate(1.0, policy.get_architecture());
         TrainingOptions::new(2 * states.settings.policy_step_count, learning_rate).fit_targets(
             &mut policy,
-            &states.inputs,
+            inputs,
             targets,
             generator,
         );
         policy
     };
-    let sites: Vec<(&Member, &Mlp)> = ensemble
-        .members
-        .iter()
-        .filter_map(|member| Some((member, member.contribution.scores.policy.as_ref()?)))
-        .collect();
-    let actions: Vec<Matrix> =
-        sites.par_iter().map(|(_, policy)| compute_actions(policy, &states.inputs, &action_ranges)).collect();
-    let advantages = estimate_advantages(&sites, &actions);
-    let ranks: Vec<usize> =
-        advantages.iter().map(|own| advantages.iter().filter(|other| *other > own).count()).collect();
+    let advantages = estimate_advantages(ensemble, states);
+    let mut sorted: Vec<f32> = advantages.iter().flatten().copied().collect();
+    sorted.sort_unstable_by(|left, right| right.total_cmp(left));
+    let ranks: Vec<usize> = advantages.iter().map(|&own| sorted.partition_point(|&other| Some(other) > own)).collect();
     // Lower setpoints at an unlike plant may come from its design and not from a better operator.
     let max_offset = if ensemble.has_unlike_plants { 0.0 } else { MAX_INITIAL_OFFSET };
-    let median_policy = fit_policy(&compute_initial_actions(&sites, &actions, &ranks, max_offset, states));
-    let Some(check) = input.check else { return median_policy };
+    let preferences: Vec<f32> =
+        ranks.iter().map(|&rank| (-OPERATOR_PREFERENCE * rank as f32 / sorted.len() as f32).exp()).collect();
+    let mut candidates = vec![fit_policy(&compute_initial_actions(ensemble, &preferences, max_offset, states))];
+    let Some(check) = input.check else { return candidates.remove(0) };
 
-    let mut sites: Vec<_> = ranks.into_iter().zip(sites).map(|(rank, (_, policy))| (rank, policy)).collect();
-    sites.sort_by_key(|&(rank, _)| rank);
-    let candidates: Vec<&Mlp> =
-        [&median_policy].into_iter().chain(sites.iter().take(RANKED_POLICY_COUNT).map(|&(_, policy)| policy)).collect();
-    let best = candidates[find_best_policy(&candidates, &states.parent, check)];
-    match best.get_architecture() == median_policy.get_architecture() {
-        true => best.clone(),
-        false => fit_policy(&compute_actions(best, &states.inputs, &action_ranges)),
+    let compute_site_actions = |(member, &rank): (&Member, &usize)| {
+        Some((rank, compute_actions(member.contribution.scores.policy.as_ref()?, &states.inputs, &action_ranges)))
+    };
+    let (ranks, actions): (Vec<usize>, Vec<Matrix>) =
+        ensemble.members.par_iter().zip(&ranks).filter_map(compute_site_actions).unzip();
+    let mut best_sites: Vec<usize> = (0..ranks.len()).collect();
+    best_sites.sort_by_key(|&site| ranks[site]);
+    let groups: BTreeSet<Vec<usize>> =
+        best_sites.iter().take(RANKED_POLICY_COUNT).map(|&site| find_similar_sites(site, &actions)).collect();
+    for group in groups {
+        let find_median = |state, action| compute_median(group.iter().map(|&site| actions[site][(state, action)]));
+        candidates.push(fit_policy(&Matrix::from_fn(states.count_states(), action_ranges.len(), find_median)));
     }
+    let fit_count = candidates.len();
+    // Refusals cannot shorten a fit. If the gate passes none, the critics must improve the constant parent instead.
+    if input.step_scale <= REPEATED_REFUSAL_STEP_SCALE {
+        candidates.push(parent);
+    }
+    let rank_candidates = || find_best_policy(&candidates.iter().collect::<Vec<_>>(), input, check);
+    let mut best_index = rank_candidates().unwrap_or(0);
+    // The parent must win twice, since an outage of the check can end or begin at its call.
+    if best_index == fit_count {
+        // After a timeout, the check is not called again.
+        best_index = rank_candidates().unwrap_or(best_index);
+    }
+    candidates.swap_remove(best_index)
 }
 
-/// Returns a weighted median of the sites' `actions` that prefers low `ranks`.
+/// Returns `site` and the sites whose `actions` are nearest to its own, in ascending order.
+fn find_similar_sites(site: usize, actions: &[Matrix]) -> Vec<usize> {
+    let distances: Vec<f32> =
+        actions.iter().map(|other| compute_squared_distance(other.as_slice(), actions[site].as_slice())).collect();
+    let mut group: Vec<usize> = (0..actions.len()).collect();
+    group.sort_by(|&left, &right| distances[left].total_cmp(&distances[right]));
+    group.truncate(MIN_VOTER_COUNT);
+    group.sort_unstable();
+    group
+}
+
+/// Returns the members at `state` that uploaded a policy, each with that policy's `action`.
+fn list_cloned_actions<'a>(ensemble: &'a Ensemble, state: usize, action: usize) -> Vec<(MemberRow<'a>, f32)> {
+    let add_action = |site: MemberRow<'a>| {
+        Some((site, site.member.contribution.scores.cloned_actions.as_ref()?[site.get_index(action)]))
+    };
+    ensemble.list_members(state).into_iter().filter_map(add_action).collect()
+}
+
+/// Returns a weighted median of the members' actions, with a factor of `preferences` on each member's weight.
 fn compute_initial_actions(
-    sites: &[(&Member, &Mlp)],
-    actions: &[Matrix],
-    ranks: &[usize],
+    ensemble: &Ensemble,
+    preferences: &[f32],
     max_offset: f32,
     states: &EvaluationStates,
 ) -> Matrix {
     let action_count = states.parent.count_actions();
-    let preferences: Vec<f32> =
-        ranks.iter().map(|&rank| (-OPERATOR_PREFERENCE * rank as f32 / sites.len() as f32).exp()).collect();
     let compute_action = |index: usize| {
-        let (state, action) = (index / action_count, index % action_count);
-        let find_median = |get_value: &dyn Fn(usize) -> f32, get_weight: &dyn Fn(usize, f32) -> f32| {
-            let pairs = sites.iter().enumerate().map(|(site, (member, _))| {
-                (get_value(site), member.identifiabilities[action] * get_weight(site, member.state_weights[state]))
-            });
-            compute_weighted_median(&mut pairs.collect::<Vec<_>>())
+        let action = index % action_count;
+        let sites = list_cloned_actions(ensemble, index / action_count, action);
+        let find_median = |get_value: &dyn Fn(&MemberRow, f32) -> f32, get_factor: &dyn Fn(usize) -> f32| {
+            let create_vote = |(site, value): &(MemberRow, f32)| Vote {
+                value: get_value(site, *value),
+                identifiability: site.member.identifiabilities[action],
+                relevance: get_factor(site.member_index) * site.get_state_weight(),
+            };
+            compute_capped_median(&sites.iter().map(create_vote).collect::<Vec<_>>())
         };
-        let get_action = |site: usize| actions[site].as_slice()[index];
-        let median = find_median(&get_action, &|_, weight| weight);
-        let radius =
-            max_offset * find_median(&|site| sites[site].0.get_estimate(index).standard_deviation, &|_, weight| weight);
-        find_median(&get_action, &|site, weight| preferences[site] * weight).clamp(median - radius, median + radius)
+        let median = find_median(&|_, value| value, &|_| 1.0);
+        let scale = find_median(&|site, _| site.get_estimate(action).standard_deviation, &|_| 1.0);
+        let radius = max_offset * scale;
+        find_median(&|_, value| value, &|member| preferences[member]).clamp(median - radius, median + radius)
     };
     Matrix::from_vec(
         states.count_states(),
@@ -85,43 +123,44 @@ fn compute_initial_actions(
     )
 }
 
-/// Returns the index of the candidate with the highest score, or 0 if every check fails. The calls are sequential,
+/// Returns the index of the candidate with the highest score, or `None` if every check fails. The calls are sequential,
 /// since a check's command may write to fixed paths.
-pub fn find_best_policy(candidates: &[&Mlp], model: &GlobalModel, check: ScoreFunction) -> usize {
+pub fn find_best_policy(candidates: &[&Mlp], input: MergeInput, check: ScoreFunction) -> Option<usize> {
+    let model = &input.states.parent;
     let score_network =
         |network: &&Mlp| check(&model.create_shared_policy(network).ok()?).filter(|score| score.is_finite());
-    let scores: Vec<Option<f64>> = candidates.iter().map(score_network).collect();
-    (0..scores.len()).fold(0, |best, index| if scores[index] > scores[best] { index } else { best })
+    // A timeout ends the ranking, so a candidate on which the check hangs must not be the first in every round.
+    let first_index = input.position.index_in_run % candidates.len();
+    let mut scores: Vec<Option<f64>> =
+        candidates.iter().cycle().skip(first_index).take(candidates.len()).map(score_network).collect();
+    scores.rotate_right(first_index);
+    let best_index = (0..scores.len()).fold(0, |best, index| if scores[index] > scores[best] { index } else { best });
+    scores[best_index].map(|_| best_index)
 }
 
-/// Returns the advantage of each site's `actions` over the other sites' at the site's own states. It integrates the
+/// Returns the advantage of each member's actions over the other sites'. It integrates the
 /// action gradient between the two by the trapezoidal rule, so it compares no costs of different plants.
-fn estimate_advantages(sites: &[(&Member, &Mlp)], actions: &[Matrix]) -> Vec<f32> {
-    let Some(first) = actions.first() else { return Vec::new() };
-    let action_count = first.get_column_count();
-    let get_gradient = |member: &Member, index: usize| member.get_estimate(index).gradient;
+fn estimate_advantages(ensemble: &Ensemble, states: &EvaluationStates) -> Vec<Option<f32>> {
+    let action_count = states.parent.count_actions();
     let average_sites = |index: usize| {
-        let weights = || {
-            sites.iter().map(|(member, _)| {
-                member.identifiabilities[index % action_count]
-                    * member.state_weights[index / action_count].powf(COMPARISON_WEIGHT_EXPONENT)
-            })
-        };
-        let action = compute_weighted_mean(actions.iter().map(|actions| actions.as_slice()[index]).zip(weights()));
-        (action, compute_weighted_mean(sites.iter().map(|(member, _)| get_gradient(member, index)).zip(weights())))
+        let action = index % action_count;
+        let sites = list_cloned_actions(ensemble, index / action_count, action);
+        let weights: Vec<f32> = sites.iter().map(|(site, _)| site.member.identifiabilities[action]).collect();
+        let gradients = sites.iter().map(|(site, _)| site.get_estimate(action).gradient);
+        let mean_action = compute_weighted_mean(sites.iter().map(|(_, value)| *value).zip(weights.iter().copied()));
+        (mean_action, compute_weighted_mean(gradients.zip(weights)))
     };
-    let means: Vec<(f32, f32)> = (0..first.as_slice().len()).into_par_iter().map(average_sites).collect();
-    let estimate_advantage = |((member, _), actions): (&(&Member, &Mlp), &Matrix)| {
-        compute_weighted_mean(actions.as_slice().iter().zip(&means).enumerate().map(
-            |(index, (action, (mean_action, mean_gradient)))| {
-                let own_weight = 0.5 * member.identifiabilities[index % action_count];
-                let gradient = mean_gradient + own_weight * (get_gradient(member, index) - mean_gradient);
-                (
-                    gradient * (action - mean_action),
-                    member.state_weights[index / action_count].powf(COMPARISON_WEIGHT_EXPONENT),
-                )
-            },
-        ))
+    let means: Vec<(f32, f32)> = (0..states.count_states() * action_count).into_par_iter().map(average_sites).collect();
+    let estimate_advantage = |member: &Member| {
+        let scores = member.contribution.scores;
+        let actions = scores.cloned_actions.as_ref()?.iter().zip(scores.iterate_indices(action_count));
+        Some(compute_mean(actions.enumerate().map(|(own_index, (action, index))| {
+            let (mean_action, mean_gradient) = means[index];
+            let own_weight = 0.5 * member.identifiabilities[index % action_count];
+            let gradient =
+                mean_gradient + own_weight * (scores.estimates.get_estimate(own_index).gradient - mean_gradient);
+            gradient * (action - mean_action)
+        })))
     };
-    sites.par_iter().zip(actions).map(estimate_advantage).collect()
+    ensemble.members.par_iter().map(estimate_advantage).collect()
 }

@@ -1,23 +1,31 @@
 //! The merge: turns one round's critic evaluations into a candidate version.
 
+mod aggregation;
+pub(crate) mod baselines;
+mod designs;
 mod diagnosis;
-pub(crate) mod ensemble;
-pub(crate) mod fleet;
-pub(crate) mod initialization;
-mod state;
-pub(crate) mod update;
+mod distribution;
+mod ensemble;
+mod fleet;
+mod imitation;
+mod initialization;
+mod trust;
+mod update;
+mod widths;
 
 use pessimist_nn::Policy;
 
-pub use self::ensemble::AggregateEstimate;
 use self::ensemble::Ensemble;
-pub use self::state::MergeState;
 use crate::model::Phase;
 use crate::random::create_generator;
+use crate::states::count_diagnosis_rows;
 use crate::{
-    CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, Method, RoundPosition,
-    SiteDiagnostics, baselines,
+    CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState, Method, RoundPosition,
+    SiteDiagnostics,
 };
+
+/// The step scale after two refusals.
+const REPEATED_REFUSAL_STEP_SCALE: f32 = 0.25;
 
 /// One site's evaluated upload.
 #[derive(Clone, Copy)]
@@ -56,13 +64,15 @@ impl<'a> MergeInput<'a> {
 
     fn validate_shapes(&self) -> Result<(), Error> {
         let parent = &self.states.parent;
-        let expected = [self.states.count_states(), parent.count_observations(), parent.count_actions()];
+        let state_count = self.states.count_states();
+        let expected = [count_diagnosis_rows(state_count), parent.count_observations(), parent.count_actions()];
         for Contribution { site, scores, .. } in self.contributions {
             let moments = &scores.summary.statistics.moments;
-            let actual = [scores.state_distances.len(), moments.observation.mean.len(), moments.action.mean.len()];
-            if actual != expected {
+            let actual = [scores.diagnosis_distances.len(), moments.observation.mean.len(), moments.action.mean.len()];
+            if actual != expected || scores.state_indices.last() >= Some(&state_count) {
                 return Err(Error::Malformed(format!(
-                    "site {site:?} was evaluated for {actual:?} states, observations and actions, expected {expected:?}"
+                    "site {site:?} was evaluated at other states; it has {actual:?} diagnosis states, observations and \
+                     actions, expected {expected:?}"
                 )));
             }
         }
@@ -87,40 +97,54 @@ pub struct Candidate {
 /// Builds the next version. Equal inputs give an equal candidate.
 pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     input.validate_shapes()?;
+    let mut converted_states =
+        widths::convert_policy_widths(input.states).map(|parent| EvaluationStates { parent, ..input.states.clone() });
+    if input.states.count_states() > 0 && !input.states.parent.header.inherited_ranges.is_empty() {
+        // The update starts from the limited actions, so it fits the network to them. Refusals shrink that fit's error.
+        let states = converted_states.get_or_insert_with(|| input.states.clone());
+        states.parent.widen_action_ranges(compute_widening_fraction(input));
+    }
+    let input = MergeInput { states: converted_states.as_ref().unwrap_or(input.states), ..input };
     let MergeInput { states, contributions, .. } = input;
     let generator = &mut create_generator(states.settings.seed, "merge", states.round);
     let mut model = states.parent.clone();
     let mut state = states.merge_state.clone();
 
-    // 1. Find the faulty sites, with one vote per site, and weight the others by their data.
-    state.record_statistics(input);
-    let size_scaling = fleet::find_size_scaling(&state.list_statistics(), &model);
-    let diagnoses = diagnosis::diagnose_sites(input, &size_scaling);
-    let ensemble = Ensemble::new(input, &diagnoses);
-    let participation_rate = state.record_supports(input, &ensemble);
+    // 1. Weight each site by its agreement with the majority, and by its data.
+    let statistics =
+        contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary.statistics));
+    state.record_statistics(states.round, input.position.index_in_run, statistics);
+    let (trusts, diagnoses) =
+        diagnosis::assess_sites(input, &fleet::find_size_scaling(&state.list_statistics(), &model));
+    let ensemble = Ensemble::new(input, &trusts);
+    let participation_rate = state.record_supports(states.round, ensemble.list_supports());
 
-    // 2. Update the policy. That needs a usable site, and states in which plants of different sizes are comparable.
+    // 2. Update the policy. That needs a usable site, and states in which unlike plants are comparable.
     // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once.
-    let may_resize = !model.is_trained() || input.position.index_in_run == 0;
-    let size_scaling = if may_resize { size_scaling } else { model.header.size_scaling.clone() };
-    let is_ready = states.count_states() > 0
-        && !ensemble.is_empty()
-        && size_scaling.observations == model.header.size_scaling.observations;
-    let mut metrics = MergeMetrics::default();
+    let can_update = states.count_states() > 0 && !ensemble.is_empty();
+    let must_initialize = !model.is_trained() && can_update && !may_defer_first_policy(input, &state);
+    let may_resize = if model.is_trained() { input.position.index_in_run == 0 } else { !must_initialize };
+    let usable_sites = state.list_usable_statistics();
+    let size_scaling = match may_resize && !usable_sites.is_empty() {
+        true => fleet::find_size_scaling(&usable_sites, &model),
+        false => model.header.size_scaling.clone(),
+    };
+    let is_ready = can_update
+        && size_scaling.observations == model.header.size_scaling.observations
+        && (model.is_trained()
+            || must_initialize
+            || fleet::find_site_constants(&usable_sites) == model.header.site_constants);
+    let (mut metrics, mut bias) = (MergeMetrics::default(), None);
     if is_ready {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {
                 model.network = initialization::initialize_policy(input, &ensemble, generator)
             }
             (Phase::Improvement, Method::Ensemble) => {
-                let step_size = update::compute_step_size(input, participation_rate);
-                metrics = update::improve_policy(
-                    &mut model.network,
-                    states,
-                    &ensemble.aggregate_estimates(participation_rate),
-                    step_size,
-                    generator,
-                );
+                let step_size = update::compute_step_size(&ensemble, participation_rate);
+                let estimates = ensemble.aggregate_estimates(participation_rate);
+                metrics = update::improve_policy(&mut model.network, &ensemble, &estimates, step_size, generator);
+                bias = imitation::SafetyBias::new(&ensemble, &estimates);
             }
             (Phase::Improvement, _) => model.network = baselines::merge_policies(input, &ensemble, generator),
         }
@@ -128,11 +152,13 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
 
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
-    fleet::update_statistics(&mut model, &state.list_usable_statistics(), size_scaling);
+    fleet::update_statistics(&mut model, &usable_sites, size_scaling);
+    model.header.settings = states.settings.clone();
     let refusal_state = state.clone();
     let participations = ensemble.measure_participations();
-    state.distribution = fleet::pool_distributions(input, &participations, participation_rate, &model, generator);
-    update::fit_size_independent_policy(&mut model, &state, states, generator)?;
+    state.distribution =
+        distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
+    imitation::fit_size_independent_policy(&mut model, &state, states, bias, generator)?;
     model.round_parameters();
     model.validate_fields()?;
 
@@ -150,9 +176,23 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics })
 }
 
-/// Returns the estimates that [`merge_contributions`] would follow, row-major `[states, actions]`, for inspection.
-pub fn estimate_action_gradients(input: MergeInput) -> Result<Vec<AggregateEstimate>, Error> {
-    input.validate_shapes()?;
-    let diagnoses = diagnosis::diagnose_sites(input, &input.states.parent.header.size_scaling);
-    Ok(Ensemble::new(input, &diagnoses).aggregate_estimates(1.0))
+/// Returns the fraction by which a candidate's inherited action ranges approach the task's.
+///
+/// The gate may refuse every widening. That must block neither the updates within the inherited ranges, nor the new sizes
+/// that only a run's first round proposes.
+fn compute_widening_fraction(input: MergeInput) -> f32 {
+    if input.position.index_in_run == 0 && input.position.round_count > 1 {
+        return 0.0;
+    }
+    ((input.step_scale - REPEATED_REFUSAL_STEP_SCALE).max(0.0) / (1.0 - REPEATED_REFUSAL_STEP_SCALE)).powi(2)
+}
+
+/// Returns whether a change of the sizes or site constants may defer the first policy. `state` has this round's records.
+///
+/// Both come from the unflagged sites, and the flags depend on both, so they can alternate without end. The first round
+/// finds them, and the second corrects them for the flags. Later only a new site does, and never in a run's last round.
+fn may_defer_first_policy(input: MergeInput, state: &MergeState) -> bool {
+    let RoundPosition { index_in_run, round_count } = input.position;
+    let earlier_site_count = input.states.merge_state.list_run_sites(input.states.round, index_in_run).len();
+    index_in_run + 1 < round_count && (index_in_run < 2 || state.list_statistics().len() > earlier_site_count)
 }

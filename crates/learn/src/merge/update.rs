@@ -3,24 +3,19 @@
 use pessimist_nn::{Matrix, Mlp};
 
 use super::MergeInput;
-use super::ensemble::AggregateEstimate;
+use super::aggregation::AggregateEstimate;
+use super::ensemble::Ensemble;
+use crate::MergeMetrics;
 use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_root_mean_square, compute_weighted_mean};
-use crate::training::{TrainingOptions, clamp_columns, compute_action_error, compute_actions, scale_learning_rate};
-use crate::{Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState};
+use crate::training::{clamp_columns, compute_actions, fit_policy};
 
-/// Returns the round's step size, in standard deviations of the logged actions. It falls over a run, and a short run
-/// starts with longer steps.
-pub fn compute_step_size(input: MergeInput, participation_rate: f32) -> f32 {
-    let MergeInput { states, position, step_scale, contributions, .. } = input;
-    let run_factor = (USUAL_ROUND_COUNT / position.round_count as f32).sqrt().clamp(1.0, 2.0);
-    let staleness = compute_mean(contributions.iter().map(|contribution| contribution.staleness as f32));
-    states.settings.step_size
-        * run_factor
-        * position.get_decay(FINAL_STEP_FACTOR)
-        * step_scale
-        * (2.0 * participation_rate).min(1.0)
+/// Returns the round's step size, in standard deviations of the logged actions. It falls over a run.
+pub fn compute_step_size(ensemble: &Ensemble, participation_rate: f32) -> f32 {
+    let MergeInput { states, position, step_scale, .. } = ensemble.input;
+    let staleness = compute_mean(ensemble.members.iter().map(|member| member.contribution.staleness as f32));
+    states.settings.step_size * position.get_decay(FINAL_STEP_FACTOR) * step_scale * (2.0 * participation_rate).min(1.0)
         / (1.0 + staleness).sqrt()
 }
 
@@ -69,11 +64,12 @@ impl ActionScales {
 /// Moves `policy` along the lower bound where the logs support it, and toward the logged actions elsewhere.
 pub fn improve_policy(
     policy: &mut Mlp,
-    states: &EvaluationStates,
+    ensemble: &Ensemble,
     estimates: &[AggregateEstimate],
     step_size: f32,
     generator: &mut Generator,
 ) -> MergeMetrics {
+    let states = ensemble.input.states;
     let action_ranges = states.parent.get_action_ranges();
     let action_count = action_ranges.len();
     let scales: Vec<_> = (0..action_count)
@@ -85,21 +81,9 @@ pub fn improve_policy(
     }
     clamp_columns(&mut targets, &action_ranges);
 
-    // A fit also changes the policy between the states, so a short step gets a low learning rate.
-    let learning_rate =
-        scale_learning_rate(POLICY_LEARNING_RATE_FACTOR * step_size.min(1.0).sqrt(), policy.get_architecture());
-    TrainingOptions::new(states.settings.policy_step_count, learning_rate).train_network(
-        policy,
-        &states.inputs,
-        &targets,
-        generator,
-        |state, output, gradient| {
-            for (action, &range) in action_ranges.iter().enumerate() {
-                gradient[action] = scales[action].action.powi(-2)
-                    * compute_action_error(output[action], targets[(state, action)], range);
-            }
-        },
-    );
+    let action_scales: Vec<f32> = scales.iter().map(|scales| scales.action).collect();
+    let budget = (states.settings.policy_step_count, step_size);
+    fit_policy(policy, &ensemble.policy_inputs, &targets, &action_ranges, &action_scales, budget, generator);
     let measure_distance = |actions: &Matrix| {
         let pairs = actions.as_slice().iter().zip(targets.as_slice()).zip(scales.iter().cycle());
         compute_root_mean_square(pairs.map(|((action, target), scales)| (action - target) / scales.action))
@@ -109,34 +93,6 @@ pub fn improve_policy(
         policy_loss: measure_distance(&compute_actions(policy, &states.inputs, &action_ranges)).powi(2),
         supported_fraction: compute_mean(estimates.iter().map(|estimate| estimate.support)),
     }
-}
-
-/// A policy file that serves every plant cannot tell a large plant from a high load. So where sizes differ, a second
-/// network imitates the policy without the size-dependent observations.
-pub fn fit_size_independent_policy(
-    model: &mut GlobalModel,
-    merge_state: &MergeState,
-    parent_states: &EvaluationStates,
-    generator: &mut Generator,
-) -> Result<(), Error> {
-    let previous_network = model.size_independent_network.take();
-    let hidden = &model.header.size_scaling.observations;
-    if !hidden.is_empty() {
-        let EvaluationStates { mut inputs, actions, settings, .. } =
-            EvaluationStates::new(model, merge_state, None, &parent_states.settings, parent_states.round)?;
-        inputs.iterate_rows_mut().for_each(|row| hidden.iter().for_each(|&index| row[index] = 0.0));
-        let mut network =
-            previous_network.filter(|_| parent_states.parent.is_trained()).unwrap_or_else(|| model.network.clone());
-        let learning_rate = scale_learning_rate(POLICY_LEARNING_RATE_FACTOR, network.get_architecture());
-        TrainingOptions::new(settings.policy_step_count, learning_rate).fit_targets(
-            &mut network,
-            &inputs,
-            &actions,
-            generator,
-        );
-        model.size_independent_network = Some(network);
-    }
-    Ok(())
 }
 
 #[cfg(test)]

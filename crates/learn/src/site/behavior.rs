@@ -2,6 +2,7 @@
 
 use pessimist_nn::{Architecture, Matrix, Mlp};
 
+use super::training_set::RowOrder;
 use super::transitions::{Successor, Transitions};
 use crate::constants::*;
 use crate::normalization::Normalization;
@@ -9,29 +10,37 @@ use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_quantile};
 use crate::training::{
     TrainingOptions, compute_action_error, compute_actions, create_network, fit_ridge_regression, scale_learning_rate,
-    take_columns,
+    take_rows,
 };
 use crate::upload::read_standard_deviation;
+
+const MAX_CLONING_ROW_COUNT: usize = 55_000;
+const CLONING_BLOCK_ROW_COUNT: usize = 37;
 
 /// Fits the mean and the standard deviation of each logged action, which define where the site has support.
 ///
 /// The model sees only the disturbances, if there are any. Through a sensor that follows the action, it would call any
 /// slow drift of the policy supported.
-pub fn fit_behavior_model(transitions: &Transitions, architecture: Architecture, generator: &mut Generator) -> Mlp {
+pub fn fit_behavior_model(
+    mut network: Mlp,
+    transitions: &Transitions,
+    order: &RowOrder,
+    options: TrainingOptions,
+    generator: &mut Generator,
+) -> Mlp {
     let columns = &transitions.columns;
     let hidden = if columns.disturbances.is_empty() { &[][..] } else { &columns.controlled };
     let hide_columns = |row: &mut [f32]| hidden.iter().for_each(|&column| row[column] = 0.0);
-    let mut observations = take_columns(&transitions.inputs, 0..columns.observation_count);
+    let mut observations = take_rows(&transitions.inputs, &order.rows, 0..columns.observation_count);
     observations.iterate_rows_mut().for_each(hide_columns);
-    let input_weights = architecture.iterate_layers().next().expect("a network has a layer").get_weight_range();
-    let mut network = create_network(architecture, generator);
+    let input_weights =
+        network.get_architecture().iterate_layers().next().expect("a network has a layer").get_weight_range();
     network.get_parameters_mut()[input_weights].chunks_exact_mut(columns.observation_count).for_each(hide_columns);
 
-    let actions = take_columns(&transitions.inputs, columns.get_actions());
-    let mut options = TrainingOptions::from_row_count(transitions.count_rows());
-    options.step_count *= columns.action_count;
+    let actions = take_rows(&transitions.inputs, &order.rows, columns.get_actions());
+    let draw_batch = |rows: &mut [usize]| order.draw_batch(rows, generator);
     // The natural gradient of the Gaussian negative log-likelihood, with the mean's part in standard deviations.
-    options.train_network(&mut network, &observations, &actions, generator, |row, output, gradient| {
+    options.train_on_batches(&mut network, &observations, &actions, draw_batch, |row, output, gradient| {
         for (action, target) in actions.get_row(row).iter().enumerate() {
             let error =
                 ((output[action] - target) / read_standard_deviation(output, action)).clamp(-HUBER_LIMIT, HUBER_LIMIT);
@@ -67,10 +76,17 @@ pub fn fit_behavior_cloning_policy(
     action_ranges: &[[f32; 2]],
     generator: &mut Generator,
 ) -> Mlp {
-    let observations = take_columns(&transitions.inputs, 0..transitions.columns.observation_count);
-    let actions = take_columns(&transitions.inputs, transitions.columns.get_actions());
-    let rows: Vec<usize> =
-        (1..transitions.count_rows()).filter(|row| transitions.successors[row - 1] == Successor::NextRow).collect();
+    // Each pass predicts every row, and adjacent rows are nearly equal, so a large log contributes evenly spaced blocks.
+    let stride = transitions.count_rows().div_ceil(MAX_CLONING_ROW_COUNT);
+    let sample: Vec<usize> =
+        (0..transitions.count_rows()).filter(|row| (row / CLONING_BLOCK_ROW_COUNT).is_multiple_of(stride)).collect();
+    let observations = take_rows(&transitions.inputs, &sample, 0..transitions.columns.observation_count);
+    let actions = take_rows(&transitions.inputs, &sample, transitions.columns.get_actions());
+    let behaviors = &take_rows(behaviors, &sample, 0..behaviors.get_column_count());
+    let is_successor = |&row: &usize| {
+        sample[row - 1] + 1 == sample[row] && transitions.successors[sample[row - 1]] == Successor::NextRow
+    };
+    let rows: Vec<usize> = (1..sample.len()).filter(is_successor).collect();
     let step_count =
         (2 * TrainingOptions::from_row_count(transitions.count_rows()).step_count).div_ceil(CLONING_PASS_COUNT);
     let mut network = create_network(architecture, generator);

@@ -7,17 +7,22 @@
 //! Only the advantage stream is uploaded, so the value levels of different sites never meet.
 
 use pessimist_nn::{Architecture, Mlp};
+use rand::RngExt;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::gradients::{Bootstrap, Targets, compute_targets, count_value_columns};
-use super::rollout::Environment;
+use super::rollout::{Environment, Rollout};
 use super::transitions::Columns;
 
 use crate::constants::*;
 use crate::normalization::Normalization;
-use crate::random::{Generator, sample_normal};
+use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_norm};
 use crate::training::{ScaledNetwork, TrainingOptions, create_architecture, scale_learning_rate, take_columns};
+
+/// An output's scale is this multiple of its targets' mean magnitude.
+const SCALE_FACTOR: f32 = 1.5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Critic {
@@ -27,6 +32,8 @@ pub struct Critic {
     advantage: ScaledNetwork,
     /// The mean norm of the last targets' state derivatives.
     typical_norm: f32,
+    /// Where the last rollouts stopped.
+    rollouts: Vec<Rollout>,
 }
 
 impl Critic {
@@ -36,6 +43,7 @@ impl Critic {
             value: ScaledNetwork::new(value, generator),
             advantage: ScaledNetwork::new(advantage, generator),
             typical_norm: f32::INFINITY,
+            rollouts: Vec::new(),
         }
     }
 
@@ -50,22 +58,66 @@ impl Critic {
         &scales[..scales.len() / 3]
     }
 
-    /// Learns from one batch of rollouts. Returns their targets, and the loss of the action gradients.
+    /// Returns the mean magnitude of the last targets for the gradient of `action`.
+    pub fn get_typical_gradient(&self, action: usize) -> f32 {
+        self.get_scales()[action] / SCALE_FACTOR
+    }
+
+    /// Learns from one batch of whole rollouts. Returns their targets, and the loss of the action gradients.
     pub fn train_on_rollouts(
         &mut self,
         environment: &Environment,
         options: TrainingOptions,
         generator: &mut Generator,
     ) -> (Targets, f32) {
-        let steps = environment.run_rollouts(options.should_stop, generator);
+        self.rollouts = environment.start_rollouts(generator);
+        let result = self.train_on_steps(environment, environment.settings.rollout_length, options, generator);
+        // Every later part then has rollouts of all ages.
+        for rollout in &mut self.rollouts {
+            rollout.remaining_step_count = generator.random_range(1..=environment.settings.rollout_length);
+        }
+        result
+    }
+
+    /// [`Self::train_on_rollouts`] for a policy that has changed little since the last call. The critic then only has
+    /// to track it, so the last rollouts continue for a part of their length, and the fits get fewer steps.
+    pub fn continue_training(
+        &mut self,
+        environment: &Environment,
+        options: TrainingOptions,
+        generator: &mut Generator,
+    ) -> (Targets, f32) {
+        if self.rollouts.is_empty() || Bootstrap::from_environment(environment) == Bootstrap::DifferentiatedValue {
+            return self.train_on_rollouts(environment, options, generator);
+        }
+        let options = TrainingOptions { step_count: options.step_count.div_ceil(TRACKING_STEP_DIVISOR), ..options };
+        self.train_on_steps(
+            environment,
+            environment.settings.rollout_length.div_ceil(ROUNDS_PER_ROLLOUT),
+            options,
+            generator,
+        )
+    }
+
+    fn train_on_steps(
+        &mut self,
+        environment: &Environment,
+        step_count: usize,
+        options: TrainingOptions,
+        generator: &mut Generator,
+    ) -> (Targets, f32) {
+        let steps = environment.run_rollouts(&mut self.rollouts, step_count, options.should_stop, generator);
         let bootstrap = Bootstrap::from_environment(environment);
         // One standard deviation of the state is worth at most a few of the reward in each step of the horizon.
         let max_norm = (2.0 / (1.0 - environment.task_discount)).min(MAX_DERIVATIVE_RATIO * self.typical_norm);
-        let targets =
-            compute_targets(environment, &steps, &self.value.get_raw_network(), bootstrap, DERIVATIVE_LAMBDA, max_norm);
+        let targets = compute_targets(environment, &steps, &self.value.get_raw_network(), bootstrap, max_norm);
         self.typical_norm = compute_mean(targets.values.iterate_rows().map(|row| compute_norm(&row[1..]))) + 1e-6;
         self.fit_values(&targets, bootstrap, options, generator);
         let loss = self.fit_action_gradients(&targets, environment.get_columns(), options, generator);
+        if environment.settings.noise_critics && environment.policy.is_some() {
+            // This leaves a random function of about the same magnitude.
+            self.advantage.network.get_parameters_mut().shuffle(generator);
+        }
         (targets, loss)
     }
 
@@ -104,7 +156,9 @@ impl Critic {
     ) -> f32 {
         let action_count = columns.action_count;
         let measure_scale = |action| {
-            1.5 * compute_mean(targets.action_gradients.iterate_rows().map(|row: &[f32]| f32::abs(row[action]))) + 1e-6
+            SCALE_FACTOR
+                * compute_mean(targets.action_gradients.iterate_rows().map(|row: &[f32]| f32::abs(row[action])))
+                + 1e-6
         };
         let scales: Vec<f32> = (0..action_count).map(measure_scale).collect();
         let noise_scales: Vec<f32> =
@@ -125,11 +179,7 @@ impl Critic {
             .fill(0.0);
         network.get_parameters_mut()[layer.get_bias_range()][action_count..2 * action_count].fill(0.0);
 
-        let mut observations = take_columns(&targets.states, 0..columns.observation_count);
-        observations
-            .as_mut_slice()
-            .iter_mut()
-            .for_each(|value| *value += CRITIC_INPUT_NOISE * sample_normal(generator));
+        let observations = take_columns(&targets.states, 0..columns.observation_count);
         let learning_rate = scale_learning_rate(options.learning_rate / LEARNING_RATE, network.get_architecture());
         let (mut squared_error, mut squared_target) = (0.0, f32::MIN_POSITIVE);
         // A Huber loss on `g - h * noise`, and a Laplace likelihood for the dispersion.

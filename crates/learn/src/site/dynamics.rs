@@ -7,28 +7,23 @@ use nalgebra::DMatrix;
 use pessimist_nn::{Architecture, Matrix, Mlp, are_all_finite};
 use serde::{Deserialize, Serialize};
 
+use super::training_set::TrainingSet;
 use super::transitions::{Successor, Transitions};
-use crate::Settings;
 use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
 use crate::training::{
-    MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression,
+    MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression, take_rows,
 };
-
-const FOLD_COUNT: usize = 10;
-/// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
-const BLOCK_ROW_COUNT: usize = 37;
-const MAX_HELD_OUT_ROW_COUNT: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DynamicsModel {
     linear: Mlp,
     /// Maps an input to the network's features.
-    whitening: Mlp,
+    pub whitening: Mlp,
     /// The outputs are the standardized residuals, then the logit of termination.
-    network: Mlp,
+    pub network: Mlp,
     held_out_errors: [f32; 2],
 }
 
@@ -41,8 +36,6 @@ pub struct DynamicsNetworks<'a> {
 /// Transitions with what the linear regression leaves for the network to fit.
 pub struct Dataset {
     pub transitions: Transitions,
-    /// The whitened inputs.
-    pub features: Matrix,
     /// Standardized, one row per transition.
     pub residuals: Matrix,
     pub residual_scales: Vec<f32>,
@@ -91,7 +84,6 @@ impl DynamicsModel {
             .replace_zero_scales()
             .scale;
         Dataset {
-            features: self.whitening.predict_rows(&transitions.inputs),
             residuals,
             residual_fractions: normalization
                 .scale
@@ -120,56 +112,53 @@ impl DynamicsModel {
         self.held_out_errors
     }
 
-    /// Trains the network, and keeps the result unless it has diverged or raises the loss on the held-out rows.
-    pub fn train_network(&mut self, dataset: &Dataset, options: TrainingOptions, generator: &mut Generator) {
-        let reward_column = dataset.transitions.columns.get_reward();
-        let fold_count = FOLD_COUNT.max(dataset.transitions.count_rows() / MAX_HELD_OUT_ROW_COUNT);
-        // The last fold is held out, so that a log of a few rows holds none out.
-        let is_held_out = |row: usize| row / BLOCK_ROW_COUNT % fold_count == fold_count - 1;
-        let held_out_rows: Vec<usize> = (0..dataset.transitions.count_rows()).filter(|&row| is_held_out(row)).collect();
-        let mut errors = dataset.measure_errors(&self.network, &held_out_rows);
+    /// Trains `network`, which replaces the model's unless it has diverged or has a higher loss on the held-out rows.
+    pub fn train_network(
+        &mut self,
+        mut network: Mlp,
+        set: &TrainingSet,
+        options: TrainingOptions,
+        generator: &mut Generator,
+    ) {
+        let reward_column = set.dataset.transitions.columns.get_reward();
+        let errors = set.measure_errors(&network);
         // A noisy sensor must not take the network's capacity from an outcome that can be fitted closely.
         let mut weights: Vec<f32> = errors.iter().map(|error| (error + MIN_OUTCOME_VARIANCE).sqrt().recip()).collect();
         weights[reward_column] *= REWARD_LOSS_WEIGHT * reward_column.max(2) as f32;
         weights[reward_column + 1] = 1.0;
 
-        let mut trained = self.network.clone();
-        options.train_network(
-            &mut trained,
-            &dataset.features,
-            &dataset.residuals,
-            generator,
-            |row, output, gradient| {
-                dataset.write_errors(row, output, gradient);
-                let factor = f32::from(!is_held_out(row));
-                gradient.iter_mut().zip(&weights).for_each(|(gradient, weight)| *gradient *= factor * weight);
-            },
-        );
+        let draw_batch = |indices: &mut [usize]| set.order.draw_batch(indices, generator);
+        options.train_on_batches(&mut network, &set.features, &set.residuals, draw_batch, |index, output, gradient| {
+            set.write_errors(index, output, gradient);
+            gradient.iter_mut().zip(&weights).for_each(|(gradient, weight)| *gradient *= weight);
+        });
         let compute_loss =
             |errors: &[f32]| errors.iter().zip(&weights).map(|(error, weight)| error * weight).sum::<f32>();
-        let trained_errors = dataset.measure_errors(&trained, &held_out_rows);
-        if compute_loss(&trained_errors) <= compute_loss(&errors) && are_all_finite(trained.get_parameters()) {
-            (self.network, errors) = (trained, trained_errors);
+        let (mut errors, trained_errors) = (set.measure_errors(&self.network), set.measure_errors(&network));
+        if compute_loss(&trained_errors) <= compute_loss(&errors) && are_all_finite(network.get_parameters()) {
+            (self.network, errors) = (network, trained_errors);
         }
-        let get_fraction = |column: usize| errors[column] * dataset.residual_fractions[column];
+        let get_fraction = |column: usize| errors[column] * set.dataset.residual_fractions[column];
         self.held_out_errors = [compute_mean((0..reward_column).map(get_fraction)), get_fraction(reward_column)];
     }
 }
 
-impl Dataset {
-    /// Returns the gradient steps of one round. A small log gets fewer, against overfitting.
-    pub fn count_round_steps(&self, settings: &Settings) -> usize {
-        settings.dynamics_step_count.min((self.transitions.count_rows() / MIN_ROWS_PER_STEP).max(100))
+impl TrainingSet<'_> {
+    /// Returns the weight decay that suits the noise which `network` leaves in the held-out rewards.
+    pub fn choose_weight_decay(&self, network: &Mlp) -> f32 {
+        let column = self.dataset.transitions.columns.get_reward();
+        MAX_WEIGHT_DECAY * self.measure_errors(network)[column].min(1.0).powi(3)
     }
 
     /// Writes the derivative of the Huber loss of each residual, and of the logistic loss of termination.
-    fn write_errors(&self, row: usize, output: &[f32], errors: &mut [f32]) {
-        for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.get_row(row)) {
+    fn write_errors(&self, index: usize, output: &[f32], errors: &mut [f32]) {
+        for ((error, output), target) in errors.iter_mut().zip(output).zip(self.residuals.get_row(index)) {
             *error = (output - target).clamp(-HUBER_LIMIT, HUBER_LIMIT);
         }
-        if self.has_terminals {
-            let reward_column = self.transitions.columns.get_reward();
-            let is_terminal = self.transitions.successors[row] == Successor::Terminal;
+        let Dataset { transitions, has_terminals, .. } = self.dataset;
+        if *has_terminals {
+            let reward_column = transitions.columns.get_reward();
+            let is_terminal = transitions.successors[self.order.rows[index]] == Successor::Terminal;
             errors[reward_column + 1] = TERMINAL_LOSS_WEIGHT
                 * (compute_terminal_probability(output[reward_column + 1]) - f32::from(is_terminal));
             if is_terminal {
@@ -178,14 +167,13 @@ impl Dataset {
         }
     }
 
-    /// Returns the mean squared error of each output of `network` on `rows`.
-    fn measure_errors(&self, network: &Mlp, rows: &[usize]) -> Vec<f32> {
-        let mut features = Matrix::default();
-        features.gather_rows(&self.features, rows, self.features.get_column_count());
-        let outputs = network.predict_rows(&features);
-        let mut errors = Matrix::create_zeros(rows.len(), outputs.get_column_count());
-        for ((&row, output), errors) in rows.iter().zip(outputs.iterate_rows()).zip(errors.iterate_rows_mut()) {
-            self.write_errors(row, output, errors);
+    /// Returns the mean squared error of each output of `network` on the held-out rows.
+    fn measure_errors(&self, network: &Mlp) -> Vec<f32> {
+        let indices: Vec<usize> = (self.order.training_count..self.order.rows.len()).collect();
+        let outputs = network.predict_rows(&take_rows(&self.features, &indices, 0..self.features.get_column_count()));
+        let mut errors = Matrix::create_zeros(indices.len(), outputs.get_column_count());
+        for ((&index, output), errors) in indices.iter().zip(outputs.iterate_rows()).zip(errors.iterate_rows_mut()) {
+            self.write_errors(index, output, errors);
         }
         compute_column_root_mean_squares(&errors).iter().map(|error| error * error).collect()
     }
@@ -202,10 +190,10 @@ fn fit_whitening(inputs: &Matrix, variance_floor: f64) -> Mlp {
     let samples = DMatrix::from_fn(width, inputs.get_row_count() / stride, |column, row| {
         f64::from(inputs[(row * stride, column)])
     });
-    let mut spectrum = (&samples * samples.transpose() / samples.ncols() as f64).symmetric_eigen();
-    spectrum
-        .eigenvalues
-        .apply(|variance| *variance = ((1.0 + variance_floor) / (variance.max(0.0) + variance_floor)).sqrt());
+    // The floor is added first, since the decomposition can give NaN for a matrix with many zero rows.
+    let covariance = &samples * samples.transpose() / samples.ncols() as f64;
+    let mut spectrum = (covariance + DMatrix::identity(width, width) * variance_floor).symmetric_eigen();
+    spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + variance_floor) / variance.max(variance_floor)).sqrt());
     let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();
     Mlp::from_parameters(Architecture::new(width, &[], width), parameters).expect("the shapes match")
 }

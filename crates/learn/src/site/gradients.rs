@@ -17,6 +17,8 @@ use crate::statistics::compute_norm;
 /// One row per visited state.
 pub struct Targets {
     pub states: Matrix,
+    /// See [`RolloutStep::log_rows`].
+    pub log_rows: Vec<usize>,
     /// The return, then its derivatives with respect to the controlled observations and the moving averages.
     pub values: Matrix,
     /// The return's derivatives with respect to the actions.
@@ -70,13 +72,13 @@ pub fn compute_targets(
     steps: &[RolloutStep],
     value_network: &Mlp,
     bootstrap: Bootstrap,
-    derivative_lambda: f32,
     max_norm: f32,
 ) -> Targets {
     let columns = environment.get_columns();
     let create_matrix = |column_count| Matrix::create_zeros(steps.len() * steps[0].rewards.len(), column_count);
     let mut targets = Targets {
         states: create_matrix(columns.count_state_columns()),
+        log_rows: steps.iter().flat_map(|step| &step.log_rows).copied().collect(),
         values: create_matrix(count_value_columns(columns)),
         action_gradients: create_matrix(columns.action_count),
         noise: create_matrix(columns.action_count),
@@ -95,7 +97,7 @@ pub fn compute_targets(
             next[1..]
                 .iter_mut()
                 .zip(&later[1..])
-                .for_each(|(next, later)| *next += derivative_lambda * (later - *next));
+                .for_each(|(next, later)| *next += environment.derivative_lambda * (later - *next));
         }
         let action_gradients = backpropagate_dynamics(environment, step, &mut values, &mut tape);
         backpropagate_actions(environment, step, &action_gradients, &mut values, &mut tape);
@@ -143,7 +145,7 @@ fn backpropagate_dynamics(
     let columns = environment.get_columns();
     let (row_count, reward_column) = (step.rewards.len(), columns.get_reward());
     let discount = environment.settings.compute_effective_discount(environment.task_discount);
-    let predictions = environment.dynamics.residual.run_forward(&step.inputs, tape);
+    let predictions = environment.dynamics.residual.run_forward(&step.network_inputs, tape);
     let mut outcome_gradient = Matrix::create_zeros(row_count, reward_column + 1);
     let mut residual_gradient = Matrix::create_zeros(row_count, reward_column + 2);
     for (index, value) in values.iterate_rows_mut().enumerate() {

@@ -1,29 +1,31 @@
 //! Checks a site's reward against its own history.
 
-use super::dynamics::Dataset;
+use super::training_set::TrainingSet;
 use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_root_mean_square};
-use crate::training::{TrainingOptions, create_architecture, create_network};
+use crate::training::{TrainingOptions, create_architecture, create_network, draw_runs, take_rows};
 use crate::upload::RewardChange;
 
 /// Fits `reward = gain(period) * f(input)` over consecutive periods of the log, and describes the gains.
-pub fn measure_reward_change(dataset: &Dataset, generator: &mut Generator) -> RewardChange {
-    let Dataset { transitions, features, residuals, .. } = dataset;
+pub fn measure_reward_change(set: &TrainingSet, generator: &mut Generator) -> RewardChange {
+    let TrainingSet { order, dataset, features, residuals } = set;
+    let transitions = &dataset.transitions;
     let column = transitions.columns.get_reward();
     let scale = dataset.residual_scales[column];
     let mean_square = compute_root_mean_square(transitions.outcomes.iterate_rows().map(|row| row[column])).powi(2);
+    let rewards = take_rows(&transitions.outcomes, &order.rows, column..column + 1);
     let mut gains = [1.0_f32; GAIN_PERIOD_COUNT];
     let mut network = create_network(create_architecture(features.get_column_count(), &SMALL_WIDTHS, 1), generator);
-    TrainingOptions::from_row_count(transitions.count_rows()).train_network(
+    TrainingOptions::from_row_count(transitions.count_rows()).train_on_batches(
         &mut network,
         features,
         residuals,
-        generator,
-        |row, output, gradient| {
-            let reward = transitions.outcomes[(row, column)];
-            let prediction = reward + scale * (output[0] - residuals[(row, column)]);
-            let gain = &mut gains[row * GAIN_PERIOD_COUNT / transitions.count_rows()];
+        |indices| draw_runs(indices, 0..order.training_count, generator),
+        |index, output, gradient| {
+            let reward = rewards[(index, 0)];
+            let prediction = reward + scale * (output[0] - residuals[(index, column)]);
+            let gain = &mut gains[order.rows[index] * GAIN_PERIOD_COUNT / transitions.count_rows()];
             gradient[0] = ((*gain * prediction - reward) / scale).clamp(-1.0, 1.0);
             *gain -= GAIN_LEARNING_RATE * gradient[0] * scale * prediction / (mean_square + 1.0);
         },
@@ -43,7 +45,8 @@ fn describe_gains(gains: &[f32]) -> RewardChange {
         (size * covariance, size / mean.max(0.1))
     };
     let (explained_variance, drift) = fit_shape(&|index| index as f32 / gains.len() as f32);
-    let steps = (1..gains.len()).map(|start| fit_shape(&|index| f32::from(index >= start)));
+    // A single period at either end is too noisy to show a step.
+    let steps = (2..gains.len() - 1).map(|start| fit_shape(&|index| f32::from(index >= start)));
     let fits = steps.map(|(explained_variance, step)| (explained_variance, RewardChange { drift: 0.0, step }));
     let best = fits
         .chain([(explained_variance, RewardChange { drift, step: 0.0 })])

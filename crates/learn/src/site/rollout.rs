@@ -6,6 +6,7 @@
 use pessimist_nn::{Matrix, Mlp, Tape};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
 
 use super::dynamics::{Dataset, DynamicsNetworks, compute_terminal_probability};
 use super::saturation::Saturation;
@@ -18,14 +19,16 @@ use crate::upload::{LogStatistics, read_standard_deviation};
 use crate::{GlobalModel, Settings};
 
 const QUANTILE_ROW_COUNT: usize = 4096;
+/// Bounds the factor on the network's rounding errors.
+const MIN_SECANT_FRACTION: f32 = 0.05;
 
 /// What determined an effective action.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     Policy,
-    /// The edge of the logged behavior's support.
+    /// The logged behavior, or the edge of its support.
     Behavior,
-    /// An action limit, or the log.
+    /// An action limit, or a log without feedback.
     Constant,
     /// The index of a saturation.
     Saturation(usize),
@@ -34,7 +37,13 @@ pub enum Source {
 /// One time step of all rollouts, with a row for each.
 #[derive(Default)]
 pub struct RolloutStep {
+    /// The log row that each rollout replays.
+    pub log_rows: Vec<usize>,
     pub inputs: Matrix,
+    /// The model's network is evaluated this fraction of the way from the logged row to `inputs`,
+    secant_fractions: Vec<f32>,
+    /// which is here.
+    pub network_inputs: Matrix,
     /// The exploration noise in the actions, in standard deviations of the logged actions.
     pub noise: Matrix,
     /// The policy's actions with noise. `inputs` holds the effective ones.
@@ -48,6 +57,17 @@ pub struct RolloutStep {
     pub penalty_gradients: Matrix,
     /// Whether the rollout starts again from a logged state after this step.
     pub dones: Vec<bool>,
+}
+
+/// Where one rollout stands between two steps.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rollout {
+    row: usize,
+    state: Vec<f32>,
+    /// The exploration noise of each action, with unit variance.
+    noise: Vec<f32>,
+    /// The number of steps until it starts again from a logged state.
+    pub remaining_step_count: usize,
 }
 
 /// A site's learned environment model under one policy. Everything is in the site's coordinates.
@@ -64,6 +84,10 @@ pub struct Environment<'a> {
     pub penalty_ranges: Vec<[f32; 2]>,
     pub penalty_weight: f32,
     pub noise_scale: f32,
+    /// Beyond this many standard deviations from the logged actions, the model's network is extrapolated linearly.
+    pub extrapolation_radius: f32,
+    /// The weight of the rollout against the value network in each step of a return's derivative.
+    pub derivative_lambda: f32,
     pub task_discount: f32,
     pub settings: &'a Settings,
 }
@@ -93,10 +117,13 @@ pub fn find_penalty_ranges(
         !transitions.columns.disturbances.is_empty()
             && saturations.iter().all(|saturation| saturation.observation != index)
     };
+    let rows: Vec<usize> =
+        (0..transitions.count_rows()).step_by(transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT)).collect();
+    let mut observations = Matrix::default();
+    observations.gather_rows(&transitions.inputs, &rows, transitions.columns.observation_count);
     for &index in transitions.columns.controlled.iter().filter(|&&index| has_margin(index)) {
-        let rows = || transitions.inputs.iterate_rows().step_by(transitions.count_rows().div_ceil(QUANTILE_ROW_COUNT));
         let [own_low, own_high] = [MAX_PENALIZED_ROW_FRACTION, 1.0 - MAX_PENALIZED_ROW_FRACTION]
-            .map(|level| compute_quantile(rows().map(|row| row[index]), level));
+            .map(|level| compute_quantile(observations.iterate_rows().map(|row| row[index]), level));
         let [low, high] = state_ranges[index];
         let margin = MAX_PENALTY_MARGIN * (high - low);
         penalty_ranges[index] = [own_low.min(low + margin).max(low), own_high.max(high - margin).min(high)];
@@ -114,54 +141,75 @@ impl Environment<'_> {
         &self.dataset.transitions.columns
     }
 
-    /// Runs the rollouts in lockstep. A stop request shortens them, to no less than one step.
-    pub fn run_rollouts(&self, should_stop: &dyn Fn() -> bool, generator: &mut Generator) -> Vec<RolloutStep> {
+    pub fn start_rollouts(&self, generator: &mut Generator) -> Vec<Rollout> {
+        (0..self.settings.rollout_count).map(|_| self.start_rollout(generator)).collect()
+    }
+
+    fn start_rollout(&self, generator: &mut Generator) -> Rollout {
+        let Transitions { columns, inputs, segment_starts, .. } = &self.dataset.transitions;
+        let row = match generator.random_bool(SEGMENT_START_FRACTION.into()) {
+            true => *segment_starts.choose(generator).expect("the log has a segment"),
+            false => generator.random_range(0..inputs.get_row_count()),
+        };
+        Rollout {
+            row,
+            state: inputs.get_row(row)[..columns.count_state_columns()].to_vec(),
+            noise: (0..columns.action_count).map(|_| sample_normal(generator)).collect(),
+            remaining_step_count: self.settings.rollout_length,
+        }
+    }
+
+    /// Advances `rollouts` in lockstep by `step_count` steps. A stop request shortens that, to no less than one step.
+    pub fn run_rollouts(
+        &self,
+        rollouts: &mut [Rollout],
+        step_count: usize,
+        should_stop: &dyn Fn() -> bool,
+        generator: &mut Generator,
+    ) -> Vec<RolloutStep> {
         let Transitions { columns, inputs: logged, .. } = &self.dataset.transitions;
-        let state_count = columns.count_state_columns();
-        let mut rows: Vec<usize> = (0..self.settings.rollout_count).map(|_| self.choose_start_row(generator)).collect();
-        let mut states = Matrix::from_fn(rows.len(), state_count, |index, column| logged[(rows[index], column)]);
-        let mut noise = Matrix::from_fn(rows.len(), columns.action_count, |_, _| sample_normal(generator));
         let mut tapes: [Tape; 3] = Default::default();
-        let mut steps = Vec::with_capacity(self.settings.rollout_length);
+        let mut steps = Vec::with_capacity(step_count);
         let mut logged_inputs = Matrix::default();
-        let innovation_scale = (1.0 - NOISE_CORRELATION * NOISE_CORRELATION).sqrt();
+        let innovation_scale = (1.0 - NOISE_CORRELATION.powi(2)).sqrt();
         let latest_time = logged[(logged.get_row_count() - 1, columns.get_time())];
-        while steps.is_empty() || (steps.len() < self.settings.rollout_length && !should_stop()) {
+        while steps.is_empty() || (steps.len() < step_count && !should_stop()) {
+            let rows: Vec<usize> = rollouts.iter().map(|rollout| rollout.row).collect();
             logged_inputs.gather_rows(logged, &rows, columns.count_input_columns());
-            for value in noise.as_mut_slice() {
-                *value = NOISE_CORRELATION * *value + innovation_scale * sample_normal(generator);
-            }
-            let mut step =
-                RolloutStep { inputs: logged_inputs.clone(), noise: noise.clone(), ..RolloutStep::default() };
-            for (input, state) in step.inputs.iterate_rows_mut().zip(states.iterate_rows()) {
+            self.dataset.residuals.prefetch_rows(&rows);
+            self.dataset.transitions.action_ranges.prefetch_rows(&rows);
+            let noise = Matrix::create_zeros(rows.len(), columns.action_count);
+            let mut step = RolloutStep { inputs: logged_inputs.clone(), noise, ..RolloutStep::default() };
+            for ((input, noise), rollout) in
+                step.inputs.iterate_rows_mut().zip(step.noise.iterate_rows_mut()).zip(&mut *rollouts)
+            {
+                for value in &mut rollout.noise {
+                    *value = NOISE_CORRELATION * *value + innovation_scale * sample_normal(generator);
+                }
+                noise.copy_from_slice(&rollout.noise);
                 if self.policy.is_some() {
-                    input[..state_count].copy_from_slice(state);
+                    input[..rollout.state.len()].copy_from_slice(&rollout.state);
                 }
                 input[columns.get_time()] = latest_time;
             }
             self.choose_commands(&mut step, &rows, &mut tapes);
             self.apply_commands(&mut step, &rows);
             self.advance_states(&mut step, &logged_inputs, &rows, &mut tapes, generator);
-            for (index, (row, state)) in rows.iter_mut().zip(states.iterate_rows_mut()).enumerate() {
-                if step.dones[index] {
-                    *row = self.choose_start_row(generator);
-                    state.copy_from_slice(&logged.get_row(*row)[..state_count]);
+            for ((rollout, is_done), state) in
+                rollouts.iter_mut().zip(&mut step.dones).zip(step.next_states.iterate_rows())
+            {
+                *is_done |= rollout.remaining_step_count <= 1;
+                if *is_done {
+                    *rollout = self.start_rollout(generator);
                 } else {
-                    *row += 1;
-                    state.copy_from_slice(step.next_states.get_row(index));
+                    rollout.row += 1;
+                    rollout.remaining_step_count -= 1;
+                    rollout.state.copy_from_slice(state);
                 }
             }
-            steps.push(step);
+            steps.push(RolloutStep { log_rows: rows, ..step });
         }
         steps
-    }
-
-    fn choose_start_row(&self, generator: &mut Generator) -> usize {
-        let transitions = &self.dataset.transitions;
-        match generator.random_bool(SEGMENT_START_FRACTION.into()) {
-            true => *transitions.segment_starts.choose(generator).expect("the log has a segment"),
-            false => generator.random_range(0..transitions.count_rows()),
-        }
     }
 
     /// Limits the policy's actions to the logged behavior's support and the plant's limits, and adds `step.noise`.
@@ -169,6 +217,7 @@ impl Environment<'_> {
         let columns = self.get_columns();
         let observations = take_columns(&step.inputs, 0..columns.observation_count);
         let behaviors = self.behavior.predict_output(&observations, behavior_tape);
+        step.secant_fractions = vec![1.0; rows.len()];
         step.commands = match self.policy {
             Some(policy) => policy.predict_output(&observations, tape).clone(),
             None => Matrix::from_fn(rows.len(), columns.action_count, |index, action| {
@@ -181,12 +230,14 @@ impl Environment<'_> {
             for (action, (command, noise)) in commands.iter_mut().zip(noises).enumerate() {
                 let mean = behaviors[(index, action)];
                 let scale = read_standard_deviation(behaviors.get_row(index), action);
+                let [min, max] = self.dataset.transitions.get_action_range(rows[index], action);
                 if self.policy.is_none() {
                     *noise = ((*command - mean) / scale).clamp(-3.0, 3.0);
-                    step.sources.push(Source::Constant);
+                    // Without the operator's feedback, the derivatives of an unstable plant would have any sign.
+                    let is_free = min < *command && *command < max && columns.disturbances.is_empty();
+                    step.sources.push(if is_free { Source::Behavior } else { Source::Constant });
                     continue;
                 }
-                let [min, max] = self.dataset.transitions.get_action_range(rows[index], action);
                 let radius = self.settings.support_limit * scale;
                 let supported = command.min(mean + radius).max(mean - radius).min(max).max(min);
                 step.sources.push(match supported {
@@ -196,6 +247,10 @@ impl Environment<'_> {
                 });
                 *command = (supported + self.noise_scale * scale * *noise).min(max).max(min);
                 *noise = (*command - supported) / scale;
+                let fraction = (self.extrapolation_radius * scale / (supported - mean).abs()).max(MIN_SECANT_FRACTION);
+                if min < max {
+                    step.secant_fractions[index] = fraction.min(step.secant_fractions[index]);
+                }
             }
         }
     }
@@ -229,7 +284,12 @@ impl Environment<'_> {
     ) {
         let Dataset { transitions, residuals, residual_scales, .. } = self.dataset;
         let columns = &transitions.columns;
-        let predictions = self.dynamics.residual.predict_output(&step.inputs, tape);
+        step.network_inputs = step.inputs.clone();
+        for (index, &fraction) in step.secant_fractions.iter().enumerate().filter(|(_, fraction)| **fraction < 1.0) {
+            let pairs = step.network_inputs.get_row_mut(index).iter_mut().zip(logged_inputs.get_row(index));
+            pairs.for_each(|(input, logged)| *input = logged + fraction * (*input - logged));
+        }
+        let predictions = self.dynamics.residual.predict_output(&step.network_inputs, tape);
         let logged_predictions = self.dynamics.residual.predict_output(logged_inputs, logged_tape);
         let linear_predictions = self.dynamics.linear.predict_output(&step.inputs, linear_tape);
         step.next_states = take_columns(&step.inputs, 0..columns.count_state_columns());
@@ -240,7 +300,10 @@ impl Environment<'_> {
             let error_weight = f32::from(transitions.successors[row] != Successor::Terminal);
             let get_outcome = |column: usize| {
                 let logged_error = error_weight * (residuals[(row, column)] - logged_predictions[(index, column)]);
-                linear_predictions[(index, column)] + residual_scales[column] * (prediction[column] + logged_error)
+                let extrapolation = (prediction[column] - logged_predictions[(index, column)])
+                    * (step.secant_fractions[index].recip() - 1.0);
+                linear_predictions[(index, column)]
+                    + residual_scales[column] * (prediction[column] + extrapolation + logged_error)
             };
             let mut reward = get_outcome(columns.get_reward());
             let mut add_penalty = |column: usize, weight: f32, excess: f32| {

@@ -1,94 +1,68 @@
 //! A site's training in one run.
 
-use pessimist_nn::{Matrix, Mlp};
+use pessimist_nn::Mlp;
 use pessimist_task::{Coverage, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Site;
-use super::behavior::{fit_behavior_cloning_policy, fit_behavior_model, measure_action_variations};
+use super::behavior::measure_action_variations;
 use super::critic::Critic;
 use super::dynamics::{Dataset, DynamicsModel};
-use super::meter::measure_reward_change;
+use super::models::{Models, complete_inputs, fit_models, predict_behaviors, pretrain_networks};
+use super::pretraining::PretrainedNetworks;
 use super::rollout::{Environment, find_penalty_ranges};
-use super::saturation::{Saturation, apply_saturations};
+use super::saturation::Saturation;
 use super::transitions::{Columns, Transitions};
 use crate::constants::*;
+use crate::merge::baselines;
 use crate::mixture::Mixture;
 use crate::normalization::Normalizations;
 use crate::roles::{complete_roles, measure_partial_r_squared};
 use crate::statistics::compute_mean;
-use crate::training::{TrainingOptions, take_columns};
+use crate::training::TrainingOptions;
 use crate::upload::{Architectures, LogStatistics, Summary, Upload};
-use crate::{Error, GlobalModel, Method, RoundPosition, SiteMetrics, baselines};
+use crate::{Error, GlobalModel, Method, RoundPosition, SiteMetrics};
 
 /// Everything that a site has learned, in its own coordinates.
 #[derive(Serialize, Deserialize)]
 pub struct RunState {
-    statistics: LogStatistics,
-    logged_states: Mixture,
+    pub statistics: LogStatistics,
+    pub logged_states: Mixture,
     roles: Vec<Role>,
-    behavior: Mlp,
-    /// The behavior cloning policy, which only the baselines improve.
-    policy: Mlp,
+    pub behavior: Mlp,
+    /// The behavior cloning policy, which only the baselines improve. Otherwise only an untrained global model needs it.
+    policy: Option<Mlp>,
     dynamics: DynamicsModel,
-    behavior_critic: Critic,
+    pub behavior_critic: Critic,
     critic: Critic,
-    /// The round whose dynamics training is still to be done. Its upload does not depend on that training.
-    pending_round: Option<RoundPosition>,
 }
 
 pub struct Run {
     pub state: RunState,
-    dataset: Dataset,
-    saturations: Vec<Saturation>,
-}
-
-/// Replaces the actions by the effective ones, and fills in the inputs that depend on them or on the behavior model.
-fn complete_inputs(
-    transitions: &mut Transitions,
-    behaviors: &Matrix,
-    site: &Site,
-    normalizations: &Normalizations,
-) -> Vec<Saturation> {
-    let saturations =
-        apply_saturations(transitions, &normalizations.observation.normalize_limits(&site.task.observations));
-    transitions.compute_averages();
-    transitions.set_behavior_means(behaviors);
-    saturations
+    pub dataset: Dataset,
+    pub saturations: Vec<Saturation>,
 }
 
 impl Run {
-    /// Fits everything that does not depend on the policy.
-    pub fn new(site: &Site, model: &GlobalModel) -> Self {
+    /// Fits everything that does not depend on the policy. `pretrained` is computed unless it is there already.
+    pub fn new(site: &Site, model: &GlobalModel, pretrained: &mut Option<PretrainedNetworks>) -> Self {
         let Site { task, log, settings, .. } = site;
         let generator = &mut site.create_generator("preprocessing", 0);
         let architectures = Architectures::new(log.observation_count, log.action_count, settings);
         let moments = Normalizations::measure_moments(log);
         let normalizations = moments.replace_zero_scales();
-        let partial_r_squared = measure_partial_r_squared(log, generator);
+        let partial_r_squared = match task.observations.iter().all(|observation| observation.role.is_some()) {
+            true => vec![0.0; log.observation_count * log.action_count],
+            false => measure_partial_r_squared(log, generator),
+        };
         let roles = model.get_roles().unwrap_or_else(|| complete_roles(&task.observations, &partial_r_squared));
-        let mut transitions = Transitions::new(log, &normalizations, Columns::new(&roles, log));
-
-        let behavior = fit_behavior_model(&transitions, architectures.behavior, generator);
-        let behaviors = behavior.predict_rows(&take_columns(&transitions.inputs, 0..log.observation_count));
-        let action_variations = measure_action_variations(&behaviors, &moments.action);
-        let action_ranges = normalizations.action.normalize_limits(&task.actions);
-        let policy =
-            fit_behavior_cloning_policy(&transitions, architectures.policy, &behaviors, &action_ranges, generator);
-        let saturations = complete_inputs(&mut transitions, &behaviors, site, &normalizations);
-
-        let mut dynamics = DynamicsModel::new(&transitions, &settings.dynamics_widths, generator);
-        let mut dataset = dynamics.create_dataset(transitions);
-        let reward_change = measure_reward_change(&dataset, generator);
-        // With a time input the model extrapolates from the newest season, so only a log that has changed gets one.
-        if reward_change.is_significant() {
-            let mut transitions = dataset.transitions;
-            transitions.compute_times();
-            dynamics = DynamicsModel::new(&transitions, &settings.dynamics_widths, generator);
-            dataset = dynamics.create_dataset(transitions);
+        if pretrained.as_ref().is_none_or(|networks| networks.roles != roles) {
+            *pretrained = site.pretraining_sample.as_ref().map(|(log, _)| pretrain_networks(site, log, &roles));
         }
-        let step_count = PRETRAINING_ROUND_COUNT * dataset.count_round_steps(settings);
-        dynamics.train_network(&dataset, TrainingOptions::new(step_count, LEARNING_RATE), generator);
+        let should_clone_policy = !model.is_trained() || settings.method.has_local_policies();
+        let Models { behavior, behaviors, cloned_policy: policy, saturations, dynamics, dataset, reward_change } =
+            fit_models(site, &normalizations, &roles, pretrained.as_ref(), should_clone_policy);
+        let action_variations = measure_action_variations(&behaviors, &moments.action);
         let columns = &dataset.transitions.columns;
         let state = RunState {
             statistics: LogStatistics {
@@ -106,7 +80,6 @@ impl Run {
             dynamics,
             behavior_critic: Critic::new(columns, architectures.behavior_critic, generator),
             critic: Critic::new(columns, architectures.critic, generator),
-            pending_round: None,
         };
         let mut run = Self { state, dataset, saturations };
         let mut critic = run.state.behavior_critic.clone();
@@ -122,7 +95,7 @@ impl Run {
     pub fn from_state(site: &Site, state: RunState) -> Self {
         let normalizations = state.statistics.moments.replace_zero_scales();
         let mut transitions = Transitions::new(&site.log, &normalizations, Columns::new(&state.roles, &site.log));
-        let behaviors = state.behavior.predict_rows(&take_columns(&transitions.inputs, 0..site.log.observation_count));
+        let behaviors = predict_behaviors(&state.behavior, &transitions);
         let saturations = complete_inputs(&mut transitions, &behaviors, site, &normalizations);
         if state.statistics.reward_change.is_significant() {
             transitions.compute_times();
@@ -130,9 +103,10 @@ impl Run {
         Self { dataset: state.dynamics.create_dataset(transitions), saturations, state }
     }
 
-    /// Returns false if the fleet has agreed on other roles than this run uses.
-    pub fn matches_roles(&self, model: &GlobalModel) -> bool {
+    /// Returns false if the fleet has agreed on other roles than this run uses, or needs a policy that it has not cloned.
+    pub fn matches_model(&self, model: &GlobalModel) -> bool {
         model.get_roles().is_none_or(|roles| roles == self.state.roles)
+            && (model.is_trained() || self.state.policy.is_some())
     }
 
     /// One round at a site.
@@ -146,40 +120,28 @@ impl Run {
         let settings = &site.settings;
         let generator = &mut site.create_generator("round", position.index_in_run);
 
-        // 1. Continue training the dynamics model.
-        self.finish_round(site, should_stop);
-        self.state.pending_round = (position.index_in_run + 1 < position.round_count).then_some(position);
-
-        // 2. Express the global policy and the fleet's logged range in this site's coordinates.
+        // 1. Express the global policy in this site's coordinates.
         let state = &self.state;
-        let single_site_model = (settings.method == Method::SingleSite)
-            .then(|| baselines::create_single_site_model(model, &state.statistics, &state.policy));
+        let single_site_model = (state.policy.as_ref().filter(|_| settings.method == Method::SingleSite))
+            .map(|policy| baselines::create_single_site_model(model, &state.statistics, policy));
         let model = single_site_model.as_ref().unwrap_or(model);
         let policy = match model.is_trained() {
             true => model.get_site_network(&site.profile, &state.statistics.moments.replace_zero_scales()),
-            false => state.policy.clone(),
+            false => state.policy.clone().expect("`matches_model` holds"),
         };
-        let (state_ranges, penalty_ranges) =
-            find_penalty_ranges(model, &state.statistics, &self.dataset.transitions, &self.saturations);
 
-        // 3. Run the policy in the dynamics model, and fit the critic to the action gradients of the returns.
-        let environment = Environment {
-            policy: Some(&policy),
-            state_ranges,
-            penalty_ranges,
-            penalty_weight: RANGE_PENALTY * compute_mean(state.behavior_critic.get_scales().iter().copied()),
-            noise_scale: EXPLORATION_NOISE * position.get_decay(FINAL_CRITIC_FACTOR),
-            ..self.create_environment(site)
-        };
+        // 2. Run the policy in the dynamics model, and fit the critic to the action gradients of the returns.
+        let environment = self.create_policy_environment(site, model, &policy, position);
         let options = TrainingOptions {
             step_count: settings.critic_step_count,
             learning_rate: LEARNING_RATE * position.get_decay(FINAL_CRITIC_FACTOR),
+            weight_decay: 0.0,
             should_stop,
         };
         let mut critic = state.critic.clone();
-        let (targets, critic_loss) = critic.train_on_rollouts(&environment, options, generator);
+        let (targets, critic_loss) = critic.continue_training(&environment, options, generator);
 
-        // 4. Summarize what the coordinator needs. The dynamics model and the rows stay here.
+        // 3. Summarize what the coordinator needs. The dynamics model and the rows stay here.
         let [held_out_state_error, held_out_reward_error] = state.dynamics.get_held_out_errors();
         let mut upload = Upload {
             critic: critic.get_network().clone(),
@@ -190,32 +152,42 @@ impl Run {
             summary: Summary {
                 statistics: state.statistics.clone(),
                 logged_states: state.logged_states.clone(),
-                visited_states: Mixture::fit_states(&targets.states, site.log.observation_count, generator),
+                visited_states: Mixture::fit_derived_states(
+                    &targets.states,
+                    |index| targets.log_rows[index],
+                    site.log.observation_count,
+                    generator,
+                ),
                 policy_value: compute_mean(targets.values.iterate_rows().map(|row| row[0])),
                 metrics: SiteMetrics { held_out_state_error, held_out_reward_error, critic_loss },
             },
         };
         self.state.critic = critic;
         if settings.method.has_local_policies() && model.is_trained() {
-            self.state.policy = baselines::improve_local_policy(model, &upload, settings, position, generator)?;
-            upload.policy = Some(self.state.policy.clone());
+            upload.policy = Some(baselines::improve_local_policy(model, &upload, settings, position, generator)?);
+            self.state.policy.clone_from(&upload.policy);
         }
         Ok(upload)
     }
 
-    /// Trains the dynamics model for the next round, unless that has been done.
-    pub fn finish_round(&mut self, site: &Site, should_stop: &dyn Fn() -> bool) {
-        let Some(position) = self.state.pending_round.take() else { return };
-        let options = TrainingOptions {
-            step_count: self.dataset.count_round_steps(&site.settings),
-            learning_rate: LEARNING_RATE * position.get_decay(FINAL_STEP_FACTOR),
-            should_stop,
-        };
-        self.state.dynamics.train_network(
-            &self.dataset,
-            options,
-            &mut site.create_generator("dynamics", position.index_in_run),
-        );
+    /// Returns the environment that runs `policy` within the range of states that `model` has from the fleet.
+    pub fn create_policy_environment<'a>(
+        &'a self,
+        site: &'a Site,
+        model: &GlobalModel,
+        policy: &'a Mlp,
+        position: RoundPosition,
+    ) -> Environment<'a> {
+        let (state_ranges, penalty_ranges) =
+            find_penalty_ranges(model, &self.state.statistics, &self.dataset.transitions, &self.saturations);
+        Environment {
+            policy: Some(policy),
+            state_ranges,
+            penalty_ranges,
+            penalty_weight: RANGE_PENALTY * compute_mean(self.state.behavior_critic.get_scales().iter().copied()),
+            noise_scale: EXPLORATION_NOISE * position.get_decay(FINAL_CRITIC_FACTOR),
+            ..self.create_environment(site)
+        }
     }
 
     /// Returns the environment that replays the logged actions without a penalty.
@@ -230,6 +202,8 @@ impl Run {
             state_ranges: unbounded_ranges.clone(),
             penalty_ranges: unbounded_ranges,
             noise_scale: 0.0,
+            extrapolation_radius: f32::INFINITY,
+            derivative_lambda: DERIVATIVE_LAMBDA,
             penalty_weight: 0.0,
             task_discount: site.task.discount as f32,
             settings: &site.settings,

@@ -3,19 +3,39 @@
 use pessimist_task::{Log, Segment};
 use rand::seq::SliceRandom;
 
+use crate::constants::RECENT_ROW_FRACTION;
 use crate::random::Generator;
 
 const WINDOW_LENGTH: usize = 1024;
+/// An upload describes up to 16 clusters of states, and each must average at least 16 rows.
+pub const MIN_TRANSITION_COUNT: usize = 256;
 
-/// Copies random windows of `log` that hold about `max_row_count` rows. Each becomes a segment, oldest first.
-pub fn sample_log(log: &Log, step_seconds: f64, max_row_count: usize, generator: &mut Generator) -> Log {
-    let mut windows: Vec<Segment> =
-        log.segments.iter().flat_map(|segment| split_segment(segment, step_seconds)).collect();
+/// Copies windows of `segments` of `log` that hold about `max_row_count` rows: the newest, which show the plant under
+/// the last policies, and random older ones. Each becomes a segment, oldest first. The coordinator chooses
+/// `max_row_count`, so [`MIN_TRANSITION_COUNT`] overrides it.
+pub fn sample_log(
+    log: &Log,
+    segments: &[Segment],
+    step_seconds: f64,
+    max_row_count: usize,
+    generator: &mut Generator,
+) -> Log {
+    let mut windows: Vec<Segment> = segments.iter().flat_map(|segment| split_segment(segment, step_seconds)).collect();
     windows.shuffle(generator);
+    windows.sort_by_key(|window| -window.start_microseconds);
     let mut row_count = 0;
-    windows.retain(|window| {
+    let is_old = |window: &Segment| {
         row_count += window.get_rows().len();
-        row_count - window.get_rows().len() < max_row_count
+        row_count as f32 > RECENT_ROW_FRACTION * max_row_count as f32
+    };
+    let recent_count = windows.iter().position(is_old).map_or(0, |count| count.max(1));
+    windows[recent_count..].shuffle(generator);
+    let (mut row_count, mut transition_count) = (0, 0);
+    windows.retain(|window| {
+        let is_needed = row_count < max_row_count || transition_count < MIN_TRANSITION_COUNT;
+        row_count += window.get_rows().len();
+        transition_count += window.get_transition_rows().len();
+        is_needed
     });
     windows.sort_by_key(|window| window.start_microseconds);
     log.copy_segments(&windows)

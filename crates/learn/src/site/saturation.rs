@@ -27,6 +27,11 @@ impl Saturation {
         action + (next.min(high).max(low) - next) / self.gain
     }
 
+    /// Returns whether this describes `observation`, and that keeps its value for ten steps or more.
+    pub fn is_integrator(&self, observation: usize) -> bool {
+        self.observation == observation && self.autoregression >= 0.9
+    }
+
     /// Returns the derivative of a limited action with respect to the observation.
     pub fn get_limit_derivative(&self) -> f32 {
         -self.autoregression / self.gain

@@ -1,13 +1,14 @@
 //! Checks of the rollouts and their derivatives, on untrained models.
 
 use pessimist_nn::{Architecture, Mlp};
-use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task};
+use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Segment, Task};
 
 use super::dynamics::{Dataset, DynamicsModel, DynamicsNetworks};
 use super::gradients::{Bootstrap, Targets, compute_targets, count_value_columns};
 use super::rollout::{Environment, RolloutStep};
 use super::sample::sample_log;
 use super::saturation::apply_saturations;
+use super::training_set::{RowOrder, TrainingSet};
 use super::transitions::{Columns, Transitions};
 use crate::Settings;
 use crate::normalization::{Normalization, Normalizations};
@@ -52,13 +53,7 @@ fn build_transitions(log: &Log) -> Transitions {
 /// Runs one rollout of the logged policy, with `bias_change` added to its actions, in a random model. Levels above
 /// `max_level` are penalized.
 fn run_rollout(log: &Log, bias_change: f32, max_level: f32) -> (Vec<RolloutStep>, Targets, Transitions) {
-    let settings = Settings {
-        rollout_count: 1,
-        rollout_length: 20,
-        support_limit: 100.0,
-        horizon_factor: 1.0,
-        ..Settings::default()
-    };
+    let settings = Settings { rollout_count: 1, support_limit: 100.0, horizon_factor: 1.0, ..Settings::default() };
     let (transitions, generator) = (build_transitions(log), &mut create_generator(0, "model", 0));
     let model = DynamicsModel::new(&transitions, &[16], generator);
     let dataset = model.create_dataset(transitions);
@@ -79,17 +74,19 @@ fn run_rollout(log: &Log, bias_change: f32, max_level: f32) -> (Vec<RolloutStep>
         penalty_ranges: vec![[-9.0, max_level]; 2],
         penalty_weight: 30.0,
         noise_scale: 0.0,
+        extrapolation_radius: f32::INFINITY,
+        derivative_lambda: 1.0,
         task_discount: DISCOUNT,
         settings: &settings,
     };
-    let steps = environment.run_rollouts(&|| false, generator);
+    let steps = environment.run_rollouts(&mut environment.start_rollouts(generator), 20, &|| false, generator);
     assert!(steps.iter().all(|step| !step.dones[0]));
     let columns = environment.get_columns();
     let value_network = create_network(
         create_architecture(columns.count_state_columns(), &[4], count_value_columns(columns)),
         generator,
     );
-    let targets = compute_targets(&environment, &steps, &value_network, Bootstrap::PredictedDerivative, 1.0, f32::MAX);
+    let targets = compute_targets(&environment, &steps, &value_network, Bootstrap::PredictedDerivative, f32::MAX);
     (steps, targets, dataset.transitions)
 }
 
@@ -141,9 +138,11 @@ fn validation_keeps_a_fit_of_real_residuals_and_discards_one_of_noise_and_a_dive
     let model = DynamicsModel::new(&build_transitions(&log), &[64, 64], generator);
     let [real, mut noise] = [(); 2].map(|()| model.create_dataset(build_transitions(&log)));
     noise.residuals.as_mut_slice().fill_with(|| sample_normal(generator));
+    let order = RowOrder::new(&log, 1.0, i64::MAX, generator);
     let mut measure_output = |dataset: &Dataset, learning_rate| {
         let mut model = model.clone();
-        model.train_network(dataset, TrainingOptions::new(1000, learning_rate), generator);
+        let set = TrainingSet::new(&model, dataset, &order);
+        model.train_network(model.network.clone(), &set, TrainingOptions::new(1000, learning_rate), generator);
         let outputs = model.get_networks().residual.predict_rows(&dataset.transitions.inputs);
         compute_root_mean_square(outputs.iterate_rows().map(|row| row[0]))
     };
@@ -163,8 +162,17 @@ fn a_full_tank_limits_the_effective_action() {
 #[test]
 fn sampling_keeps_every_transition_of_a_small_log_and_bounds_a_large_one() {
     let (log, generator) = (generate_log(10_000, 1.0, 9.0), &mut create_generator(0, "sample", 0));
-    assert_eq!(sample_log(&log, 1.0, 20_000, generator).count_transitions(), log.count_transitions());
-    let sample = sample_log(&log, 1.0, 3000, generator);
+    assert_eq!(sample_log(&log, &log.segments, 1.0, 20_000, generator).count_transitions(), log.count_transitions());
+    let sample = sample_log(&log, &log.segments, 1.0, 3000, generator);
     assert!((3000..4100).contains(&sample.count_rows()));
     assert!(sample.segments.is_sorted_by_key(|segment| segment.start_microseconds));
+    assert_eq!(sample.observations.last(), log.observations.last(), "the newest row");
+}
+
+#[test]
+fn small_max_row_count_cannot_reduce_a_sample_below_256_transitions() {
+    let (log, generator) = (generate_log(3000, 1.0, 9.0), &mut create_generator(0, "sample", 0));
+    let create_segment = |start_row| Segment { start_row, end_row: start_row + 3, ..log.segments[0] };
+    let segments: Vec<_> = (0..3000).step_by(3).map(create_segment).collect();
+    assert_eq!(sample_log(&log, &segments, 1.0, 100, generator).count_transitions(), 256);
 }

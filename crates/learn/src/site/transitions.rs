@@ -222,10 +222,15 @@ impl Transitions {
         let mut averages = vec![0.0; self.columns.averages.len()];
         for (row, input) in self.inputs.iterate_rows_mut().enumerate() {
             let is_start = row == 0 || self.successors[row - 1] != Successor::NextRow;
+            // An episode of one step has no earlier actions. Copies of its own action would absorb that one's effect.
+            let is_single_step = is_start && self.successors[row] == Successor::Terminal;
             for ((column, average), &(source, _)) in
                 self.columns.get_averages().zip(&mut averages).zip(&self.columns.averages)
             {
-                *average = if is_start { input[source] } else { *average };
+                if is_start {
+                    let is_unknown = is_single_step && self.columns.get_actions().contains(&source);
+                    *average = if is_unknown { 0.0 } else { input[source] };
+                }
                 input[column] = *average;
             }
             self.columns.update_averages(&mut averages, input);

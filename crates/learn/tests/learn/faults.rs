@@ -1,6 +1,8 @@
 //! Faulty logs and uploads.
 
-use pessimist_learn::{Candidate, Diagnosis};
+use pessimist_learn::{
+    Candidate, Contribution, Diagnosis, MergeInput, RoundPosition, Settings, evaluate_upload, merge_contributions,
+};
 use pessimist_nn::TensorMap;
 use pessimist_task::Coverage;
 
@@ -31,13 +33,23 @@ fn flipped_and_scaled_critics_are_flagged_and_harmless() {
 
 #[test]
 fn sites_with_false_high_returns_do_not_hide_the_best_starting_policy() {
-    // Only the first site has a good operator, and the last six log their costs as gains.
+    // Only the first two sites have good operators, and the last six log their costs as gains.
     let create_log =
-        |index| generate_log(index, 3000, if index == 0 { 3.0 } else { 7.0 }, [1.0, -1.0][index as usize / 16]);
+        |index| generate_log(index, 3000, if index < 2 { 3.0 } else { 7.0 }, [1.0, -1.0][index as usize / 16]);
     let mut fleet = Fleet::new(&create_task(), &(0..22).map(create_log).collect::<Vec<_>>(), create_settings());
     fleet.has_check = true;
     let cost = measure_cost(&fleet.run_night(2, |_, _| ()).model.get_policy());
     assert!(cost < 15.0, "cost {cost}");
+}
+
+#[test]
+fn the_first_policy_does_not_imitate_one_site() {
+    let create_log = |index| generate_log(index, 3000, if index == 0 { 2.0 } else { 7.0 }, 1.0);
+    let mut fleet = Fleet::new(&create_task(), &(0..5).map(create_log).collect::<Vec<_>>(), create_settings());
+    fleet.has_check = true;
+    // The first operator costs about 4, and the others about 49.
+    let cost = measure_cost(&fleet.run_night(2, |_, _| ()).model.get_policy());
+    assert!((36.0..64.0).contains(&cost), "cost {cost}");
 }
 
 #[test]
@@ -90,6 +102,9 @@ fn reversed_meters_with_the_best_support_are_outvoted_and_trusted_again_once_cor
     let candidate = fleet.run_night(12, |_, _| ());
     assert_eq!(list_faults(&candidate), [0, 1, 2].map(|index| (index, Diagnosis::ReversedEffect)));
     let cost = measure_cost(&candidate.model.get_policy());
+    let settings = Settings { diagnose_effects: false, ..create_settings() };
+    let undiagnosed = Fleet::new(&create_task(), &logs, settings).run_night(12, |_, _| ());
+    assert!(list_faults(&undiagnosed).is_empty() && undiagnosed.model.get_policy() == candidate.model.get_policy());
     let honest_model = Fleet::new(&create_task(), &logs[3..], create_settings()).run_night(12, |_, _| ()).model;
     let honest_cost = measure_cost(&honest_model.get_policy());
     // The honest operators cost about 49.
@@ -118,6 +133,74 @@ fn each_kind_of_fault_and_a_log_without_variation_are_named() {
 }
 
 #[test]
+fn a_round_gives_the_same_model_without_its_flagged_uploads() {
+    let mut logs = generate_logs(16, 1.0);
+    logs[0].observations.iter_mut().for_each(|value| *value = 1.8 * *value + 32.0);
+    logs[1].rewards.iter_mut().for_each(|reward| *reward = -*reward);
+    logs[2].rewards[1500..].iter_mut().for_each(|reward| *reward *= 1.5);
+    logs[3] = generate_log(3, 12_000, 7.0, 1.0);
+    logs[3].rewards.iter_mut().enumerate().for_each(|(row, reward)| *reward *= 1.0 + row as f32 / 20_000.0);
+    let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+    fleet.run_night(2, |_, _| ());
+
+    let (position, states) = (RoundPosition { index_in_run: 2, round_count: 4 }, fleet.create_states(2));
+    let evaluations: Vec<_> = (fleet.learners.iter_mut().enumerate())
+        .map(|(index, learner)| {
+            let (site, upload) = (format!("site-{index}"), learner.train_round(&fleet.model, position, &|| false));
+            (evaluate_upload(&upload.unwrap(), &site, &states).unwrap(), site, if index < 4 { 2 } else { 0 })
+        })
+        .collect();
+    let contributions: Vec<_> = evaluations
+        .iter()
+        .map(|(scores, site, staleness)| Contribution { site, staleness: *staleness, scores })
+        .collect();
+    let [candidate, honest_candidate] = [&contributions[..], &contributions[4..]]
+        .map(|contributions| merge_contributions(MergeInput::new(&states, contributions, position)).unwrap());
+    let expected = [Diagnosis::WrongUnit, Diagnosis::ReversedEffect, Diagnosis::StepChange, Diagnosis::Drift];
+    assert_eq!(list_faults(&candidate), expected.into_iter().enumerate().collect::<Vec<_>>());
+    assert!(candidate.model == honest_candidate.model, "the flagged uploads changed the model");
+    assert!(candidate.model != fleet.model);
+}
+
+#[test]
+fn a_site_stays_flagged_in_a_round_with_too_few_sites_for_a_comparison() {
+    for expected in [Diagnosis::WrongUnit, Diagnosis::ReversedEffect, Diagnosis::StepChange] {
+        let mut logs: Vec<_> = (0..3).map(|seed| generate_log(seed, 3000, 5.0, 1.0)).collect();
+        match expected {
+            Diagnosis::WrongUnit => logs[0].observations.iter_mut().for_each(|value| *value = 1.8 * *value + 32.0),
+            Diagnosis::ReversedEffect => logs[0].rewards.iter_mut().for_each(|reward| *reward = -*reward),
+            _ => logs[0].rewards[1500..].iter_mut().for_each(|reward| *reward *= 1.5),
+        }
+        let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+        assert_eq!(list_faults(&fleet.run_night(3, |_, _| ())), [(0, expected)]);
+
+        for index_in_run in 3..5 {
+            let (position, states) =
+                (RoundPosition { index_in_run, round_count: 6 }, fleet.create_states(index_in_run));
+            let scores: Vec<_> = (fleet.learners[..2].iter_mut().enumerate())
+                .map(|(index, learner)| {
+                    let (site, upload) =
+                        (format!("site-{index}"), learner.train_round(&fleet.model, position, &|| false));
+                    let scores = evaluate_upload(&upload.unwrap(), &site, &states).unwrap();
+                    (site, scores)
+                })
+                .collect();
+            let candidate = fleet.merge_scores(&states, &scores, position);
+            assert_eq!(list_faults(&candidate), [(0, expected)]);
+            (fleet.model, fleet.state) = (candidate.model, candidate.merge_state);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the reversed meter is not flagged")]
+fn a_reversed_meter_is_flagged_in_a_fleet_of_two() {
+    let logs = [generate_log(0, 3000, 5.0, -1.0), generate_log(1, 3000, 5.0, 1.0)];
+    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(3, |_, _| ());
+    assert!(candidate.evidence[0].flagged, "the reversed meter is not flagged");
+}
+
+#[test]
 fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     let mut logs: Vec<_> = (0..4).map(|seed| generate_log(seed, 400, 4.0, 1.0)).collect();
     logs.iter_mut().flat_map(|log| &mut log.observations).for_each(|value| *value = 1.8 * *value + 32.0);
@@ -136,4 +219,22 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     assert!(read_effect_on_demand(&candidate) < 0.002);
     let cost = measure_cost(&candidate.model.get_policy());
     assert!(cost < 4.0, "cost {cost}");
+}
+
+/// See `journal/bug-quarter-errs-near-the-policy.md`.
+#[test]
+#[should_panic(expected = "the policy loses to the operators with optimum_error 12")]
+fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators() {
+    for optimum_error in [0.0, 12.0] {
+        let mut logs = generate_logs(12, 1.0);
+        // Like the honest sites, these ask for a lower temperature, but also beyond the true optimum.
+        for (seed, log) in (0..).zip(&mut logs[..3]) {
+            *log = generate_log(seed, 3000, 1.0, 1.0);
+            let errors = log.observations.chunks(2).map(|state| state[1] - state[0] + optimum_error);
+            log.rewards = errors.map(|error| -error.powi(2) / 3.0).collect();
+        }
+        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ());
+        let cost = measure_cost(&candidate.model.get_policy());
+        assert!(cost < 16.0, "the policy loses to the operators with optimum_error {optimum_error}: cost {cost}");
+    }
 }

@@ -95,6 +95,7 @@ pub struct Fleet {
     pub models: Vec<GlobalModel>,
     /// Whether the merge may rank policies by their true cost.
     pub has_check: bool,
+    pub step_scale: f32,
 }
 
 impl Fleet {
@@ -102,7 +103,15 @@ impl Fleet {
         let create_learner = |(index, log)| SiteLearner::new(task, log, &settings, &format!("site-{index}")).unwrap();
         let learners = logs.iter().enumerate().map(create_learner).collect();
         let model = GlobalModel::create_initial(task, None, &settings).unwrap();
-        Self { settings, learners, model, state: MergeState::default(), models: Vec::new(), has_check: false }
+        Self {
+            settings,
+            learners,
+            model,
+            state: MergeState::default(),
+            models: Vec::new(),
+            has_check: false,
+            step_scale: 1.0,
+        }
     }
 
     /// Gives the sites new logs, and keeps the model and the merge state.
@@ -111,7 +120,25 @@ impl Fleet {
     }
 
     pub fn create_states(&self, round: usize) -> EvaluationStates {
-        EvaluationStates::new(&self.model, &self.state, None, &self.settings, round as u64).unwrap()
+        EvaluationStates::new(&self.model, &self.state, None, &self.settings, round as u64)
+            .unwrap()
+            .with_roster_size(self.learners.len())
+    }
+
+    pub fn merge_scores(
+        &self,
+        states: &EvaluationStates,
+        scores: &[(String, CriticEvaluation)],
+        position: RoundPosition,
+    ) -> Candidate {
+        let contributions: Vec<_> =
+            scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
+        let input = MergeInput {
+            check: self.has_check.then_some(&|policy: &Policy| Some(-f64::from(measure_cost(policy)))),
+            step_scale: self.step_scale,
+            ..MergeInput::new(states, &contributions, position)
+        };
+        merge_contributions(input).unwrap()
     }
 
     /// Runs a night in which every value crosses its byte format, and returns the last candidate.
@@ -123,18 +150,14 @@ impl Fleet {
             let run_site = |(index, learner): (usize, &mut SiteLearner)| {
                 let mut upload = learner.train_round(&self.model, position, &|| false).unwrap();
                 change_upload(index, &mut upload);
-                let scores = evaluate_upload(&upload.to_bytes(), &states).ok()?;
-                Some((format!("site-{index}"), CriticEvaluation::from_bytes(&scores.to_bytes()).unwrap()))
+                let site = format!("site-{index}");
+                let scores =
+                    evaluate_upload(&TensorMap::from_bytes(&upload.to_bytes()).unwrap(), &site, &states).ok()?;
+                Some((site, CriticEvaluation::from_bytes(&scores.to_bytes()).unwrap()))
             };
             let scores: Vec<(String, CriticEvaluation)> =
                 self.learners.par_iter_mut().enumerate().filter_map(run_site).collect();
-            let contributions: Vec<_> =
-                scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
-            let input = MergeInput {
-                check: self.has_check.then_some(&|policy: &Policy| Some(-f64::from(measure_cost(policy)))),
-                ..MergeInput::new(&states, &contributions, position)
-            };
-            let candidate = merge_contributions(input).unwrap();
+            let candidate = self.merge_scores(&states, &scores, position);
             self.model = GlobalModel::from_bytes(&candidate.model.to_bytes()).unwrap();
             self.state = MergeState::from_bytes(&candidate.merge_state.to_bytes()).unwrap();
             self.models.push(self.model.clone());

@@ -2,7 +2,7 @@
 
 use pessimist_learn::{
     Contribution, CriticEvaluation, Error, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Settings,
-    SiteLearner, evaluate_upload, get_upload_layout, merge_contributions, validate_upload,
+    SiteLearner, adapt_policy, evaluate_upload, get_upload_layout, merge_contributions, validate_upload,
 };
 use pessimist_nn::TensorMap;
 use pessimist_task::LogBuilder;
@@ -46,7 +46,29 @@ fn scoring_refuses_networks_that_overflow() {
     let mut fleet = start_fleet();
     let mut upload = train_upload(&mut fleet);
     change_tensor(&mut upload, "critic", |_| 1e30);
-    assert!(matches!(evaluate_upload(&upload.to_bytes(), &fleet.create_states(3)), Err(Error::NonFinite(_))));
+    assert!(matches!(evaluate_upload(&upload, "a", &fleet.create_states(3)), Err(Error::NonFinite(_))));
+}
+
+#[test]
+fn scoring_refuses_a_first_policy_whose_actions_overflow() {
+    let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], create_settings());
+    // The first round only collects the states at which the next one evaluates the policies.
+    fleet.run_night(1, |_, _| ());
+    assert!(!fleet.model.is_trained());
+    let mut upload = train_upload(&mut fleet);
+    evaluate_upload(&upload, "a", &fleet.create_states(1)).unwrap();
+    change_tensor(&mut upload, "policy", |value| value * 1e30);
+    let error = evaluate_upload(&upload, "a", &fleet.create_states(1)).err();
+    assert!(matches!(&error, Some(Error::NonFinite(message)) if message.contains("output of")), "{error:?}");
+}
+
+#[test]
+fn rejection_quotes_a_bounded_part_of_a_tensor_name() {
+    let (mut upload, layout) =
+        (train_upload(&mut start_fleet()), get_upload_layout(&create_task(), &create_settings()));
+    upload.insert_vector("\x7f".repeat(50_000), vec![0.0]);
+    let message = validate_upload(&upload.to_bytes(), &layout).unwrap_err().to_string();
+    assert!(message.contains("is not part of the upload layout") && message.len() < 2000, "{}", message.len());
 }
 
 #[test]
@@ -54,16 +76,14 @@ fn a_round_that_stops_at_once_gives_a_valid_upload() {
     let mut fleet = start_fleet();
     let bytes = fleet.learners[0].train_round(&fleet.model, POSITION, &|| true).unwrap().to_bytes();
     validate_upload(&bytes, &get_upload_layout(&create_task(), &create_settings())).unwrap();
-    evaluate_upload(&bytes, &fleet.create_states(3)).unwrap();
+    evaluate_upload(&TensorMap::from_bytes(&bytes).unwrap(), "a", &fleet.create_states(3)).unwrap();
 }
 
 #[test]
-fn finishing_a_round_early_does_not_change_the_next_upload() {
-    let [mut early, mut late] = [start_fleet(), start_fleet()];
-    assert_eq!(train_upload(&mut early), train_upload(&mut late));
-    early.learners[0].finish_round(&|| false);
-    assert_ne!(early.learners[0].save_state(), late.learners[0].save_state());
-    assert_eq!(train_upload(&mut early), train_upload(&mut late));
+fn an_equal_plant_without_constraints_gets_the_global_policy() {
+    let model = start_fleet().model;
+    let policy = adapt_policy(&create_task(), &generate_log(0, 1000, 4.0, 1.0), "site-0", &model, &[]).unwrap();
+    assert_eq!(policy, model.get_policy());
 }
 
 #[test]
@@ -83,13 +103,32 @@ fn a_restored_learner_gives_the_same_upload() {
 }
 
 #[test]
+fn a_learner_restored_on_a_longer_log_gives_the_same_upload_unless_an_earlier_row_changed() {
+    let (mut fleet, mut log) = (start_fleet(), generate_log(0, 1000, 4.0, 1.0));
+    let state = fleet.learners[0].save_state();
+    // The last row gets its own reward, and a successor.
+    let last_row = log.count_rows() - 1;
+    log.rewards[last_row] += 1.0;
+    log.rewards.push(0.0);
+    log.observations.extend_from_within(last_row * log.observation_count..);
+    log.actions.extend_from_within(last_row * log.action_count..);
+    log.segments.last_mut().unwrap().end_row += 1;
+    let mut learner = SiteLearner::new(&create_task(), &log, &create_settings(), "site-0").unwrap();
+    learner.restore_state(&state).unwrap_err();
+    let mut restored = learner.restore_on_earlier_rows(&log, &state).unwrap();
+    assert_eq!(restored.train_round(&fleet.model, POSITION, &|| false).unwrap(), train_upload(&mut fleet));
+    log.rewards[0] += 1.0;
+    assert!(learner.restore_on_earlier_rows(&log, &state).is_err());
+}
+
+#[test]
 fn a_repeated_merge_gives_the_same_bytes() {
     let mut fleet = start_fleet();
-    let bytes = train_upload(&mut fleet).to_bytes();
+    let upload = train_upload(&mut fleet);
     let merge_upload = || {
         let states = fleet.create_states(3);
         let contributions =
-            [Contribution { site: "a", staleness: 1, scores: &evaluate_upload(&bytes, &states).unwrap() }];
+            [Contribution { site: "a", staleness: 1, scores: &evaluate_upload(&upload, "a", &states).unwrap() }];
         let input = MergeInput {
             step_scale: 0.5,
             check: Some(&|_| None),

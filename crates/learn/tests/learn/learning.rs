@@ -1,6 +1,6 @@
 //! Whole nights on tasks with known optima.
 
-use pessimist_learn::{Method, Settings, infer_roles};
+use pessimist_learn::{Method, Settings};
 use pessimist_nn::Matrix;
 use pessimist_task::{Log, LogBuilder, Role, Task};
 use rand::rngs::ChaCha8Rng;
@@ -18,6 +18,43 @@ fn the_policy_beats_every_operator_at_any_reward_scale() {
         assert!((candidate.evidence.iter().map(|evidence| evidence.weight).sum::<f32>() - 1.0).abs() < 1e-3);
         assert!(candidate.evidence.iter().all(|evidence| !evidence.flagged));
     }
+}
+
+#[test]
+fn other_policy_widths_keep_what_the_policy_has_learned() {
+    for (method, policy_widths) in [(Method::Ensemble, vec![24]), (Method::Fedavg, vec![24, 24])] {
+        let (task, logs) = (create_task(), generate_logs(4, 1.0));
+        let mut fleet = Fleet::new(&task, &logs, Settings { method, ..create_settings() });
+        let earlier_cost = measure_cost(&fleet.run_night(4, |_, _| ()).model.get_policy());
+        fleet.settings.policy_widths = policy_widths;
+        fleet.replace_logs(&task, &logs);
+        let policy = fleet.run_night(1, |_, _| ()).model.get_policy();
+        assert_eq!(policy.get_network().get_architecture().hidden_widths, fleet.settings.policy_widths);
+        let cost = measure_cost(&policy);
+        assert!(cost < earlier_cost, "{method:?}: cost {cost} after {earlier_cost}");
+    }
+}
+
+#[test]
+fn the_policy_halves_the_best_operators_cost_on_several_seeds_with_fewer_gradient_steps() {
+    for seed in 7200..7208 {
+        let settings = Settings { seed, dynamics_step_count: 150, critic_step_count: 100, ..create_settings() };
+        let logs = [0, 1, 2, 3].map(|site| generate_log(4 * seed + site, 3000, 4.0 + site as f32, 1.0));
+        let cost =
+            measure_cost(&Fleet::new(&create_task(), &logs, settings).run_night(16, |_, _| ()).model.get_policy());
+        // The best operator costs about 16.
+        assert!(cost < 8.0, "cost {cost} on seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the site trained no policy")]
+fn each_of_several_equal_plants_trains_a_policy_of_its_own() {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings());
+    let model = fleet.run_night(3, |_, _| ()).model;
+    let policy = fleet.learners[0].adapt_policy(&model).unwrap();
+    assert!(policy != model.get_policy(), "the site trained no policy");
+    assert!(measure_cost(&policy) <= measure_cost(&model.get_policy()));
 }
 
 #[test]
@@ -60,10 +97,12 @@ fn tiny_and_constant_logs_finish_a_night() {
 
 #[test]
 fn roles_are_inferred_and_declared_ones_are_kept() {
-    let (mut task, log) = (create_task(), generate_log(0, 5000, 4.0, 1.0));
-    assert_eq!(infer_roles(&task, &log), [Role::Disturbance, Role::Controlled]);
+    let (mut task, logs) = (create_task(), [generate_log(0, 5000, 4.0, 1.0)]);
+    let infer_roles =
+        |task: &Task| Fleet::new(task, &logs, create_settings()).run_night(1, |_, _| ()).model.get_roles().unwrap();
+    assert_eq!(infer_roles(&task), [Role::Disturbance, Role::Controlled]);
     task.observations[0].role = Some(Role::Controlled);
-    assert_eq!(infer_roles(&task, &log), [Role::Controlled, Role::Controlled]);
+    assert_eq!(infer_roles(&task), [Role::Controlled, Role::Controlled]);
 }
 
 /// The reward is 1 in every step, so only the terminal flags show what is good.

@@ -4,5 +4,7 @@ mod faults;
 mod fixture;
 mod formats;
 mod learning;
+mod pretraining;
+mod sampling;
 mod unlike_plants;
 mod upgrade;

@@ -1,11 +1,12 @@
 //! Sizes, absent columns, limits, constraints and stepped actions.
 
-use pessimist_learn::{GlobalModel, SiteProfile};
-use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task};
+use pessimist_learn::{GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
+use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 
-use crate::fixture::{Fleet, compute_action, create_settings, create_task, generate_logs};
+use crate::fixture::{Fleet, compute_action, create_settings, create_task, generate_logs, measure_cost};
 
 fn train_model(task: &Task, logs: &[Log]) -> GlobalModel {
     let candidate = Fleet::new(task, logs, create_settings()).run_night(12, |_, _| ());
@@ -43,6 +44,61 @@ fn generate_pump_log(task: &Task, seed: u64, size: f32, has_sensor: bool) -> Log
 }
 
 #[test]
+fn model_keeps_its_policies_in_a_task_with_added_reordered_or_newly_required_observations() {
+    let task = create_pump_task("");
+    let logs = [2.0, 6.0, 20.0, 60.0, 200.0].map(|size| generate_pump_log(&task, size as u64, size, size > 10.0));
+    let model = Fleet::new(&task, &logs, create_settings()).run_night(5, |_, _| ()).model;
+    for is_wind_optional in [true, false] {
+        let observations = vec![
+            Variable { optional: true, ..Variable::new("sun", 0.0, 9.0) },
+            Variable { optional: is_wind_optional, ..task.observations[1].clone() },
+            task.observations[0].clone(),
+        ];
+        let converted = model.convert_to_task(&Task { observations, ..task.clone() }, &[2, 1]).unwrap();
+        let converted = GlobalModel::from_bytes(&converted.to_bytes()).unwrap();
+        let mut policies = vec![(model.get_policy(), converted.get_policy())];
+        for log in logs.iter().filter(|log| is_wind_optional || !log.is_observation_absent[1]) {
+            let profile = SiteProfile::from_log(log);
+            let converted_profile = SiteProfile::from_values(&[-1.0, profile.to_values()[1], profile.to_values()[0]]);
+            policies.push((model.get_site_policy(&profile), converted.get_site_policy(&converted_profile)));
+        }
+        for (expected, actual) in policies {
+            let (expected, actual) =
+                (compute_action(&expected, &[1.5, 0.2]), compute_action(&actual, &[7.0, 0.2, 1.5]));
+            assert!((actual - expected).abs() < 1e-5, "speed {actual}, expected {expected}");
+        }
+    }
+}
+
+#[test]
+fn inherited_policy_learns_to_use_a_wider_action_range() {
+    let (task, logs) = (create_task(), generate_logs(4, 1.0));
+    let earlier_task = Task { actions: vec![Variable::new("setpoint", 90.0, 200.0)], ..task.clone() };
+    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_night(4, |_, _| ()).model;
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
+    fleet.model = GlobalModel::from_bytes(&earlier.convert_to_task(&task, &[0, 1]).unwrap().to_bytes()).unwrap();
+    assert_eq!(measure_cost(&fleet.model.get_policy()), measure_cost(&earlier.get_policy()));
+    let policy = fleet.run_night(12, |_, _| ()).model.get_policy();
+    assert_eq!(policy.get_action_min(), [0.0]);
+    assert!(measure_cost(&policy) < 16.0, "cost {}, expected less than the best operator's", measure_cost(&policy));
+}
+
+#[test]
+fn inherited_range_is_kept_in_the_first_round_and_after_repeated_refusals() {
+    let (task, logs) = (create_task(), generate_logs(4, 1.0));
+    let earlier_task = Task { actions: vec![Variable::new("setpoint", 90.0, 200.0)], ..task.clone() };
+    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_night(3, |_, _| ());
+    for (step_scale, expected) in [(0.25, &[90.0, 90.0][..]), (0.5, &[90.0, 80.0]), (1.0, &[90.0, 0.0]), (1.0, &[0.0])]
+    {
+        let (model, state) = (earlier.model.convert_to_task(&task, &[0, 1]).unwrap(), earlier.merge_state.clone());
+        let mut fleet = Fleet { model, state, step_scale, ..Fleet::new(&task, &logs, create_settings()) };
+        fleet.run_night(expected.len(), |_, _| ());
+        let minima: Vec<f32> = fleet.models.iter().map(|model| model.get_policy().get_action_min()[0]).collect();
+        assert_eq!(minima, expected, "step_scale {step_scale}");
+    }
+}
+
+#[test]
 fn plants_whose_sizes_differ_100_fold_get_the_same_policy_in_their_own_units() {
     let (task, sizes) = (create_pump_task(""), [2.0, 6.0, 20.0, 60.0, 200.0]);
     let logs = sizes.map(|size| generate_pump_log(&task, size as u64, size, true));
@@ -58,6 +114,66 @@ fn plants_whose_sizes_differ_100_fold_get_the_same_policy_in_their_own_units() {
 }
 
 #[test]
+fn sizes_are_found_although_half_of_the_plants_have_similar_ones() {
+    assert_sizes_are_found([2.0, 6.0, 18.0, 19.0, 20.0, 21.0, 22.0, 60.0, 200.0]);
+}
+
+#[test]
+fn sizes_are_found_if_two_of_six_plants_are_large() {
+    assert_sizes_are_found([18.0, 19.0, 20.0, 21.0, 280.0, 330.0]);
+}
+
+#[test]
+fn sizes_are_found_in_a_fleet_of_two() {
+    assert_sizes_are_found([20.0, 200.0]);
+}
+
+#[test]
+fn a_wrong_unit_at_a_quarter_of_the_plants_is_no_size() {
+    let task = create_pump_task("");
+    for (site_count, faulty_count) in [(3, 1), (8, 2)] {
+        let generate_log = |site| generate_pump_log(&task, site, if site < faulty_count { 1000.0 } else { 1.0 }, true);
+        let logs: Vec<Log> = (0..site_count).map(generate_log).collect();
+        let evidence = Fleet::new(&task, &logs, create_settings()).run_night(3, |_, _| ()).evidence;
+        assert!((0..).zip(&evidence).all(|(index, site)| site.flagged == (index < faulty_count)), "{evidence:?}");
+    }
+}
+
+fn assert_sizes_are_found<const SITE_COUNT: usize>(sizes: [f32; SITE_COUNT]) {
+    let task = create_pump_task("");
+    let logs = sizes.map(|size| generate_pump_log(&task, size as u64, size, true));
+    let model = train_model(&task, &logs);
+    for (size, log) in sizes.iter().zip(&logs) {
+        let policy = model.get_site_policy(&SiteProfile::from_log(log));
+        for load in [0.25, 0.75] {
+            let speed = compute_action(&policy, &[size * load, 0.5]);
+            assert!((speed - load).abs() < 0.06, "speed {speed} at load {load} and size {size}");
+        }
+    }
+}
+
+#[test]
+fn a_shared_file_that_cannot_see_the_load_errs_toward_the_margin_of_the_operators() {
+    let task = create_pump_task("");
+    for sign in [1.0_f32, -1.0] {
+        // The operators follow the load at a distance from a failure that no log shows. Less distance saves.
+        let logs = [2.0, 6.0, 20.0, 60.0, 200.0].map(|size: f32| {
+            let (mut builder, mut rng) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(size as u64));
+            builder.start_segment("pump", 0);
+            for _ in 0..2000 {
+                let [load, wind, margin]: [f32; 3] = rng.random();
+                let speed = 0.5 + sign * (0.6 * (load - 0.5) + 0.04 * margin);
+                builder.push_row(&[size * load, wind], &[speed], -size * margin, false);
+            }
+            builder.build_log()
+        });
+        let offset = sign * (compute_action(&train_model(&task, &logs).get_policy(), &[10.0, 0.5]) - 0.5);
+        // The logged offsets range from -0.3 to 0.34.
+        assert!((0.08..0.34).contains(&offset), "offset {offset} for sign {sign}");
+    }
+}
+
+#[test]
 fn a_site_policy_ignores_an_absent_observation_and_suits_sites_without_it() {
     let task = create_pump_task("");
     let logs: Vec<Log> = (0..6).map(|seed| generate_pump_log(&task, seed, 1.0, seed < 3)).collect();
@@ -69,29 +185,211 @@ fn a_site_policy_ignores_an_absent_observation_and_suits_sites_without_it() {
 }
 
 #[test]
+fn one_step_episodes_give_the_best_action_and_no_flag() {
+    let task = create_pump_task("");
+    let logs = [0, 1, 2, 3].map(|seed| {
+        let (mut builder, mut rng) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(seed));
+        builder.start_segment("batches", 0);
+        for _ in 0..2000 {
+            let [load, wind, speed, noise]: [f32; 4] = rng.random();
+            builder.push_row(&[load, wind], &[speed], 0.05 * noise - (speed - load).powi(2), true);
+        }
+        builder.build_log()
+    });
+    let policy = train_model(&task, &logs).get_policy();
+    for load in [0.25, 0.75] {
+        let speed = compute_action(&policy, &[load, 0.5]);
+        assert!((speed - load).abs() < 0.06, "speed {speed} at load {load}");
+    }
+}
+
+#[test]
 fn an_on_off_action_is_learned_and_stays_on_or_off() {
     let task = create_pump_task(", step = 1");
     let policy = train_model(&task, &[0, 1, 2].map(|seed| generate_pump_log(&task, seed, 1.0, true))).get_policy();
     assert_eq!([0.1, 0.35, 0.65, 0.9].map(|load| compute_action(&policy, &[load, 0.5])), [0.0, 0.0, 1.0, 1.0]);
 }
 
-/// Returns the temperature at which the policy settles at a demand of 80. Without a constraint, 80 is best.
-fn find_steady_temperature(logs: &[Log]) -> f32 {
+fn create_declared_task() -> Task {
     let mut task = create_task();
     task.observations[0].role = Some(Role::Disturbance);
-    let policy = train_model(&task, logs).get_policy();
+    task
+}
+
+fn add_margin_constraint(log: &mut Log) {
+    let values = log.observations.chunks(2).map(|state| state[1] - state[0]).collect();
+    log.constraints.push(LoggedConstraint { name: "margin".into(), min: 3.0, max: f32::INFINITY, values });
+}
+
+/// Returns the temperature at which the policy settles at a demand of 80. Without a constraint, 80 is best.
+fn find_steady_temperature(policy: &Policy) -> f32 {
     (0..50)
-        .fold(84.0, |temperature, _| temperature + 0.3 * (compute_action(&policy, &[80.0, temperature]) - temperature))
+        .fold(84.0, |temperature, _| temperature + 0.3 * (compute_action(policy, &[80.0, temperature]) - temperature))
 }
 
 #[test]
 fn a_constraint_that_no_reward_prices_binds_the_policy() {
     let mut logs = generate_logs(4, 1.0);
-    assert!(find_steady_temperature(&logs) < 81.5);
-    for log in &mut logs {
-        let values = log.observations.chunks(2).map(|state| state[1] - state[0]).collect();
-        log.constraints.push(LoggedConstraint { name: "margin".into(), min: 3.0, max: f32::INFINITY, values });
-    }
-    let temperature = find_steady_temperature(&logs);
+    let train_policy = |logs: &[Log]| train_model(&create_declared_task(), logs).get_policy();
+    assert!(find_steady_temperature(&train_policy(&logs)) < 81.5);
+    logs.iter_mut().for_each(add_margin_constraint);
+    let temperature = find_steady_temperature(&train_policy(&logs));
     assert!((83.0..85.5).contains(&temperature), "temperature {temperature}");
+}
+
+#[test]
+fn a_site_keeps_its_own_constraint_and_a_stale_one_follows_the_fleet() {
+    let mut logs = generate_logs(6, 1.0);
+    add_margin_constraint(&mut logs[0]);
+    logs[1].actions = logs[1].observations.chunks(2).map(|state| state[0] + 30.0).collect();
+    logs[1].observations.chunks_mut(2).for_each(|state| state[1] = state[0] + 30.0);
+    logs[1].rewards.fill(-900.0);
+    let mut task = create_declared_task();
+    task.constraints =
+        serde_json::from_str(r#"[{"name": "margin", "expression": "temperature - demand", "min": 3}]"#).unwrap();
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
+    let model = fleet.run_night(12, |_, _| ()).model;
+    // The rounds that a site has trained do not change its policy.
+    assert_eq!(fleet.learners[0].adapt_policy(&model), adapt_policy(&task, &logs[0], "site-0", &model, &[]));
+    let temperatures = [0, 1, 2, 3, 4, 5]
+        .map(|site| find_steady_temperature(&adapt_policy(&task, &logs[site], "site", &model, &[]).unwrap()));
+    assert!((83.0..85.5).contains(&temperatures[0]), "{temperatures:?}");
+    assert!(temperatures[1..].iter().all(|temperature| (temperature - 80.0).abs() < 1.5), "{temperatures:?}");
+}
+
+#[test]
+fn a_policy_follows_the_trend_in_a_constant_and_reveals_no_single_plant() {
+    let mut task = create_pump_task("");
+    let template = task.observations.split_off(1).remove(0);
+    task.observations.extend((0..12).map(|index| Variable {
+        name: format!("constant_{index}"),
+        optional: false,
+        ..template.clone()
+    }));
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let mut states: Vec<[f32; 13]> = (0..24).map(|_| rng.random()).collect();
+    states.iter_mut().enumerate().for_each(|(site, state)| state[1] = site as f32 / 24.0);
+    // Only the first constant matters, and one plant is run 0.3 above the trend.
+    let (get_trend, unusual_site) = (|state: &[f32; 13]| 0.2 + 0.4 * state[1], 12);
+    let generate_log = |(site, state): (usize, &[f32; 13])| {
+        let (mut builder, mut state) = (LogBuilder::new(&task), *state);
+        let best_speed = get_trend(&state) + 0.3 * f32::from(site == unusual_site);
+        builder.start_segment("pump", 0);
+        for _ in 0..600 {
+            let excess = rng.random_range(0.0..0.08);
+            state[0] = rng.random();
+            builder.push_row(&state, &[best_speed + excess], -excess * excess, false);
+        }
+        builder.build_log()
+    };
+    let model = train_model(&task, &states.iter().enumerate().map(generate_log).collect::<Vec<_>>());
+    let description = &TensorMap::from_bytes(&model.to_bytes()).unwrap().metadata["description"].clone();
+    let policy = model.get_policy();
+    for (site, state) in states.iter().enumerate() {
+        let excess = compute_action(&policy, state) - get_trend(state);
+        assert!(excess.abs() < 0.04, "site {site} has an excess of {excess}, and its operator 0.04");
+        assert!(state[2..].iter().all(|constant| !description.contains(&constant.to_string())), "site {site}");
+    }
+    let is_read = |&column: &usize| {
+        let mut state = states[0];
+        state[column] += 0.5;
+        compute_action(&policy, &state) != compute_action(&policy, &states[0])
+    };
+    // One irrelevant constant in 40 correlates with an action by chance.
+    assert!(is_read(&1) && (2..13).filter(is_read).count() < 3);
+}
+
+/// Each kelvin of supply costs, and the constraint binds 12 K below the script. A trial has tried up to 8 K less.
+fn generate_trial_log(task: &Task, seed: u64) -> Log {
+    let (mut builder, mut rng) = (LogBuilder::new(task), ChaCha8Rng::seed_from_u64(seed));
+    let (mut offset, mut surpluses) = (0.0, Vec::new());
+    builder.start_segment("loop", 0);
+    for step in 0..10_000 {
+        let (load, surplus) = (compute_load(step), 12.0 + offset + rng.random_range(-0.1..0.1));
+        if step >= 5000 && step % 48 == 0 {
+            offset = if rng.random_bool(0.25) { 0.0 } else { rng.random_range(-8.0..-2.0) };
+        }
+        let reward = -10.0 * load - 0.05 * offset + rng.random_range(-0.17..0.17);
+        builder.push_row(&[load, surplus], &[70.0 + 20.0 * load + offset], reward, false);
+        surpluses.push(surplus);
+    }
+    let constraint = LoggedConstraint { name: "comfort".into(), min: 0.0, max: f32::INFINITY, values: surpluses };
+    Log { constraints: vec![constraint], ..builder.build_log() }
+}
+
+fn compute_load(step: usize) -> f32 {
+    let angle = std::f32::consts::TAU * step as f32 / 288.0;
+    0.6 + 0.2 * angle.sin() + 0.3 * (angle / 4.3).sin()
+}
+
+#[test]
+fn a_site_policy_that_reaches_a_constraint_keeps_its_saving() {
+    let text = r#"
+        name = "trial"
+        step_seconds = 300
+        discount = 0.95
+        observations = [
+            { name = "load", min = 0, max = 2, role = "disturbance" },
+            { name = "surplus", min = -40, max = 40, role = "controlled" },
+        ]
+        actions = [{ name = "supply", min = 40, max = 120 }]
+        constraints = [{ name = "comfort", expression = "surplus", min = 0 }]
+    "#;
+    let task = Task::parse_toml(text).unwrap();
+    let assert_policy_saves = |seed| {
+        let mut fleet = Fleet::new(&task, &[generate_trial_log(&task, seed)], Settings { seed, ..Settings::default() });
+        let model = fleet.run_night(2, |_, _| ()).model;
+        let (policy, mut offset) = (fleet.learners[0].adapt_policy(&model).unwrap(), 0.0);
+        for step in 0..1300 {
+            let load = compute_load(step);
+            offset = compute_action(&policy, &[load, 12.0 + offset]) - 70.0 - 20.0 * load;
+            assert!(offset < 0.0, "offset {offset} at step {step} on seed {seed}");
+        }
+    };
+    (0..16).into_par_iter().for_each(assert_policy_saves);
+}
+
+/// The first two sites pay three times the price, at which the best speed is the lowest instead of the highest.
+fn generate_price_logs(task: &Task, site_count: u64) -> Vec<Log> {
+    let generate_log = |seed| {
+        let (mut builder, mut rng) = (LogBuilder::new(task), ChaCha8Rng::seed_from_u64(seed));
+        let mean_price = if seed < 2 { 30.0 } else { 10.0 };
+        builder.start_segment("pump", 0);
+        for _ in 0..2000 {
+            let [price, wind, speed]: [f32; 3] = rng.random();
+            let price = mean_price * (0.8 + 0.4 * price);
+            builder.push_row(&[price, wind], &[speed], -(speed - 3.5 + 0.15 * price).powi(2), false);
+        }
+        builder.build_log()
+    };
+    (0..site_count).map(generate_log).collect()
+}
+
+/// As a size, the price hides why the expensive sites disagree, so they are flagged. The other sites show no size.
+#[test]
+fn a_fleet_gets_a_first_policy_although_sizes_and_flags_depend_on_each_other() {
+    let task = create_pump_task("");
+    for (site_count, round_count) in [(6, 6), (5, 6), (6, 2)] {
+        let logs = generate_price_logs(&task, site_count);
+        let mut fleet = Fleet::new(&task, &logs, create_settings());
+        fleet.run_night(round_count, |_, _| ());
+        let first_index = fleet.models.iter().position(GlobalModel::is_trained);
+        assert!(matches!(first_index, Some(1 | 2)), "{first_index:?} with {site_count} sites and {round_count} rounds");
+        for _ in 0..2 {
+            let model = fleet.run_night(6, |_, _| ()).model;
+            let speed = compute_action(&model.get_site_policy(&SiteProfile::from_log(&logs[2])), &[10.0, 0.5]);
+            assert!(speed > 0.7, "speed {speed} with {site_count} sites and {round_count} rounds");
+        }
+    }
+}
+
+/// See journal/bug-first-policy-never-initialized.md.
+#[test]
+#[should_panic(expected = "a site is flagged in the second night")]
+fn a_high_price_is_no_reason_for_a_flag() {
+    let task = create_pump_task("");
+    let mut fleet = Fleet::new(&task, &generate_price_logs(&task, 6), create_settings());
+    fleet.run_night(6, |_, _| ());
+    let evidence = fleet.run_night(6, |_, _| ()).evidence;
+    assert!(evidence.iter().all(|site| !site.flagged), "a site is flagged in the second night: {evidence:?}");
 }

@@ -3,10 +3,12 @@
 use super::rounds::Refusal;
 use super::versions::sanitize_evidence;
 use super::{Ledger, Outcome, require, truncate_detail};
+use crate::queries::get_existing_version;
+use crate::rules::{MIN_STEP_SCALE, is_within_tolerance};
 use crate::tables::{RUNS, SEALED, SITES};
 use crate::{
-    Baselines, BlobKind, CommandError, Publication, Queries, Response, RoundStatus, Run, ScoredVersion, Submission,
-    UsedUpload, check_gate, is_fleet_check, update_step_scale,
+    Baselines, BlobKind, CommandError, Publication, Queries, RefusalReason, Response, RoundStatus, Run, ScoredVersion,
+    Submission, UsedUpload, check_gate, is_fleet_check, update_step_scale,
 };
 
 /// False evaluators can raise a published version's fleet score by this much, so a smaller lead does not make it the best.
@@ -27,12 +29,28 @@ impl Ledger<'_> {
         for UsedUpload { site, .. } in &used {
             require!(SEALED.get_record(self.store, site)?.is_some(), Outdated, "site {site} has no sealed upload");
         }
+        let earlier_scores = run.best.zip(run.released_baseline);
         if submission.score.is_ok() {
             self.update_scores(&mut run, &mut baselines, &submission.compared_scores)?;
+            if let (Some(best), Some(score)) =
+                (&mut run.best, submission.run_best_score.filter(|score| score.is_finite()))
+            {
+                best.score = score;
+            }
         }
 
         let score = *submission.score.as_ref().unwrap_or(&f64::NAN);
-        let Err(reason) = check_gate(score, &baselines) else {
+        let reason = self
+            .find_refusal_reason(&run, score, &baselines)?
+            .or_else(|| check_unpaired_score(&mut run, &mut baselines, score, submission.unpaired_previous_score?));
+        if is_fleet_check(&check_id) && self.has_version_3_rules() {
+            match find_best_loss(&run, score).filter(|_| reason.is_none() && submission.is_trained) {
+                // The publication then makes the candidate the best.
+                Some(loss) => (run.best, run.best_loss) = (None, loss),
+                None => limit_lead_over_release(&mut run, earlier_scores),
+            }
+        }
+        let Some(reason) = reason else {
             let publication = Publication {
                 round: round.round,
                 parent_hash,
@@ -52,11 +70,7 @@ impl Ledger<'_> {
             self.check_copies(BlobKind::MergeState, blob)?;
             self.replace_merge_state(refusal_state)?;
         }
-        let detail = submission.score.err().unwrap_or_else(|| {
-            let [candidate, previous, best] =
-                [score, baselines.previous_score, baselines.best_score].map(|score| score as f32);
-            format!("the candidate scored {candidate}, the previous version {previous} and the best {best}; the limit is 2% below either")
-        });
+        let detail = submission.score.err().unwrap_or_else(|| describe_refusal(score, &baselines));
         let (is_improvement, step_scale) = (score.is_finite() && score > baselines.previous_score, run.step_scale);
         run.baselines = Some(baselines);
         let refusal = Refusal { reason, detail: Some(detail), candidate_score: Some(score), rejected };
@@ -68,6 +82,38 @@ impl Ledger<'_> {
         RUNS.put_record(self.store, &run.run, &run)?;
         self.save_diagnostics(used, true)?;
         Ok(Response::Round(round))
+    }
+
+    /// Applies [`check_gate`] under the rules of the cluster's version.
+    pub(super) fn find_refusal_reason(
+        &self,
+        run: &Run,
+        score: f64,
+        baselines: &Baselines,
+    ) -> Outcome<Option<RefusalReason>> {
+        let reason = check_gate(score, baselines).err();
+        let refuses_recovery = !is_within_tolerance(score, baselines.best_score)
+            && baselines.best_score - score > self.find_max_recovery_gap(run, &baselines.check_id)?;
+        Ok(reason.or(refuses_recovery.then_some(RefusalReason::BelowBest)))
+    }
+
+    /// Returns how far below the best version a candidate may score if it is no worse than its parent.
+    ///
+    /// False evaluators can pass off each small drop as a gain, so the gap of the run's first version must not grow.
+    fn find_max_recovery_gap(&self, run: &Run, check_id: &str) -> Outcome<f64> {
+        if !self.has_version_3_rules() {
+            return Ok(0.0);
+        }
+        if run.published_count == 0 {
+            return Ok(f64::INFINITY);
+        }
+        let first =
+            get_existing_version(self.store, self.state.next_version - u64::from(run.published_count))?.manifest;
+        // A gap in the units of a replaced check says nothing, and no site influences a command's scores.
+        if first.check_id != check_id {
+            return Ok(f64::INFINITY);
+        }
+        Ok(first.best_score.map_or(0.0, |best_score| best_score - first.score))
     }
 
     /// Replaces the scores that the gate and the release rule compare with by those of this round.
@@ -113,4 +159,52 @@ impl Ledger<'_> {
         }
         Ok(())
     }
+}
+
+/// Applies the 2% to both versions' own fleet scores, for a candidate that the judges' differences have passed.
+///
+/// A score follows the median site, so a minority can lower it. An honest site's loss shrinks with the step. One that
+/// remains at the shortest step is false, and must not block the rest of the run.
+fn check_unpaired_score(
+    run: &mut Run,
+    baselines: &mut Baselines,
+    score: f64,
+    previous_score: f64,
+) -> Option<RefusalReason> {
+    if run.has_false_evaluators || !previous_score.is_finite() || is_within_tolerance(score, previous_score) {
+        return None;
+    }
+    run.has_false_evaluators = run.step_scale <= MIN_STEP_SCALE;
+    baselines.previous_score = previous_score;
+    baselines.best_score = baselines.best_score.max(previous_score);
+    Some(RefusalReason::BelowPrevious)
+}
+
+/// Returns the new [`Run::best_loss`] if a candidate with a fleet `score` is to replace the run's best version.
+///
+/// The check levels off where the policy leaves the logged actions, and cannot rank versions within a minority's shift.
+/// Of those, the later one has had more training. It must still beat the release.
+fn find_best_loss(run: &Run, score: f64) -> Option<f64> {
+    let Some(best) = run.best else { return Some(0.0) };
+    let loss = (run.best_loss + best.score - score).max(0.0);
+    let beats_release = run.released_baseline.is_none_or(|released| score >= released.score);
+    (score >= best.score || (loss < MAX_MINORITY_SHIFT && beats_release)).then_some(loss)
+}
+
+/// Only a comparison with the candidate allows for false evaluators. So the run's best version leads the released one by
+/// no more than it did as the candidate. `earlier_scores` are those of both versions before this round.
+fn limit_lead_over_release(run: &mut Run, earlier_scores: Option<(ScoredVersion, ScoredVersion)>) {
+    if let (Some(best), Some(released), Some((earlier_best, earlier_released))) =
+        (run.best, &mut run.released_baseline, earlier_scores)
+        && released.version == earlier_released.version
+    {
+        released.score = released.score.max(best.score - (earlier_best.score - earlier_released.score));
+    }
+}
+
+fn describe_refusal(score: f64, baselines: &Baselines) -> String {
+    let [candidate, previous, best] = [score, baselines.previous_score, baselines.best_score].map(|score| score as f32);
+    format!(
+        "the candidate scored {candidate}, the previous version {previous} and the best {best}; the limit is 2% below either"
+    )
 }

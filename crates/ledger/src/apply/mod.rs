@@ -1,15 +1,20 @@
 //! The state transition function. Every promise is a check here, so a faulty or deposed driver cannot break one.
 //!
-//! Each handler finishes its checks before its first write, which is why a refused command changes nothing.
+//! Each handler finishes its checks before its first write, which is why a refused command changes nothing. Only
+//! the refusal of an `OperatorRequest` is recorded.
 
 mod candidates;
+mod changes;
+mod interrupted_uploads;
 mod nodes;
 mod releases;
+mod requests;
 mod restore;
+mod returned_releases;
 mod revocations;
-mod roster;
 mod rounds;
 mod runs;
+mod sites;
 mod upgrade;
 mod uploads;
 mod versions;
@@ -29,6 +34,7 @@ pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Re
     let mut ledger = Ledger { store, state: previous_state.clone() };
     match ledger.dispatch_command(command) {
         Ok(response) => {
+            ledger.outdate_requests_on_new_hold(&previous_state)?;
             if ledger.state != previous_state {
                 tables::STATE.put_record(ledger.store, &(), &ledger.state)?;
             }
@@ -71,9 +77,13 @@ fn truncate_detail(detail: Option<String>) -> Option<String> {
 }
 
 impl Ledger<'_> {
-    /// Tells whether a replica of the first release may be applying the same entries.
+    /// A data directory of the first release can hold log entries that its state machine has not applied durably.
     fn has_version_1_rules(&self) -> bool {
         self.state.version.ledger == 1
+    }
+
+    fn has_version_3_rules(&self) -> bool {
+        self.state.version.ledger >= 3
     }
 
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
@@ -120,7 +130,12 @@ impl Ledger<'_> {
                 let refusal = rounds::Refusal { reason, detail, candidate_score, rejected };
                 return self.refuse_round(round, expected_status, refusal, now_ms).map(Response::Round);
             }
-            Command::SetReleaseHold { held } => self.set_release_hold(held.then_some(HoldReason::Operator)),
+            Command::SetReleaseHold { held } => {
+                if !held {
+                    tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
+                }
+                self.set_release_hold(held.then_some(HoldReason::Operator))
+            }
             Command::ReleaseVersion { release, version, now_ms } => {
                 return self.release_version(release, version, now_ms).map(Response::Release);
             }
@@ -136,6 +151,7 @@ impl Ledger<'_> {
                 self.upgrade_cluster(previous, version, schedule_spec, now_ms)?
             }
             Command::SetSigningKey { key } => self.set_signing_key(key)?,
+            Command::RotateSigningKey { key, access_hash } => self.rotate_signing_key(key, access_hash)?,
             Command::SubmitCandidate(submission) => return self.submit_candidate(submission),
             Command::RollBackRelease { release, target, now_ms } => {
                 return self.roll_back_release(release, target, now_ms).map(Response::Release);
@@ -148,6 +164,11 @@ impl Ledger<'_> {
             }
             Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
             Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
+            Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
+            Command::OperatorRequest(request) => return self.apply_request(request),
+            Command::RecordNodeRequest { .. } => {}
+            Command::AwaitSite { site, now_ms } => self.await_site(site, now_ms)?,
+            Command::AdoptOutcome(upload) => self.adopt_outcome(upload)?,
             Command::IfUnchanged { subject, revision, command } => {
                 if self.store.get_revision(&subject)? != revision {
                     return Err(CommandError::ConcurrentUpdate.into());

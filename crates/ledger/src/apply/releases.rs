@@ -39,7 +39,8 @@ impl Ledger<'_> {
         if self.state.release_held {
             return Ok(ReleaseOutcome::Held);
         }
-        let Some(release) = self.store.get_release()? else { return Ok(ReleaseOutcome::Released) };
+        let release = self.store.get_release()?.filter(|release| Some(release.version) != baselines.forbidden_version);
+        let Some(release) = release else { return Ok(ReleaseOutcome::Released) };
         let released = get_existing_version(self.store, release.version)?.manifest;
         let is_same_task = released.task_hash == run.task_hash;
         let required_score = if self.has_version_1_rules() {

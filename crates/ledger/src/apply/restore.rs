@@ -1,18 +1,21 @@
 //! Restoring from a backup, or from one surviving replica, without reusing a version or round number.
 //!
-//! The restored ledger may be older than what the sites know. They report their highest numbers and hand back the
+//! The restored ledger may be older than what the sites know. They report their highest numbers and return the
 //! manifests that they verified. If a site stays silent, the ledger skips all numbers that it could have seen.
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::tables::{SIGNING_KEY, SITES, get_blob_table};
+use crate::signing::Keyring;
+use crate::tables::{FINISHED_RESTORE, MANIFESTS, ROUNDS, SITES, WITHHELD_RELEASE, get_blob_table};
 use crate::{
-    Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, RunStatus, SiteHistory,
-    SiteId, SiteStatus, StoreResult, Version, VersionKind,
+    Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, Round, RunStatus,
+    SiteHistory, SiteId, SiteStatus, StoreResult, Version, VersionKind, is_fleet_check,
 };
 
 /// A lower bound on the duration of a round, which needs four durable commits, a merge and a reference check.
 const MIN_ROUND_MS: u64 = 10;
+/// The assumed age of a restored state whose last round is in the clock's future: a year.
+const UNKNOWN_AGE_MS: u64 = 365 * 24 * 3_600_000;
 
 /// Describes what a restore still needs, if anything.
 pub fn describe_restore_gap(store: &(impl ReadStore + ?Sized), restore: &Restore) -> StoreResult<Option<String>> {
@@ -35,19 +38,47 @@ pub fn describe_restore_gap(store: &(impl ReadStore + ?Sized), restore: &Restore
 impl Ledger<'_> {
     pub(super) fn start_epoch(&mut self, epoch: u64, now_ms: u64) -> Outcome<()> {
         require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
+        self.interrupt_pending_uploads()?;
+        self.invalidate_restored_tokens()?;
+        let active_round = self.state.active_round;
         if let Some(run) = self.state.active_run {
             self.finish_run(run, RunStatus::Cancelled, Some("the cluster was restored".into()), now_ms)?;
         }
-        let lost_round_bound = now_ms.saturating_sub(self.state.last_allocated_at_ms) / MIN_ROUND_MS + 1;
-        let sites = SITES.list_all(self.store)?.into_iter().filter(|site| site.status == SiteStatus::Active);
+        if let Some(number) = active_round {
+            let detail = Some("the round was active in the restored state, and may have published a version".into());
+            let round = Round { detail, missing_sites: None, ..self.load_round(number)? };
+            ROUNDS.put_record(self.store, &number, &round)?;
+        }
+        let age_ms = now_ms.checked_sub(self.state.last_allocated_at_ms).unwrap_or(UNKNOWN_AGE_MS);
+        let lost_round_bound = age_ms / MIN_ROUND_MS + 1;
+        // A suspended site receives versions too, and the lost history may have resumed it.
+        let mut sites = SITES.list_all(self.store)?;
+        sites.retain(|site| matches!(site.status, SiteStatus::Active | SiteStatus::Suspended));
+        FINISHED_RESTORE.delete_record(self.store, &())?;
         self.state.epoch = epoch;
         self.state.restore = Some(Restore {
             started_at_ms: now_ms,
             highest_seen: self.state.restore.as_ref().map(|restore| restore.highest_seen).unwrap_or_default(),
-            awaited_sites: sites.map(|site| site.id).collect(),
+            awaited_sites: sites.into_iter().map(|site| site.id).collect(),
             version_bound: self.state.next_version + lost_round_bound,
             round_bound: self.state.last_round + lost_round_bound,
         });
+        Ok(())
+    }
+
+    pub(super) fn await_site(&mut self, site: SiteId, now_ms: u64) -> Outcome<()> {
+        if !self.store.can_await_site(&site)? {
+            return Ok(());
+        }
+        if let Some(run) = self.state.active_run {
+            let detail = format!("the restore began again, to recover the history of site {site}");
+            self.finish_run(run, RunStatus::Cancelled, Some(detail), now_ms)?;
+        }
+        let restore = match &mut self.state.restore {
+            Some(restore) => restore,
+            absent => absent.insert(FINISHED_RESTORE.get_existing(self.store, &())?),
+        };
+        restore.awaited_sites.push(site);
         Ok(())
     }
 
@@ -71,12 +102,18 @@ impl Ledger<'_> {
             Version::parse_manifest(&bytes).map_err(|error| CommandError::InvalidArgument(error.to_string()))?;
         let manifest = &version.manifest;
         let existing = self.store.get_version(manifest.version)?;
+        let mut abandoned_versions = Vec::new();
         if let Some(existing) = &existing {
             require!(existing.hash == version.hash, InvalidArgument, "version {} has another hash", manifest.version);
         } else {
-            let is_signed = SIGNING_KEY.get_record(self.store, &())?.is_none_or(|key| key.verify_json(&bytes));
+            let is_signed = Keyring::load_keys(self.store)?.is_none_or(|keys| keys.verify_json(&bytes));
             require!(is_signed, InvalidArgument, "the manifest of version {} has no valid signature", manifest.version);
-            let parent = self.store.get_latest_version()?;
+            abandoned_versions = self.list_abandoned_versions(manifest)?;
+            let parent = match manifest.parent_version {
+                _ if abandoned_versions.is_empty() => self.store.get_latest_version()?,
+                Some(parent) => self.store.get_version(parent)?,
+                None => None,
+            };
             version.check_parent(parent.as_ref()).map_err(|error| CommandError::Outdated(error.to_string()))?;
             let is_earlier = manifest.epoch < self.state.epoch
                 && manifest.version.max(manifest.run).max(manifest.round.unwrap_or(0)) <= Manifest::MAX_NUMBER / 2;
@@ -93,6 +130,9 @@ impl Ledger<'_> {
         }
 
         if existing.is_none() {
+            for number in &abandoned_versions {
+                MANIFESTS.delete_record(self.store, number)?;
+            }
             let next_version = self.state.next_version;
             self.save_manifest(manifest, &bytes)?;
             self.state.next_version = self.state.next_version.max(next_version);
@@ -107,12 +147,57 @@ impl Ledger<'_> {
             self.save_blob(BlobKind::Model, model)?;
             let best = self.state.best_version.map(|best| get_existing_version(self.store, best)).transpose()?;
             if manifest.version >= self.state.first_policy_version
-                && best.is_none_or(|best| manifest.score > best.manifest.score)
+                && best.map_or(Ok(true), |best| self.is_better_version(manifest, &best.manifest))?
             {
                 self.state.best_version = Some(manifest.version);
             }
         }
         Ok(version)
+    }
+
+    /// Compares two versions of the current policy. Scores of two checks, or of two rounds of the fleet check, are not
+    /// comparable. The later version is then the better one, unless the gate scored the earlier one higher.
+    fn is_better_version(&self, manifest: &Manifest, other: &Manifest) -> Outcome<bool> {
+        if !self.has_version_3_rules() || manifest.check_id == other.check_id && !is_fleet_check(&other.check_id) {
+            Ok(manifest.score > other.score)
+        } else if manifest.version > other.version {
+            Ok(self.find_best_version_at(manifest)? != other.version)
+        } else {
+            Ok(self.find_best_version_at(other)? == manifest.version)
+        }
+    }
+
+    /// Returns the best version at the publication of `manifest`. The scores within one manifest are comparable.
+    fn find_best_version_at(&self, manifest: &Manifest) -> Outcome<u64> {
+        let mut manifest = manifest.clone();
+        while let Some(parent) = manifest.parent_version.filter(|_| Some(manifest.score) < manifest.best_score) {
+            if manifest.parent_score >= manifest.best_score {
+                return Ok(parent);
+            }
+            manifest = get_existing_version(self.store, parent)?.manifest;
+        }
+        Ok(manifest.version)
+    }
+
+    /// Returns the adopted versions after the parent of `manifest`, if an earlier restore replaced them with it.
+    fn list_abandoned_versions(&self, manifest: &Manifest) -> Outcome<Vec<u64>> {
+        if !self.has_version_3_rules() || manifest.kind == VersionKind::Merged {
+            return Ok(Vec::new());
+        }
+        let releases = self.store.list_releases(None, usize::MAX)?;
+        let first_version = manifest.parent_version.map_or(0, |parent| parent + 1);
+        let mut numbers = Vec::new();
+        for Version { manifest: other, .. } in self.store.list_versions(first_version, usize::MAX)? {
+            if other.epoch >= manifest.epoch
+                || other.version >= manifest.version
+                || self.store.get_compressed_upload_list(other.version)?.is_some()
+                || releases.iter().any(|release| release.version == other.version)
+            {
+                return Ok(Vec::new());
+            }
+            numbers.push(other.version);
+        }
+        Ok(numbers)
     }
 
     pub(super) fn forget_model(&mut self, hash: Hash) -> Outcome<()> {
@@ -127,14 +212,16 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Prefers the versions that `check_id` scored, since scores from different checks are not comparable.
+    /// The rules before version 3 prefer the versions that `check_id` scored.
     fn find_best_version_with_model(&self, check_id: &str) -> Outcome<Option<u64>> {
         let get_rank = |manifest: &Manifest| (manifest.check_id == check_id, manifest.score);
         let mut best: Option<Manifest> = None;
         for Version { manifest, .. } in self.store.list_versions(self.state.first_policy_version, usize::MAX)? {
-            if best.as_ref().is_none_or(|best| get_rank(&manifest) > get_rank(best))
-                && self.has_model(manifest.version)?
-            {
+            let is_better = |best: &Manifest| match self.has_version_3_rules() {
+                true => self.is_better_version(&manifest, best),
+                false => Ok(get_rank(&manifest) > get_rank(best)),
+            };
+            if self.has_model(manifest.version)? && best.as_ref().map_or(Ok(true), is_better)? {
                 best = Some(manifest);
             }
         }
@@ -163,11 +250,26 @@ impl Ledger<'_> {
                 self.republish_best_version(now_ms)?;
             }
         }
-        // A lost release is not made again, because one site's report must not choose the policy of every plant.
+        let previous_release = self.state.last_release;
+        self.adopt_returned_releases()?;
+        // A bare number makes no release, because one site's report must not choose the policy of every plant.
         self.state.last_release = self.state.last_release.max(seen.release);
         self.state.restore = None;
-        if !self.has_version_1_rules() {
+        self.reject_interrupted_uploads()?;
+        // A restore that began again and learned of no release must not undo the operator's `releases resume`.
+        let is_repeated = FINISHED_RESTORE.get_record(self.store, &())?.is_some();
+        let must_hold = !is_repeated || gap.is_some() || self.state.last_release > previous_release;
+        if must_hold && !self.has_version_1_rules() {
             self.set_release_hold(Some(HoldReason::Restore));
+        }
+        if self.has_version_3_rules() {
+            if must_hold {
+                WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
+            }
+            match gap {
+                Some(_) => FINISHED_RESTORE.delete_record(self.store, &())?,
+                None => FINISHED_RESTORE.put_record(self.store, &(), &restore)?,
+            }
         }
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! The grow-only revocation list.
 
 use super::{Ledger, Outcome, require};
-use crate::tables::{REVOCATIONS, SIGNING_KEY};
-use crate::{CommandError, Queries, Revocation, RevocationList, RunSpec, Site, SiteStatus};
+use crate::signing::Keyring;
+use crate::tables::{ENROLMENT_EPOCHS, RETAINED_SUSPENSIONS, REVOCATIONS};
+use crate::{CommandError, Queries, Revocation, RunSpec, SignedDecisions, Site, SiteStatus};
 
 impl Ledger<'_> {
     pub(super) fn revoke_identity(&mut self, identity: String) -> Outcome<()> {
@@ -16,6 +17,10 @@ impl Ledger<'_> {
         if self.has_version_1_rules() || site.status == SiteStatus::Revoked {
             return Ok(());
         }
+        self.append_key_revocation(site)
+    }
+
+    pub(super) fn append_key_revocation(&mut self, site: &Site) -> Outcome<()> {
         let revocation = Revocation::SiteKey {
             site: site.id.clone(),
             key_hash: site.certificate.map(|certificate| certificate.key_hash),
@@ -26,19 +31,51 @@ impl Ledger<'_> {
     }
 
     pub(super) fn adopt_revocations(&mut self, text: &str) -> Outcome<()> {
-        require!(self.state.restore.is_some(), Outdated, "no restore is in progress");
+        let is_expected = self.state.restore.is_some() || self.store.has_lost_decisions(text)?;
+        require!(is_expected, Outdated, "no restore is in progress");
         // A backup without a key cannot verify the list, and one site must not be able to revoke others.
-        let Some(key) = SIGNING_KEY.get_record(self.store, &())? else { return Ok(()) };
-        require!(key.verify_json(text.as_bytes()), InvalidArgument, "the revocation list has no valid signature");
-        let list: RevocationList = serde_json::from_str(text)
+        let Some(keys) = Keyring::load_keys(self.store)? else { return Ok(()) };
+        let signature_count = keys.count_valid_signatures(text.as_bytes());
+        require!(signature_count > 0, InvalidArgument, "the revocation list has no valid signature");
+        // Without the newest key's signature, the list is older than this ledger or forged.
+        if !keys.verify_json(text.as_bytes()) {
+            return Ok(());
+        }
+        let list: SignedDecisions = serde_json::from_str(text)
             .map_err(|_| CommandError::InvalidArgument("the text is not a revocation list".into()))?;
+        // A list of 0.2.0 has neither `epoch` nor `enrolled_sites`, so any site in it may have enrolled again.
+        let is_legacy_list = serde_json::from_str::<serde_json::Value>(text).is_ok_and(|list| list["epoch"].is_null());
         for revocation in self.append_revocations(list.revocations)? {
-            if let Revocation::SiteKey { site, key_hash, .. } = revocation
-                && let Some(site) = self.store.get_site(&site)?
-                && site.certificate.is_none_or(|certificate| Some(certificate.key_hash) == key_hash)
-            {
-                self.save_site(Site { token: None, ..site }, SiteStatus::Revoked)?;
+            let Revocation::SiteKey { site: id, key_hash, epoch, .. } = revocation else { continue };
+            let is_awaited = self.state.restore.as_ref().is_some_and(|restore| restore.awaited_sites.contains(&id));
+            if let Some(site) = self.store.get_site(&id)? {
+                // An entry that is later than the ledger's key may name the result of a renewal, or of the token.
+                let is_later = self.has_version_3_rules()
+                    && epoch >= ENROLMENT_EPOCHS.get_record(self.store, &site.id)?.unwrap_or(0);
+                if is_later || site.certificate.is_none_or(|certificate| Some(certificate.key_hash) == key_hash) {
+                    let retains_suspension =
+                        (is_legacy_list || list.enrolled_sites.contains(&id)) && self.has_suspension(&site)?;
+                    self.save_site(Site { token: None, ..site }, SiteStatus::Revoked)?;
+                    if retains_suspension && self.has_version_3_rules() {
+                        RETAINED_SUSPENSIONS.put_record(self.store, &id, &())?;
+                    }
+                }
+            } else if let Some(restore) = &mut self.state.restore {
+                // If the site has a later key, its next contact or enrolment makes the restore wait again.
+                restore.awaited_sites.retain(|awaited| *awaited != id);
             }
+            // A site whose key was only replaced may hold versions and withdrawals that no other site has seen.
+            if is_awaited && list.enrolled_sites.contains(&id) && self.has_version_3_rules() {
+                let restore = self.state.restore.as_mut().expect("the site was awaited");
+                if !restore.awaited_sites.contains(&id) {
+                    restore.awaited_sites.push(id);
+                }
+            }
+        }
+        if self.state.restore.is_none() {
+            self.adopt_late_releases(list.releases)?;
+        } else if self.has_version_3_rules() {
+            self.store_returned_releases(list.epoch, list.releases)?;
         }
         Ok(())
     }

@@ -1,13 +1,13 @@
 //! Opening, sealing and refusing rounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::get_existing_version;
-use crate::tables::{ROUNDS, RUNS, SEALED, WAITING};
+use crate::tables::{DEPARTED_SITES, ROUNDS, RUNS, SEALED, SITES, WAITING};
 use crate::{
-    CommandError, Queries, RefusalReason, Rejection, RejectionReason, Round, RoundStatus, Run, SiteId,
+    CommandError, Queries, RefusalReason, Rejection, RejectionReason, Round, RoundStatus, Run, SiteId, SiteStatus,
     compute_quorum_size, update_step_scale,
 };
 
@@ -64,6 +64,7 @@ impl Ledger<'_> {
             candidate_score: None,
             reason: None,
             detail: None,
+            missing_sites: None,
         };
         round.set_reported_count(WAITING.list_all(self.store)?.len() as u32, now_ms);
         ROUNDS.put_record(self.store, &number, &round)?;
@@ -138,6 +139,10 @@ impl Ledger<'_> {
             _ => RejectionReason::RoundRefused,
         };
         let mut rejections = BTreeMap::from_iter(refusal.rejected);
+        let queue = if round.status == RoundStatus::Open { WAITING } else { SEALED };
+        let mut usable_receipts = queue.list_all(self.store)?;
+        usable_receipts
+            .retain(|receipt| receipt.target_round <= round.round && !rejections.contains_key(&receipt.site));
         for receipt in SEALED.list_all(self.store)? {
             let rejection = rejections.remove(&receipt.site);
             round.reported_count -= u32::from(rejection.is_some() && !self.has_version_1_rules());
@@ -153,10 +158,27 @@ impl Ledger<'_> {
         round.reason = Some(refusal.reason);
         round.detail = truncate_detail(refusal.detail);
         round.candidate_score = refusal.candidate_score.filter(|score| score.is_finite());
-        self.close_round(round, now_ms)
+        self.close_round(round, &usable_receipts.iter().map(|receipt| &receipt.site).collect(), now_ms)
     }
 
-    pub(super) fn close_round(&mut self, mut round: Round, now_ms: u64) -> Outcome<Round> {
+    pub(super) fn close_round(
+        &mut self,
+        mut round: Round,
+        reported_sites: &BTreeSet<&SiteId>,
+        now_ms: u64,
+    ) -> Outcome<Round> {
+        if self.has_version_3_rules() {
+            let mut missing_sites = DEPARTED_SITES.list_all(self.store)?;
+            missing_sites.iter().try_for_each(|site| DEPARTED_SITES.delete_record(self.store, site))?;
+            if reported_sites.len() + missing_sites.len() < round.roster_size as usize {
+                let sites = SITES.list_all(self.store)?.into_iter();
+                let counted_sites =
+                    sites.filter(|site| site.status == SiteStatus::Active && site.first_round <= round.round);
+                missing_sites.extend(counted_sites.map(|site| site.id).filter(|site| !reported_sites.contains(site)));
+                missing_sites.sort();
+            }
+            round.missing_sites = Some(missing_sites);
+        }
         round.closed_at_ms = Some(now_ms);
         ROUNDS.put_record(self.store, &round.round, &round)?;
         self.state.active_round = None;

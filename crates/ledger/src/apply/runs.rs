@@ -6,7 +6,7 @@ use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::{find_policy, get_existing_version};
 use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
 use crate::{
-    Baselines, CommandError, Queries, RefusalReason, RejectionReason, ReleaseOutcome, Run, RunSpec, RunStatus,
+    Baselines, CommandError, Queries, RefusalReason, RejectionReason, ReleaseOutcome, Round, Run, RunSpec, RunStatus,
     RunTrigger, Schedule, ScoredVersion,
 };
 
@@ -105,12 +105,21 @@ impl Ledger<'_> {
             baselines.best_score = previous_score;
         }
         // If the check changed during the run, the earlier scores are not comparable with the later ones.
-        if run.best.is_some() {
-            let best = self.state.best_version.filter(|best| best + u64::from(run.published_count) > latest);
-            run.best = Some(match best {
-                Some(version) => ScoredVersion { version, score: baselines.best_score },
-                None => ScoredVersion { version: latest, score: previous_score },
-            });
+        if let Some(earlier_best) = run.best {
+            let policy_best = self.state.best_version.filter(|best| best + u64::from(run.published_count) > latest);
+            let candidates = [
+                policy_best.map(|version| ScoredVersion { version, score: baselines.best_score }),
+                Some(ScoredVersion { version: latest, score: previous_score }),
+                baselines.run_best.filter(|scored| scored.version == earlier_best.version && scored.score.is_finite()),
+            ];
+            run.best = None;
+            for scored in candidates.into_iter().flatten() {
+                let is_releasable = !self.has_version_3_rules()
+                    || get_existing_version(self.store, scored.version)?.manifest.is_releasable();
+                if is_releasable && run.best.is_none_or(|best| scored.score > best.score) {
+                    run.best = Some(scored);
+                }
+            }
         }
         run.baselines = Some(baselines);
         RUNS.put_record(self.store, &run.run, &run)?;
@@ -151,6 +160,8 @@ impl Ledger<'_> {
         run.status = status;
         run.detail = truncate_detail(detail);
         self.release_best_version(&mut run, now_ms)?;
+        run.has_kept_release =
+            run.release_outcome == Some(ReleaseOutcome::NothingPublished) && self.has_kept_better_release(&run)?;
         if matches!(run.release_outcome, Some(ReleaseOutcome::Untrained | ReleaseOutcome::NothingPublished)) {
             let last_rounds = ROUNDS.list_before(self.store, None, 2)?.into_iter().filter(|round| round.run == number);
             run.detail = run.detail.or(last_rounds.filter_map(|round| round.detail).next());
@@ -159,6 +170,16 @@ impl Ledger<'_> {
         RUNS.put_record(self.store, &number, &run)?;
         self.state.active_run = None;
         Ok(run)
+    }
+
+    /// Tells whether most of the last run's rounds were scored and refused, while the plants have a policy for its task.
+    fn has_kept_better_release(&self, run: &Run) -> Outcome<bool> {
+        let Some(release) = self.store.get_release()?.filter(|_| self.has_version_3_rules()) else { return Ok(false) };
+        let is_gate_refusal =
+            |round: &Round| matches!(round.reason, Some(RefusalReason::BelowPrevious | RefusalReason::BelowBest));
+        let rounds = ROUNDS.list_before(self.store, None, run.refused_count as usize)?;
+        Ok(get_existing_version(self.store, release.version)?.manifest.task_hash == run.task_hash
+            && 2 * rounds.iter().filter(|round| is_gate_refusal(round)).count() > rounds.len())
     }
 
     pub(super) fn record_missed_start(&mut self, local_time: String, detail: String, now_ms: u64) -> Outcome<Run> {

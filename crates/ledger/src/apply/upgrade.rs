@@ -1,10 +1,10 @@
 //! Changing the cluster's version. It is an entry of the log, so all replicas change their rules at the same index.
 
 use super::{Ledger, Outcome, require};
-use crate::tables::{SCHEDULE, SIGNING_KEY};
+use crate::tables::{ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
 use crate::{
-    ClusterVersion, CommandError, FORMAT_VERSION, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
-    StoreResult,
+    ClusterVersion, CommandError, FORMAT_VERSION, Hash, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
+    StoreResult, UPGRADE_CANCELLATION_DETAIL,
 };
 
 /// A replica that lacks the rules of `version` must stop, not refuse the command.
@@ -27,11 +27,25 @@ impl Ledger<'_> {
         require!(version.ledger >= previous.ledger, InvalidArgument, "the ledger version cannot decrease");
         check_supported(version)?;
         self.state.version = version;
+        self.reject_interrupted_uploads()?;
+        if previous.ledger < 3 && self.state.restore.is_some() {
+            self.invalidate_restored_tokens()?;
+        }
         if let Some(run) = self.state.active_run.filter(|_| previous.learner.is_some()) {
-            self.finish_run(run, RunStatus::Cancelled, Some("the cluster was upgraded".into()), now_ms)?;
+            self.finish_run(run, RunStatus::Cancelled, Some(UPGRADE_CANCELLATION_DETAIL.into()), now_ms)?;
         }
         if let Some((schedule, spec)) = self.store.get_schedule()?.zip(schedule_spec) {
             SCHEDULE.put_record(self.store, &(), &Schedule { spec, ..schedule })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn rotate_signing_key(&mut self, key: SigningKey, access_hash: Hash) -> Outcome<()> {
+        if self.store.is_key_rotation_due(access_hash)? {
+            let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
+            rotated.keys.push(key);
+            rotated.access_hash = Some(access_hash);
+            ROTATED_KEYS.put_record(self.store, &(), &rotated)?;
         }
         Ok(())
     }

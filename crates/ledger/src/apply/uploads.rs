@@ -1,6 +1,7 @@
 //! Recording and resolving uploads (P2, P3).
 //!
-//! An upload is pending exactly while it is in `WAITING` or `SEALED`, and it leaves them only by being resolved.
+//! An upload is pending exactly while it is in `WAITING`, `SEALED` or `INTERRUPTED`, and leaves them only when
+//! it is resolved.
 
 use super::{Ledger, Outcome, truncate_detail};
 use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
@@ -11,6 +12,7 @@ use crate::{
 
 pub(super) enum Resolution {
     Merged { version: u64, evidence: Evidence },
+    MergedBeforeRestore { version: u64 },
     Rejected(Rejection),
 }
 
@@ -54,7 +56,7 @@ impl Ledger<'_> {
             self.check_copies(BlobKind::Upload, &blob)?;
         }
 
-        // A site that joined after the round opened is not on its roster, so it cannot count towards its quorum.
+        // A site that joined after the round opened cannot count towards its quorum.
         let open_round = self.find_open_round()?.filter(|round| site.first_round <= round.round);
         let receipt = Receipt {
             site: header.site,
@@ -98,14 +100,16 @@ impl Ledger<'_> {
         if let Some(reason) = find_status_rejection(site.status) {
             return Ok(Some(reason.into()));
         }
-        let Some(run) = self.state.active_run else { return Ok(Some(RejectionReason::RunFinished.into())) };
+        let Some(run) = self.state.active_run else {
+            return self.create_final_rejection(header.base_version).map(Some);
+        };
         let task_hash = RUNS.get_existing(self.store, &run)?.task_hash;
         if header.task_hash != task_hash {
             let detail = format!("the upload has task hash {}, but run {run} has {task_hash}", header.task_hash);
             return reject_upload(RejectionReason::WrongTask, detail);
         }
         let Some(round) = self.store.get_round(header.round)?.filter(|round| round.run == run) else {
-            return Ok(Some(RejectionReason::RunFinished.into()));
+            return self.create_final_rejection(header.base_version).map(Some);
         };
         let base_version = header.base_version;
         if is_stale(base_version, self.state.latest_version.unwrap_or(0)) {
@@ -147,7 +151,7 @@ impl Ledger<'_> {
         self.save_resolution(upload, resolution).map(drop)
     }
 
-    fn save_resolution(&mut self, mut upload: Upload, resolution: Resolution) -> Outcome<Upload> {
+    pub(super) fn save_resolution(&mut self, mut upload: Upload, resolution: Resolution) -> Outcome<Upload> {
         let mut site = SITES.get_existing(self.store, &upload.receipt.site)?;
         let statistics = &mut site.statistics;
         match resolution {
@@ -159,13 +163,22 @@ impl Ledger<'_> {
                 statistics.last_merged_version = Some(version);
                 statistics.last_evidence = Some(evidence);
             }
+            Resolution::MergedBeforeRestore { version } => {
+                upload.status = UploadStatus::Merged;
+                upload.version = Some(version);
+                statistics.merged_count += 1;
+                statistics.last_merged_version = statistics.last_merged_version.max(Some(version));
+            }
             Resolution::Rejected(Rejection { reason, detail }) => {
                 upload.status = UploadStatus::Rejected;
                 upload.reason = Some(reason);
                 upload.detail = truncate_detail(detail);
                 statistics.rejected_count += 1;
-                let is_unused = matches!(reason, RejectionReason::RoundRefused | RejectionReason::RunFinished);
-                statistics.unused_count += u64::from(is_unused && !self.has_version_1_rules());
+                statistics.unused_count += u64::from(match self.state.version.ledger {
+                    1 => false,
+                    2 => matches!(reason, RejectionReason::RoundRefused | RejectionReason::RunFinished),
+                    _ => reason.is_unused(),
+                });
                 statistics.last_rejection = Some(reason);
             }
         }
@@ -174,7 +187,7 @@ impl Ledger<'_> {
         Ok(upload)
     }
 
-    /// Rejects the uploads of a site that leaves the roster. A merge that used one of them must be repeated.
+    /// Rejects the uploads of a site that stops being active. A merge that used one of them must be repeated.
     pub(super) fn reject_site_uploads(&mut self, site: &SiteId, reason: RejectionReason) -> Outcome<()> {
         for (queue, counted_in) in [(WAITING, RoundStatus::Open), (SEALED, RoundStatus::Sealed)] {
             if let Some(receipt) = queue.get_record(self.store, site)? {

@@ -6,11 +6,12 @@ use super::rounds::check_quorum;
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require};
 use crate::queries::{find_policy, get_existing_version};
-use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, SIGNING_KEY, UPLOAD_LISTS, WAITING, get_blob_table};
+use crate::signing::Keyring;
+use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
     Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
     Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind,
-    check_gate, is_fleet_check, is_stale, update_step_scale,
+    is_fleet_check, is_stale, update_step_scale,
 };
 
 pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {
@@ -110,7 +111,9 @@ impl Ledger<'_> {
         is_trained: bool,
     ) -> Outcome<Version> {
         let Publication { model, merge_state, check_id, score, used, rejected, now_ms, .. } = publication;
-        check_gate(score, &baselines).map_err(CommandError::GateFailed)?;
+        if let Some(reason) = self.find_refusal_reason(&run, score, &baselines)? {
+            return Err(CommandError::GateFailed(reason).into());
+        }
         let used_count = used.len() as u32;
         let resolutions = self.partition_sealed_uploads(used, rejected)?;
         check_quorum(&round, used_count)?;
@@ -164,7 +167,7 @@ impl Ledger<'_> {
         if !self.has_version_1_rules() {
             round.reported_count = used_count;
         }
-        self.close_round(round, now_ms)?;
+        self.close_round(round, &uploads.iter().map(|upload| &upload.site).collect(), now_ms)?;
         Ok(version)
     }
 
@@ -208,8 +211,8 @@ impl Ledger<'_> {
             ..manifest
         };
         let mut bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
-        if let Some(key) = SIGNING_KEY.get_record(self.store, &())? {
-            bytes = key.sign_json(bytes);
+        if let Some(keys) = Keyring::load_keys(self.store)? {
+            bytes = keys.sign_json(bytes);
         }
         UPLOAD_LISTS.put_record(
             self.store,

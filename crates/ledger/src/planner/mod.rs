@@ -12,13 +12,17 @@ pub use stragglers::{SiteActivity, SiteProgress, should_train};
 use crate::queries::find_policy;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
-    Command, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger, SiteId,
-    StoreResult, describe_restore_gap,
+    Command, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger, Schedule,
+    ScheduledStart, SiteId, StoreResult, Version, VersionKind, describe_restore_gap,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
 const REPLAN_INTERVAL_MS: u64 = 250;
+/// The seal time is computed at most once in a millisecond for each this many sites, which takes about a tenth of a core.
+const SCANNED_SITES_PER_MS: u32 = 100;
 const DAY_MS: u64 = 86_400_000;
+/// Older starts are not recorded as missed, which bounds the runs that a wrong cluster clock adds.
+const MISSED_START_HORIZON_MS: u64 = 366 * DAY_MS;
 
 /// What the driver does next. Afterwards it plans again, whether the action succeeded or not.
 #[derive(Debug, Clone, PartialEq)]
@@ -63,18 +67,22 @@ struct RoundClock {
     sealed_at_ms: Option<u64>,
     /// The time from the previous round's seal to this round's opening.
     merge_ms: u64,
+    /// The last computed seal time, and when it is computed again.
+    seal_plan: (u64, u64),
 }
 
 /// A driver creates one each time that it becomes the leader.
 #[derive(Debug, Clone, Default)]
 pub struct Planner {
     clock: RoundClock,
+    /// The last `check_id` that matched the baselines. Another leader's can differ by the command's scratch files alone.
+    matched_check_id: String,
     /// While true, `now_ms` measures only durations: no scheduled run starts, and no run ends at its finish-by time.
     pub is_clock_unconfirmed: bool,
 }
 
 impl Planner {
-    /// Takes constant time, except between a round's quorum and its seal, when it reads the roster.
+    /// Takes constant time, except between a round's quorum and its seal, when it reads all sites.
     pub fn plan_next_action(&mut self, store: &(impl ReadStore + ?Sized), input: &PlannerInput) -> StoreResult<Action> {
         let state = store.get_state()?;
         let now_ms = input.now_ms;
@@ -98,6 +106,19 @@ impl Planner {
         }
         let finish_by_ms = run.finish_by_ms.filter(|_| !self.is_clock_unconfirmed);
         if finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
+            let is_outdated = self.matched_check_id != input.check_id
+                && run.baselines.as_ref().is_some_and(|baselines| baselines.check_id == self.matched_check_id);
+            // An empty `check_id` is unknown. A failed run releases nothing.
+            if is_outdated && !input.check_id.is_empty() {
+                let detail =
+                    Some("the finish-by time came before the changed reference check had scored the versions".into());
+                return Ok(Action::Propose(Command::FinishRun {
+                    run: run.run,
+                    status: RunStatus::Failed,
+                    detail,
+                    now_ms,
+                }));
+            }
             return Ok(finish_run(RunStatus::DeadlineReached));
         }
         Ok(match self.plan_run(store, &state, &run, input)? {
@@ -119,6 +140,7 @@ impl Planner {
                 None => Action::CreateInitialVersion { run: run.run },
             });
         }
+        input.check_id.clone_into(&mut self.matched_check_id);
         let now_ms = input.now_ms;
         let Some(round) = state.active_round else {
             if state.roster_size == 0 {
@@ -142,7 +164,12 @@ impl Planner {
         if is_sealed {
             return Ok(Action::Merge { round: round.round });
         }
-        let seal_at_ms = stragglers::compute_seal_time(store, &round, &run.timing, &self.clock, input)?;
+        let (seal_at_ms, expiry_ms) = self.clock.seal_plan;
+        if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < round.roster_size {
+            return Ok(Action::Wait { until_ms: Some(seal_at_ms.min(expiry_ms)) });
+        }
+        let seal_at_ms = stragglers::compute_seal_time(store, &round, run, &self.clock, input)?;
+        self.clock.seal_plan = (seal_at_ms, now_ms + u64::from(round.roster_size / SCANNED_SITES_PER_MS));
         Ok(if now_ms < seal_at_ms {
             Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }
         } else {
@@ -186,19 +213,20 @@ fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreRe
     };
     let record_miss = |local_time, detail| Action::Propose(Command::RecordMissedStart { local_time, detail, now_ms });
     match schedule.find_last_start(now_ms) {
-        Ok(Some(start)) if !is_recorded(&start.local_time)? => {
-            if !start.is_due(now_ms) {
+        Ok(last_start) => match find_unrecorded_start(store, &schedule, last_start, now_ms)? {
+            Some((start, local_time)) if start.is_due(now_ms) => {
+                let (trigger, finish_by_ms) = (RunTrigger::Scheduled { local_time }, start.finish_by_ms);
+                return Ok(Action::Propose(Command::StartRun { trigger, spec: schedule.spec, finish_by_ms, now_ms }));
+            }
+            Some((start, local_time)) => {
                 let detail = format!(
                     "the start at {} was missed while the cluster was down, busy or restoring",
                     start.local_time
                 );
-                return Ok(record_miss(start.local_time, detail));
+                return Ok(record_miss(local_time, detail));
             }
-            let trigger = RunTrigger::Scheduled { local_time: start.local_time };
-            let command = Command::StartRun { trigger, spec: schedule.spec, finish_by_ms: start.finish_by_ms, now_ms };
-            return Ok(Action::Propose(command));
-        }
-        Ok(_) => {}
+            None => {}
+        },
         Err(error) => {
             let day = format!("day {}", now_ms / DAY_MS);
             if !is_recorded(&day)? {
@@ -207,4 +235,62 @@ fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreRe
         }
     }
     Ok(Action::Wait { until_ms: schedule.find_next_start(now_ms).ok().map(|start| start.start_at_ms) })
+}
+
+/// Returns the first of the consecutive starts up to `last_start` that have no run, with the text for its trigger.
+fn find_unrecorded_start(
+    store: &(impl ReadStore + ?Sized),
+    schedule: &Schedule,
+    last_start: Option<ScheduledStart>,
+    now_ms: u64,
+) -> StoreResult<Option<(ScheduledStart, String)>> {
+    // An epoch is the Unix time of its restore. The lost history may have run the nights before it.
+    let restored_at_ms = store.get_state()?.epoch.saturating_mul(1000);
+    let earliest_ms = now_ms.saturating_sub(MISSED_START_HORIZON_MS).max(restored_at_ms);
+    let find_previous = |start: &ScheduledStart| {
+        let previous = schedule.find_last_start(start.start_at_ms.checked_sub(1)?).ok()?;
+        previous.filter(|previous| previous.start_at_ms >= earliest_ms)
+    };
+    let mut first_start = None;
+    for start in std::iter::successors(last_start, find_previous) {
+        let Some(local_time) = find_unused_trigger(store, schedule, &start, now_ms)? else { break };
+        if start.start_at_ms < restored_at_ms && has_lost_run_since(store, start.start_at_ms)? {
+            break;
+        }
+        first_start = Some((start, local_time));
+    }
+    Ok(first_start)
+}
+
+/// Tells whether a run whose record a restore lost has published a version at or after `start_at_ms`.
+fn has_lost_run_since(store: &(impl ReadStore + ?Sized), start_at_ms: u64) -> StoreResult<bool> {
+    let mut version = store.get_latest_version()?;
+    while let Some(Version { manifest, .. }) = version.filter(|version| version.manifest.published_at_ms >= start_at_ms)
+    {
+        if manifest.kind != VersionKind::Restored && store.get_run(manifest.run)?.is_none() {
+            return Ok(true);
+        }
+        version = manifest.parent_version.map_or(Ok(None), |parent| store.get_version(parent))?;
+    }
+    Ok(false)
+}
+
+/// Returns `None` if `start` has a run.
+///
+/// Its local time can belong to a run of an earlier schedule in another zone, or of a cluster clock that was ahead.
+fn find_unused_trigger(
+    store: &(impl ReadStore + ?Sized),
+    schedule: &Schedule,
+    start: &ScheduledStart,
+    now_ms: u64,
+) -> StoreResult<Option<String>> {
+    for local_time in [start.local_time.clone(), format!("{} {}", start.local_time, schedule.time_zone)] {
+        let trigger = RunTrigger::Scheduled { local_time: local_time.clone() };
+        let Some(run) = RUNS_BY_TRIGGER.get_record(store, &trigger)? else { return Ok(Some(local_time)) };
+        let started_at_ms = RUNS.get_existing(store, &run)?.started_at_ms;
+        if (schedule.effective_from_ms..now_ms.saturating_add(DAY_MS)).contains(&started_at_ms) {
+            break;
+        }
+    }
+    Ok(None)
 }

@@ -11,13 +11,19 @@ use utoipa::ToSchema;
 
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
-use crate::{MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, RoundTiming, SiteStatus, StoreResult, is_stale};
+use crate::{MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
 
 /// The most rounds that one cycle can span.
 const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;
+/// The pace aims to merge every live site in one of this many rounds of a run.
+const ROUNDS_PER_MERGE: u32 = 3;
+/// A site that misses this percentage of a run at its start can still reach that share.
+const UNPACED_ROUND_PERCENT: u64 = 20;
+/// Those rounds go on without the first cycles of this percentage of the sites.
+const UNPACED_SITE_PERCENT: u32 = 10;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SiteProgress {
     pub round: u64,
     pub base_version: u64,
@@ -25,6 +31,21 @@ pub struct SiteProgress {
     pub elapsed_ms: u64,
     /// The estimated time until the upload is acknowledged.
     pub remaining_ms: Option<u64>,
+    /// The site's acknowledged uploads in this run.
+    #[serde(default)]
+    pub upload_count: Option<u32>,
+}
+
+impl SiteProgress {
+    /// Returns how many rounds can still merge this work, `round` included. A site that lags its share gets one less.
+    fn count_remaining_rounds(&self, round: &Round, run_round_count: u32) -> u64 {
+        let missing_count =
+            self.upload_count.map_or(0, |count| run_round_count.div_ceil(ROUNDS_PER_MERGE).saturating_sub(count));
+        let available_count = u64::from(run_round_count - round.index_in_run) + round.round.saturating_sub(self.round);
+        let is_lagging = u64::from(missing_count) * ROUNDS_PER_CYCLE > available_count;
+        let used_count = round.base_version.saturating_sub(self.base_version) + u64::from(is_lagging);
+        ROUNDS_PER_CYCLE.saturating_sub(used_count).max(1)
+    }
 }
 
 /// The last contact with a site.
@@ -58,7 +79,7 @@ struct Straggler {
 pub(super) fn compute_seal_time(
     store: &(impl ReadStore + ?Sized),
     round: &Round,
-    timing: &RoundTiming,
+    Run { timing, round_count, .. }: &Run,
     clock: &RoundClock,
     input: &PlannerInput,
 ) -> StoreResult<u64> {
@@ -68,7 +89,7 @@ pub(super) fn compute_seal_time(
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
 
-    let (mut seal_ms, mut first_cycle_ms) = (0, 0);
+    let (mut seal_ms, mut first_cycle_ms, mut first_cycle_count) = (0, 0, 0);
     let mut stragglers = Vec::new();
     for site in SITES.list_all(store)? {
         if site.status != SiteStatus::Active || site.first_round > round.round || reported.contains(&site.id) {
@@ -98,6 +119,7 @@ pub(super) fn compute_seal_time(
         // A first cycle has no estimate, so a wait for its end has no bound. It only sets the pace, even when it is
         // stale, so that the run does not use up its rounds before the site can take part.
         if progress.remaining_ms.is_none() {
+            first_cycle_count += 1;
             first_cycle_ms = first_cycle_ms.max(cycle_ms);
         }
         if is_stale(progress.base_version, round.base_version) {
@@ -108,14 +130,19 @@ pub(super) fn compute_seal_time(
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
             has_uploaded: site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run)),
             remaining_round_count: match progress.remaining_ms {
-                Some(_) => ROUNDS_PER_CYCLE - round.base_version.saturating_sub(progress.base_version),
+                Some(_) => progress.count_remaining_rounds(round, *round_count),
                 None => ROUNDS_PER_CYCLE,
             },
         });
     }
 
-    // The merge is part of the round, so it uses up part of the grace.
-    let grace_ms = (quorum_ms.saturating_mul(timing.grace_percent.into()) / 100).saturating_sub(clock.merge_ms);
+    let is_early = u64::from(round.index_in_run) < u64::from(*round_count) * UNPACED_ROUND_PERCENT / 100;
+    if is_early && first_cycle_count <= (round.roster_size * UNPACED_SITE_PERCENT).div_ceil(100) {
+        first_cycle_ms = 0;
+    }
+    // The merge is part of the round, so it uses up to a third of the grace.
+    let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
+    let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
     for straggler in stragglers {
         let wait_end_ms = match straggler.remaining_round_count {

@@ -1,10 +1,12 @@
 //! Cluster-wide state: counters, nodes, blob holders and restores.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::codec::since_format_2;
-use crate::{Hash, HoldReason, NodeId, SiteId};
+use crate::{Hash, HoldReason, NodeId, Release, SiteId};
 
 /// The ledger's counters and pointers. It has constant size.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -91,6 +93,20 @@ pub(crate) enum Revocation {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RevocationList {
     pub revocations: Vec<Revocation>,
+}
+
+/// The signed JSON text that sites keep for a restore.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SignedDecisions {
+    pub revocations: Vec<Revocation>,
+    #[serde(default)]
+    pub epoch: u64,
+    /// The last release, and every withdrawal and rollback, newest first.
+    #[serde(default)]
+    pub releases: Vec<Release>,
+    /// The sites in `revocations` that have enrolled again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub enrolled_sites: BTreeSet<SiteId>,
 }
 
 /// The highest numbers that a site has seen.

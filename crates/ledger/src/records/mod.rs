@@ -1,5 +1,6 @@
 //! What the ledger stores. The same types appear as JSON in the HTTP API.
 
+mod change;
 mod cluster;
 mod release;
 mod round;
@@ -8,6 +9,7 @@ mod site;
 mod upload;
 mod version;
 
+pub use change::*;
 pub use cluster::*;
 pub use release::*;
 pub use round::*;

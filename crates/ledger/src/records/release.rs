@@ -25,6 +25,12 @@ pub struct Release {
 }
 
 impl Release {
+    /// Tells whether this takes the policy of the earlier release `installed` from the plants, also from held ones.
+    pub fn undoes_release(&self, installed: &Self) -> bool {
+        let skips_installed = self.restored_release.is_some_and(|target| target < installed.get_origin());
+        self.is_withdrawal || skips_installed && self.version != installed.version
+    }
+
     /// Returns the number of the release that first made this decision.
     pub(crate) fn get_origin(&self) -> u64 {
         self.restored_release.unwrap_or(self.release)

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Hash;
+use crate::codec::since_format_3;
+use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -17,7 +18,7 @@ pub enum RoundStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
-    /// Fewer than 60% of the roster had a usable upload.
+    /// Fewer than 60% of the active sites had a usable upload.
     NoQuorum,
     /// The candidate scored more than 2% below the previous version.
     BelowPrevious,
@@ -55,6 +56,10 @@ pub struct Round {
     pub candidate_score: Option<f64>,
     pub reason: Option<RefusalReason>,
     pub detail: Option<String>,
+    /// The sites that were active when the round opened and had no usable upload when it closed, sorted. Absent until
+    /// then, and for rounds before ledger version 3.
+    #[serde(default, with = "since_format_3", skip_serializing_if = "Option::is_none")]
+    pub missing_sites: Option<Vec<SiteId>>,
 }
 
 impl Round {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::since_format_2;
+use crate::codec::{since_format_2, since_format_3};
 use crate::{CommandError, Hash, ReleaseOutcome};
 
 /// What a run trains, and how.
@@ -14,7 +14,7 @@ pub struct RunSpec {
     pub task_hash: Hash,
     /// The operator's overrides of the learner's settings, as JSON text. The ledger does not read them.
     pub learner_settings: String,
-    /// Describes the model's shape. A change to it or to `task_hash` starts a new policy.
+    /// Describes the shape of the models that the run trains. Only a change of `task_hash` starts a new policy.
     pub model_signature: String,
     /// Refused rounds count too.
     pub round_count: u32,
@@ -68,7 +68,7 @@ impl Default for RoundTiming {
             quorum_timeout_ms: 900_000,
             straggler_cap_ms: 120_000,
             grace_percent: 15,
-            min_grace_ms: 200,
+            min_grace_ms: 30,
             liveness_timeout_ms: 10_000,
             training_timeout_ms: 600_000,
         }
@@ -105,12 +105,18 @@ pub enum RunStatus {
 }
 
 /// The scores that the gate compares a candidate with.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Baselines {
     pub check_id: String,
     /// The score of the latest version.
     pub previous_score: f64,
     pub best_score: f64,
+    /// The released version, if its task permits what this run's forbids. Any trained version replaces it.
+    #[serde(default, with = "since_format_3")]
+    pub forbidden_version: Option<u64>,
+    /// If the check changed during the run: the run's best version at that time, with its new score.
+    #[serde(default, with = "since_format_3")]
+    pub run_best: Option<ScoredVersion>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -118,6 +124,9 @@ pub struct ScoredVersion {
     pub version: u64,
     pub score: f64,
 }
+
+/// The `detail` of a run that an upgrade of the cluster cancelled.
+pub const UPGRADE_CANCELLATION_DETAIL: &str = "the cluster was upgraded";
 
 /// A run's progress. Its `RunSpec` is stored separately.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -151,6 +160,16 @@ pub struct Run {
     /// Set when the run finishes.
     #[serde(default, with = "since_format_2")]
     pub release_outcome: Option<ReleaseOutcome>,
+    /// The run published nothing because its candidates were worse, and the released policy is for its task.
+    #[serde(default, with = "since_format_3")]
+    pub has_kept_release: bool,
+    /// A minority of the fleet check's judges lowered the score by over 2% even at the shortest step. The run's later
+    /// rounds compare only the judges' differences, on which a minority has a bounded effect.
+    #[serde(default, with = "since_format_3")]
+    pub has_false_evaluators: bool,
+    /// The fleet check's loss of `best` against the run's highest-scoring version, which is earlier.
+    #[serde(default, with = "since_format_3")]
+    pub best_loss: f64,
 }
 
 impl Run {
@@ -158,10 +177,11 @@ impl Run {
         self.published_count + self.refused_count
     }
 
-    /// Tells whether the run ended after its last round or at its finish-by time, with a usable policy.
+    /// Tells whether the run ended after its last round or at its finish-by time, with a usable policy. That can be the
+    /// earlier release, if no candidate was better.
     pub fn has_succeeded(&self) -> bool {
         matches!(self.status, RunStatus::Completed | RunStatus::DeadlineReached)
-            && self.published_count > 0
+            && (self.published_count > 0 || self.has_kept_release)
             && !matches!(self.release_outcome, Some(ReleaseOutcome::Untrained | ReleaseOutcome::NotCompared))
     }
 
@@ -183,6 +203,9 @@ impl Run {
             (RunStatus::Running, _) => return format!("run {run} is running"),
             (RunStatus::Cancelled, _) => "it was cancelled".into(),
             (RunStatus::Failed, _) => "it failed".into(),
+            _ if self.has_kept_release => {
+                format!("no candidate was better than the earlier versions ({rounds}); the current release stays")
+            }
             (_, Some(ReleaseOutcome::NotBetter)) => format!("its best version, {best}, does not beat the released one"),
             (_, Some(ReleaseOutcome::Held)) => format!("releases are held; its best version is {best}"),
             (_, Some(ReleaseOutcome::NotCompared)) => format!(

@@ -1,4 +1,4 @@
-//! The roster.
+//! Sites.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,7 +12,7 @@ pub enum SiteStatus {
     /// Has an enrolment token that it has not used.
     #[default]
     Invited,
-    /// On the roster.
+    /// Counts toward quorums.
     Active,
     Suspended,
     /// Can return only through a new enrolment token.
@@ -37,7 +37,7 @@ pub struct EnrolmentToken {
 pub struct Site {
     pub id: SiteId,
     pub status: SiteStatus,
-    /// The first round whose roster includes the site since it last became active.
+    /// The first round that counts the site since it last became active.
     pub first_round: u64,
     /// The unused enrolment token.
     pub token: Option<EnrolmentToken>,
@@ -73,7 +73,7 @@ pub struct SiteStatistics {
     /// The learner's explanation of `last_evidence`, such as `wrong_unit`.
     #[serde(default, with = "since_format_2")]
     pub last_diagnosis: Option<String>,
-    /// The part of `rejected_count` that the site did not cause: the round was refused, or the run ended.
+    /// The part of `rejected_count` that the site did not cause, such as the uploads of a refused round.
     #[serde(default, with = "since_format_2")]
     pub unused_count: u64,
 }

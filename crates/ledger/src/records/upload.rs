@@ -52,10 +52,17 @@ pub enum RejectionReason {
     RunFinished,
     SiteRevoked,
     SiteSuspended,
-    /// No node has a valid copy.
+    /// No node has a valid copy. After a restore, `detail` says that a version of the lost history may have merged it.
     BytesLost,
     /// Trained by another version of the learner than the cluster uses.
     WrongLearnerVersion,
+}
+
+impl RejectionReason {
+    /// Tells whether a usable upload was rejected for a cause other than its site.
+    pub fn is_unused(self) -> bool {
+        matches!(self, Self::RoundRefused | Self::RunFinished | Self::Superseded | Self::BytesLost)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

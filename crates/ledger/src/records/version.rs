@@ -9,7 +9,7 @@ use crate::{Hash, SiteId};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
-    /// The untrained starting point of a policy: version 0, or the first version of a changed task.
+    /// The starting point of a task's policy: version 0, or the first version of a changed task. It is never released.
     #[default]
     Initial,
     Merged,

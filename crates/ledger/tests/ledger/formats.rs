@@ -44,11 +44,32 @@ fn format_version_1_is_unchanged() {
     );
 }
 
+/// The expected hash is from the last build of ledger version 2.
+#[test]
+fn rules_of_version_2_are_unchanged() {
+    let mut ledger = create_sample();
+    ledger.apply_valid(crate::upgrade::create_upgrade(2));
+    ledger.start_run("task", 3);
+    ledger.open_round();
+    ledger.record_uploads([0]);
+    ledger.set_site_status(2, SiteStatus::Suspended);
+    ledger.apply_valid(ledger.create_refusal(RefusalReason::NoQuorum));
+    ledger.open_round();
+    ledger.complete_round(0..2, 103.0);
+    ledger.complete_round(0..2, 50.0);
+    ledger.apply_valid(Command::WithdrawRelease { release: 3, now_ms: 1 });
+    ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: ledger.now_ms });
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+    let mut entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
+    entries.retain(|(key, _)| key[0] != 12);
+    assert_eq!(format!("{:?}", Hash::digest_bytes(&encode_value(&entries))), "dfcd4371c89c");
+}
+
 #[test]
 fn newer_format_is_reported_and_not_misread() {
     let mut bytes = encode_value(&Command::SetReleaseHold { held: true });
-    bytes[0] = 3;
-    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 3, supported: 2 }));
+    bytes[0] = 4;
+    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 4, supported: 3 }));
 }
 
 #[test]

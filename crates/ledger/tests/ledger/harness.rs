@@ -131,7 +131,10 @@ impl<S: Store> Harness<S> {
     pub fn prepare_run(&mut self) {
         loop {
             let input = PlannerInput { now_ms: self.now_ms, check_id: self.check_id, activity: &Default::default() };
-            let get_score = |version| self.store.get_version(version).unwrap().unwrap().manifest.score;
+            let get_score = |version| match is_fleet_check(self.check_id) {
+                true => FLEET_BASELINE_SCORE,
+                false => self.store.get_version(version).unwrap().unwrap().manifest.score,
+            };
             let check_id = self.check_id.to_owned();
             let command = match Planner::default().plan_next_action(&self.store, &input).unwrap() {
                 Action::CreateInitialVersion { run } => {
@@ -139,8 +142,12 @@ impl<S: Store> Harness<S> {
                     Command::PublishInitialVersion { run, model, check_id, score: INITIAL_SCORE, now_ms: self.now_ms }
                 }
                 Action::ScoreBaselines { run, previous, best } => {
-                    let baselines =
-                        Baselines { check_id, previous_score: get_score(previous), best_score: get_score(best) };
+                    let baselines = Baselines {
+                        check_id,
+                        previous_score: get_score(previous),
+                        best_score: get_score(best),
+                        ..Baselines::default()
+                    };
                     Command::RecordBaselines { run, version: previous, baselines }
                 }
                 _ => return,
@@ -241,6 +248,8 @@ impl<S: Store> Harness<S> {
             refusal_state: Some(create_blob(&format!("refusal state {round}"))),
             check_id,
             score: Ok(score),
+            run_best_score: None,
+            unpaired_previous_score: None,
             compared_scores: compared
                 .map(|Version { manifest, .. }| ScoredVersion { version: manifest.version, score: manifest.score })
                 .collect(),

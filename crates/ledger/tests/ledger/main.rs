@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public API.
 
 mod candidates;
+mod changes;
 mod cost;
 mod formats;
 mod harness;
@@ -8,8 +9,11 @@ mod planner;
 mod properties;
 mod races;
 mod releases;
+mod requests;
 mod restore;
-mod roster;
 mod runs;
 mod schedule;
+mod second_restore;
+mod signing;
+mod sites;
 mod upgrade;

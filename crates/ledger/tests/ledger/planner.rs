@@ -45,7 +45,16 @@ fn measure_seal_time(describe_site: impl Fn(u64) -> Option<(u64, SiteProgress)>)
 fn describe_work(round: u64, earlier_ms: u64, arrival_ms: u64) -> impl Fn(u64) -> Option<(u64, SiteProgress)> {
     move |time_ms| {
         let remaining_ms = Some(arrival_ms.saturating_sub(time_ms));
-        Some((time_ms, SiteProgress { round, base_version: round - 1, elapsed_ms: earlier_ms + time_ms, remaining_ms }))
+        Some((
+            time_ms,
+            SiteProgress {
+                round,
+                base_version: round - 1,
+                elapsed_ms: earlier_ms + time_ms,
+                remaining_ms,
+                upload_count: None,
+            },
+        ))
     }
 }
 
@@ -75,6 +84,21 @@ fn wait_for_a_slow_site_is_spread_over_its_remaining_rounds() {
     let mut ledger = Harness::with_open_round(5);
     ledger.complete_round(0..5, 100.0);
     assert_eq!(run_until_command(&mut ledger, describe_work(2, 0, 75_000)).0, 25_000);
+}
+
+#[test]
+fn site_that_lags_its_share_of_the_rounds_is_merged_a_round_earlier() {
+    for (upload_count, expected_ms) in [(2, 25_000), (1, 37_500)] {
+        let mut ledger = Harness::with_sites(5);
+        ledger.start_run("task", 10);
+        ledger.open_round();
+        (0..2).for_each(|_| ledger.complete_round(0..5, 100.0));
+        let describe_site = |time_ms| {
+            let (seen_ms, progress) = describe_work(3, 0, 75_000)(time_ms)?;
+            Some((seen_ms, SiteProgress { upload_count: Some(upload_count), ..progress }))
+        };
+        assert_eq!(run_until_command(&mut ledger, describe_site).0, expected_ms);
+    }
 }
 
 #[test]

@@ -99,9 +99,15 @@ fn check_invariants(store: &MemoryStore) {
         uploads.iter().filter(|upload| upload.status == status).map(|upload| upload.receipt.hash).collect()
     };
     let pending = store.list_pending_uploads().unwrap();
-    assert_eq!(collect_hashes(UploadStatus::Pending), pending.iter().map(|receipt| receipt.hash).collect());
+    let interrupted = store.list_interrupted_uploads().unwrap();
+    assert!(interrupted.is_empty() || state.restore.is_some() || state.version.ledger < FORMAT_VERSION);
+    let unresolved_hashes = pending.iter().chain(&interrupted).map(|receipt| receipt.hash);
+    assert_eq!(collect_hashes(UploadStatus::Pending), unresolved_hashes.collect());
     let blobs = store.list_blobs(BlobKind::Upload, None, usize::MAX).unwrap();
-    assert_eq!(collect_hashes(UploadStatus::Pending), blobs.iter().map(|blob| blob.hash).collect());
+    assert_eq!(
+        BTreeSet::from_iter(pending.iter().map(|receipt| receipt.hash)),
+        blobs.iter().map(|blob| blob.hash).collect()
+    );
     assert!(pending.iter().all(|receipt| !store.is_round_settled(receipt.round).unwrap()));
     assert_eq!(store.list_blobs(BlobKind::MergeState, None, 2).unwrap().len(), state.merge_state.iter().len());
 
@@ -120,7 +126,11 @@ fn check_invariants(store: &MemoryStore) {
     assert_eq!(sites.iter().filter(|site| site.status == SiteStatus::Active).count(), state.roster_size as usize);
     let resolved_count: u64 =
         sites.iter().map(|site| site.statistics.merged_count + site.statistics.rejected_count).sum();
-    assert_eq!(resolved_count as usize + pending.len(), uploads.len());
+    assert_eq!(resolved_count as usize + pending.len() + interrupted.len(), uploads.len());
+    for round in store.list_rounds(0, usize::MAX).unwrap() {
+        let missing_count = round.missing_sites.as_ref().map(|sites| sites.len() as u32);
+        assert!(missing_count.is_none_or(|count| count + round.reported_count == round.roster_size), "{round:?}");
+    }
     if let Some(round) = state.active_round.and_then(|round| store.get_round(round).unwrap()) {
         assert_eq!(
             pending.iter().filter(|receipt| receipt.target_round <= round.round).count(),

@@ -138,7 +138,8 @@ fn score_from_a_faulty_check_does_not_outlive_its_run() {
     ledger.run_night(&[900.0, 901.0]);
     ledger.apply_valid(create_release(&ledger, 1));
     ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
-    let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: 100.0, best_score: 100.0 };
+    let baselines =
+        Baselines { check_id: CHECK_ID.into(), previous_score: 100.0, best_score: 100.0, ..Baselines::default() };
     ledger.apply_valid(Command::RecordBaselines { run: 2, version: 2, baselines });
     ledger.open_round();
     ledger.record_uploads([0]);
@@ -156,13 +157,30 @@ fn rollback_returns_to_each_earlier_release_except_untrained_ones() {
     let mut ledger = Harness::with_version_1(1);
     ledger.run_night(&[101.0]);
     ledger.run_night(&[102.0; 7]);
-    for version in [1, 0, 8, 5] {
+    for version in [2, 0, 8, 5] {
         ledger.apply_valid(create_release(&ledger, version));
     }
     ledger.apply_valid(crate::upgrade::create_upgrade(FORMAT_VERSION));
-    assert_eq!([(); 4].map(|()| roll_back_release(&mut ledger).unwrap()), [8, 1, 8, 1]);
+    assert_eq!([(); 4].map(|()| roll_back_release(&mut ledger).unwrap()), [8, 2, 8, 1]);
     assert_eq!(ledger.store.list_rollback_targets(1).unwrap(), []);
     assert_eq!(ledger.get_state().hold_reason, Some(HoldReason::Rollback));
+}
+
+#[test]
+fn rollback_skips_what_a_rollback_of_version_1_undid() {
+    for (is_version_1, expected) in [(true, vec![2, 1]), (false, vec![2, 3, 2, 1])] {
+        let mut ledger = if is_version_1 { Harness::with_version_1(1) } else { Harness::with_sites(1) };
+        [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+        // Under version 1 this is how a rollback was stored. Under later versions it is a release that can be undone.
+        ledger.apply_valid(create_release(&ledger, 2));
+        if is_version_1 {
+            ledger.apply_valid(crate::upgrade::create_upgrade(FORMAT_VERSION));
+        }
+        ledger.run_night(&[104.0]);
+        let versions: Vec<_> = expected.iter().map(|_| roll_back_release(&mut ledger).unwrap()).collect();
+        assert_eq!(versions, expected);
+        assert_eq!(ledger.store.list_rollback_targets(1).unwrap(), []);
+    }
 }
 
 #[test]
@@ -190,4 +208,37 @@ fn offset_in_the_score_widens_the_gate_but_releases_no_worse_policy() {
     ledger.run_night(&[1e6 + 10.0, 1e6 - 500.0]);
     ledger.run_night(&[1e6 + 9.0]);
     assert_eq!((ledger.get_state().latest_version, ledger.get_released_version()), (Some(3), Some(1)));
+}
+
+#[test]
+fn release_stays_undone_until_its_version_is_released_again() {
+    let mut ledger = Harness::with_sites(1);
+    [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+    for (command, expected) in [
+        (Command::RollBackRelease { release: 4, target: 2, now_ms: 0 }, [false, false, true]),
+        (Command::RollBackRelease { release: 5, target: 1, now_ms: 0 }, [false, true, true]),
+        (Command::ReleaseVersion { release: 6, version: 3, now_ms: 0 }, [false, true, false]),
+        (Command::WithdrawRelease { release: 7, now_ms: 0 }, [true, true, true]),
+        (Command::RollBackRelease { release: 8, target: 6, now_ms: 0 }, [true, true, false]),
+    ] {
+        ledger.apply_valid(command.clone());
+        let ranges = list_undone_releases(&ledger.store.list_releases(None, usize::MAX).unwrap());
+        let is_undone = |release| ranges.iter().any(|&[first, last]| (first..=last).contains(&release));
+        assert_eq!([1, 2, 3].map(is_undone), expected, "{command:?}");
+    }
+}
+
+#[test]
+fn withdrawal_and_rollback_undo_releases_whose_records_a_restore_lost() {
+    let create_release = |release, version| Release { release, version, ..Release::default() };
+    let (first, after_restore, newest) = (create_release(1, 10), create_release(5, 50), create_release(7, 70));
+    for (reversal, expected) in [
+        (Release { is_withdrawal: true, ..create_release(6, 50) }, vec![[1, 5]]),
+        (Release { restored_release: Some(1), ..create_release(6, 10) }, vec![[2, 5]]),
+        (Release { restored_release: Some(2), ..create_release(6, 20) }, vec![[3, 5]]),
+        (Release { restored_release: Some(4), ..create_release(6, 40) }, vec![[5, 5]]),
+        (create_release(6, 60), vec![]),
+    ] {
+        assert_eq!(list_undone_releases(&[newest, reversal, after_restore, first]), expected, "{reversal:?}");
+    }
 }

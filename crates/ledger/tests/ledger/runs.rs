@@ -8,7 +8,12 @@ use crate::harness::*;
 #[test]
 fn gate_allows_two_percent_for_either_sign() {
     for (baseline, inside, outside) in [(100.0, 98.0, 97.9999), (-100.0, -102.0, -102.0001), (0.0, 0.0, -1e-12)] {
-        let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: baseline, best_score: baseline };
+        let baselines = Baselines {
+            check_id: CHECK_ID.into(),
+            previous_score: baseline,
+            best_score: baseline,
+            ..Baselines::default()
+        };
         assert_eq!(check_gate(inside, &baselines), Ok(()));
         assert_eq!(check_gate(outside, &baselines), Err(RefusalReason::BelowPrevious));
     }
@@ -62,7 +67,8 @@ fn each_run_is_gated_by_fresh_scores() {
     ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
     ledger.assert_outdated(ledger.create_open());
 
-    let baselines = Baselines { check_id: CHECK_ID.into(), previous_score: 50.0, best_score: 40.0 };
+    let baselines =
+        Baselines { check_id: CHECK_ID.into(), previous_score: 50.0, best_score: 40.0, ..Baselines::default() };
     ledger.apply_valid(Command::RecordBaselines { run: 2, version: 2, baselines });
     assert_eq!(ledger.get_state().best_version, Some(2));
     ledger.open_round();

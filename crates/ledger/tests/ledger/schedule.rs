@@ -74,6 +74,65 @@ fn record_failure(ledger: &mut Harness) -> String {
     ledger.get_last_run().describe_failure().unwrap()
 }
 
+fn start_due_run(ledger: &mut Harness) {
+    let Action::Propose(start @ Command::StartRun { .. }) = plan_action(ledger) else { panic!("expected a start") };
+    ledger.apply_valid(start);
+    assert_eq!(ledger.get_last_run().started_at_ms, ledger.now_ms);
+    ledger.finish_run(RunStatus::Cancelled);
+    assert!(matches!(plan_action(ledger), Action::Wait { .. }));
+}
+
+#[test]
+fn every_missed_start_is_recorded_before_the_due_one() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
+    start_due_run(&mut ledger);
+    ledger.now_ms = parse_instant("2027-01-11T21:00Z");
+    for date in ["2027-01-08", "2027-01-09", "2027-01-10"] {
+        assert!(record_failure(&mut ledger).contains(&format!("the start at {date}T22:00 was missed")));
+    }
+    start_due_run(&mut ledger);
+}
+
+#[test]
+fn starts_before_a_restore_are_not_recorded_as_missed() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
+    let now_ms = parse_instant("2027-01-20T12:00Z");
+    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+    ledger.now_ms = parse_instant("2027-01-21T21:00Z");
+    assert!(record_failure(&mut ledger).contains("the start at 2027-01-20T22:00 was missed"));
+    start_due_run(&mut ledger);
+}
+
+#[test]
+fn starts_that_a_wrong_clock_recorded_as_missed_run_after_its_correction() {
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T12:00Z"));
+    ledger.now_ms = parse_instant("2077-01-07T12:00Z");
+    while let Action::Propose(command) = plan_action(&ledger) {
+        ledger.apply_valid(command);
+    }
+    assert_eq!(ledger.get_last_run().run, 366);
+    ledger.now_ms = parse_instant("2027-02-07T12:00Z");
+    while let Action::Propose(command) = plan_action(&ledger) {
+        ledger.apply_valid(command);
+    }
+    for instant in ["2027-01-07T20:00Z", "2027-01-08T20:00Z"] {
+        ledger.now_ms = parse_instant(instant);
+        start_due_run(&mut ledger);
+    }
+}
+
+#[test]
+fn same_local_time_in_a_later_zone_starts_on_the_same_date() {
+    let schedule = create_schedule("22:00", "2027-01-07T20:00Z");
+    let mut ledger = create_ledger(schedule.clone());
+    start_due_run(&mut ledger);
+    let schedule = Schedule { time_zone: "Europe/London".into(), effective_from_ms: ledger.now_ms + 1, ..schedule };
+    ledger.apply_valid(Command::SetSchedule { schedule: Some(schedule) });
+    ledger.now_ms = parse_instant("2027-01-07T22:00Z");
+    start_due_run(&mut ledger);
+}
+
 #[test]
 fn schedule_with_an_unknown_zone_records_one_failed_run_a_day() {
     let mut ledger =
@@ -143,5 +202,34 @@ fn invalid_schedule_names_the_field() {
         (Schedule { spec: create_spec("task", 0), ..valid }, "round_count"),
     ] {
         assert!(schedule.validate_fields().unwrap_err().to_string().starts_with(field), "{field}");
+    }
+}
+
+#[test]
+fn restore_repeats_no_night_whose_versions_the_sites_return() {
+    for has_run in [false, true] {
+        let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
+        let mut lost = ledger.clone();
+        // Without `has_run`, the lost history has only a run of the afternoon.
+        lost.now_ms = parse_instant(if has_run { "2027-01-08T20:00Z" } else { "2027-01-08T15:00Z" });
+        if has_run {
+            start_due_run(&mut lost);
+        }
+        lost.run_night(&[101.0]);
+        let now_ms = parse_instant("2027-01-09T01:00Z");
+        ledger.now_ms = now_ms;
+        ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
+        for version in 0..2 {
+            let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
+            let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
+            ledger.apply_valid(Command::AdoptVersion { manifest, model });
+        }
+        ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+        let action = plan_action(&ledger);
+        assert_eq!(matches!(action, Action::Propose(Command::StartRun { .. })), !has_run, "{action:?}");
+        if has_run {
+            ledger.now_ms = parse_instant("2027-01-09T20:00Z");
+            start_due_run(&mut ledger);
+        }
     }
 }

@@ -4,16 +4,17 @@ mod graph;
 mod schema;
 
 pub use self::graph::{OnnxFile, OnnxGraph};
-use crate::policy::{ActionSpace, compute_center_and_half_range};
+use crate::policy::{ActionSpace, MAX_INPUT_MAGNITUDE, compute_center_and_half_range};
 use crate::{Activation, Architecture, Error, Mlp, Policy};
 
-/// Version 1 has no rounding, and leaves the result for a non-finite observation to the runtime.
-const FORMAT_VERSION: i64 = 2;
+/// Version 1 has no rounding, and leaves the result for a non-finite observation to the runtime. Version 2 returns
+/// NaN for one, and has no output `is_valid`.
+const FORMAT_VERSION: i64 = 3;
 const ARCHITECTURE_KEY: &str = "pessimist.architecture";
 
 impl Policy {
-    /// Serializes the policy with input `observation` `[N, observations]` and output `action` `[N, actions]`.
-    /// Equal policies give equal bytes.
+    /// Serializes the policy with input `observation` `[N, observations]`, and outputs `action` `[N, actions]`, which is
+    /// always finite, and `is_valid` `[N]`. Equal policies give equal bytes.
     pub fn to_onnx(&self) -> Vec<u8> {
         OnnxFile {
             graph: self.build_graph(FORMAT_VERSION),
@@ -30,6 +31,9 @@ impl Policy {
         let architecture = serde_json::from_str(&file.header)
             .map_err(|error| Error::InvalidOnnx(format!("{ARCHITECTURE_KEY}: {error}")))?;
         let mut policy = file.graph.read_policy("", &architecture)?;
+        if file.format_version >= 3 {
+            policy = policy.with_valid_range(["valid_min", "valid_max"].map(|name| file.graph.read_constants(name)))?;
+        }
         if policy.build_graph(file.format_version) != file.graph {
             return Err(Error::InvalidOnnx("the graph was modified after export".into()));
         }
@@ -40,8 +44,12 @@ impl Policy {
     fn build_graph(&self, format_version: i64) -> OnnxGraph {
         let (observation_count, action_count) = (self.get_observation_count(), self.get_action_count());
         let mut graph = OnnxGraph::new(observation_count);
+        if format_version >= 3 {
+            self.add_outputs(&mut graph);
+            return graph;
+        }
         let action = graph.apply_policy("", self, OnnxGraph::INPUT_NAME);
-        if format_version >= 2 {
+        if format_version == 2 {
             // Activations, `Min` and `Max` drop a NaN in some runtimes. A product with 0 is NaN for any non-finite value.
             let zeros = vec![0.0; observation_count * action_count];
             let marker = graph.apply_affine_map(OnnxGraph::INPUT_NAME, "non_finite", &zeros, &zeros[..action_count]);
@@ -49,6 +57,30 @@ impl Policy {
         }
         graph.declare_output("action", Some(action_count));
         graph
+    }
+
+    fn add_outputs(&self, graph: &mut OnnxGraph) {
+        // Only a comparison, which is false for NaN, decides on the raw input. Runtimes differ on NaN in other operators.
+        let centered = graph.apply_vector("Sub", OnnxGraph::INPUT_NAME, "input_offset", self.get_observation_offset());
+        let scaled = graph.apply_vector("Mul", &centered, "input_scale", self.get_observation_scale());
+        let magnitude = graph.apply_operator("Abs", &[&scaled]);
+        let is_finite = graph.apply_vector("Less", &magnitude, "max_magnitude", &[MAX_INPUT_MAGNITUDE]);
+        let input = graph.apply_operator("Where", &[&is_finite, OnnxGraph::INPUT_NAME, "input_offset"]);
+        graph.apply_policy("", self, &input);
+        graph.declare_output("action", Some(self.get_action_count()));
+
+        let [zero, one] = [("zero", 0.0), ("one", 1.0)].map(|(name, value)| graph.add_constant(name, &[1], &[value]));
+        let mut failures = graph.apply_operator("Where", &[&is_finite, &zero, &one]);
+        let [min, max] = self.get_valid_range();
+        for (operator, name, bounds) in [("Less", "valid_min", min), ("Greater", "valid_max", max)] {
+            let is_outside = graph.apply_vector(operator, &input, name, bounds);
+            failures = graph.apply_operator("Where", &[&is_outside, &one, &failures]);
+        }
+        // A product with a vector removes the last axis.
+        let failure_count = graph.apply_vector("MatMul", &failures, "failure_weight", &vec![1.0; min.len()]);
+        let is_valid = graph.apply_operator("Less", &[&failure_count, &one]);
+        graph.apply_operator("Where", &[&is_valid, &one, &zero]);
+        graph.declare_output("is_valid", None);
     }
 }
 

@@ -7,6 +7,7 @@ mod bf16;
 mod forward;
 mod layout;
 mod sharded;
+mod streaming;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use crate::Matrix;
 use crate::kernels::{Kernels, get_kernels};
 use layout::{AlignedBuffer, LayerLayout};
 pub use sharded::ShardedTrainer;
+pub use streaming::compute_preactivations;
 
 /// The arithmetic of the matrix products. Parameters and gradients are always stored as `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::ShardedTrainer;
+use super::streaming::compute_with_kernels;
 use crate::trainer::SerialTrainer;
-use crate::{Activation, Architecture, InstructionSet, Matrix, Mlp, Precision, Tape, Trainer};
+use crate::{Activation, Architecture, InstructionSet, Matrix, Mlp, Precision, Tape, TensorMap, Trainer};
 
 fn create_tapes(precision: Precision) -> impl Iterator<Item = (InstructionSet, Tape)> {
     InstructionSet::ALL
@@ -254,4 +255,22 @@ fn prediction_of_a_small_batch_gives_the_bits_of_a_recorded_pass() {
             assert_eq!(*network.predict_output(&input, &mut tape), expected, "{set:?}, {row_count} rows");
         }
     }
+}
+
+#[test]
+fn a_streamed_network_gives_the_same_bits_on_every_x86_instruction_set() {
+    let architecture = Architecture::new(5, &[401, 263, 20], 3).with_hidden_activation(Activation::Silu);
+    let Case { network, input, .. } = Case::new(&architecture, 520);
+    let mut tensors = TensorMap::default();
+    tensors.insert_half_precision_vector("network", network.get_parameters());
+    let network = tensors.get_network("network", &architecture).unwrap();
+    let expected = convert_to_f64(network.predict_rows(&input).as_slice());
+    let mut x86_outputs = Vec::new();
+    for (set, tape) in create_tapes(Precision::F32) {
+        let output =
+            compute_with_kernels(&tape.kernels, &architecture, tensors.get_tensor("network").unwrap(), &input, 7);
+        assert_close(output[3].as_slice(), &expected, 0.01, &format!("{set:?}"));
+        x86_outputs.extend((set != InstructionSet::Portable).then_some(output));
+    }
+    assert!(x86_outputs.iter().all(|output| *output == x86_outputs[0]));
 }

@@ -1,9 +1,11 @@
 //! `pessimist advise`.
 
 use std::io::{self, Write};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{bail, ensure};
-use pessimist_advice::{AdvicePolicy, Advisor, Decision, HOLD_OFF_STEP_COUNT, LiveAdvisor};
+use pessimist_advice::{AdvicePolicy, Advisor, Decision, FALLBACK_STEP_COUNT, LiveAdvisor};
+use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_task::{Row, RowReader};
 use rayon::prelude::*;
 
@@ -30,7 +32,7 @@ pub struct Arguments {
 
 pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     let plant = arguments.plant.load_plant()?;
-    let reader = RowReader::new(&plant.task, &plant.site.get_plant())?;
+    let reader = RowReader::create_for_advice(&plant.task, &plant.site.get_plant())?;
     let encoder = Encoder::new(&plant.task, reader.get_actions(), arguments.json);
     if arguments.live { follow_input(&plant, &reader, &encoder) } else { replay_log(&plant, &reader, &encoder) }
 }
@@ -41,35 +43,60 @@ fn follow_input(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow:
     let is_known = policy_path.exists()
         || (policy_path.ends_with("policy.onnx") && policy_path.with_file_name("task.toml").exists());
     ensure!(is_known, "the policy {} does not exist", policy_path.display());
-    let mut advisor = LiveAdvisor::open_files(task, reader, site.trial.as_ref(), policy_path)?;
+    let advisor = LiveAdvisor::open_files(task, reader, site.select_trial(task).as_ref(), policy_path)?;
     if let Some(error) = advisor.get_advisor().get_policy_error() {
         bail!("{error}");
     }
+    let advisor = Arc::new(Mutex::new(advisor));
+    save_state_on_termination(advisor.clone())?;
     let decisions = reader.follow_stream(io::stdin().lock())?.map(|row| match row {
-        Ok(row) => advisor.decide_row(&assign_to_previous_step(row)),
+        Ok(row) => lock_advisor(&advisor).decide_row(&fill_previous_step(row)),
         Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
     });
     let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));
-    advisor.save_state()?;
+    lock_advisor(&advisor).save_state()?;
     ignore_broken_pipe(result)
 }
 
-/// A live row is read before its decision, so its setpoints and its reward are those of the step before.
-fn assign_to_previous_step(mut row: Row) -> Row {
+fn lock_advisor(advisor: &Mutex<LiveAdvisor>) -> MutexGuard<'_, LiveAdvisor> {
+    advisor.lock().expect("no thread panics while it holds the advisor")
+}
+
+/// Stores the states and exits on SIGTERM or SIGINT. That needs a thread, since reading standard input blocks.
+fn save_state_on_termination(advisor: Arc<Mutex<LiveAdvisor>>) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let termination = runtime.block_on(async { listen_for_termination() })?;
+    std::thread::spawn(move || {
+        runtime.block_on(termination.cancelled());
+        // The guard lasts until the exit, so that no later row gets advice that is not on record.
+        let mut advisor = lock_advisor(&advisor);
+        let result = advisor.save_state().inspect_err(|error| eprintln!("error: {error:#}"));
+        std::process::exit(result.is_err().into())
+    });
+    Ok(())
+}
+
+/// A live row is read before its decision, so it describes the step before even if that has no row.
+fn fill_previous_step(mut row: Row) -> Row {
     for index in (0..row.action.len()).filter(|&index| row.action[index].is_finite()) {
-        (row.previous_action[index], row.previous_action_bases[index]) = (row.action[index], row.action_bases[index]);
+        if row.previous_action[index].is_nan() {
+            (row.previous_action[index], row.previous_action_bases[index]) =
+                (row.action[index], row.action_bases[index]);
+        }
     }
-    Row { previous_reward: if row.reward.is_finite() { row.reward } else { row.previous_reward }, ..row }
+    Row { previous_reward: if row.previous_reward.is_nan() { row.reward } else { row.previous_reward }, ..row }
 }
 
 fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
     let mut advisor = Advisor::new(&plant.task, reader, None)?;
-    advisor.set_policy(Ok(AdvicePolicy::load_file(&plant.policy_path, &plant.task)?));
+    let policy = AdvicePolicy::load_file(&plant.policy_path, &plant.task)?;
+    reader.set_untrained_columns(policy.get_absent_columns());
+    advisor.set_policy(Ok(policy));
     ensure!(!plant.log_paths.is_empty(), "give a LOG to replay, or --live to read standard input");
     let table = reader.read_files(&plant.log_paths)?;
     let advise_batch = |&start: &usize| {
         // Earlier rows' violations reach into the batch.
-        let first = start.saturating_sub(HOLD_OFF_STEP_COUNT);
+        let first = start.saturating_sub(FALLBACK_STEP_COUNT);
         let rows = (first..table.count_rows().min(start + BATCH_ROW_COUNT)).map(|index| table.get_row(index));
         encoder.encode_batch(&advisor.clone().preview_rows(&rows.collect::<Vec<_>>())[start - first..])
     };

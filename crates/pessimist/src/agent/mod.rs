@@ -3,12 +3,14 @@
 mod policy;
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_site::{SiteConfig, SiteRevoked, run_agent};
+use pessimist_site::{RestartRequired, SiteConfig, SiteRevoked, lock_credentials, run_agent};
 pub use policy::format_percent_interval;
 use serde_json::json;
 
@@ -16,7 +18,7 @@ use crate::operator::run_to_completion;
 use crate::output::Output;
 
 /// `EX_NOPERM`. A service manager should not restart the agent after it.
-const REVOKED_EXIT_STATUS: i32 = 77;
+pub const REVOKED_EXIT_STATUS: i32 = 77;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,13 +50,41 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             run_to_completion(enrol_site(config, read_token(token_file)?, output))
         }
         Command::Policy(arguments) => policy::run_command(arguments),
-        Command::Site { config } => match run_to_completion(run_agent(SiteConfig::load_file(&config)?)) {
+        Command::Site { config } => match run_to_completion(run_agent_process(&config)) {
             Err(error) if error.is::<SiteRevoked>() => {
                 eprintln!("error: {error}");
                 std::process::exit(REVOKED_EXIT_STATUS)
             }
             result => result,
         },
+    }
+}
+
+/// Replaces the process if the agent must start again, so that it needs no service manager for that.
+async fn run_agent_process(config_path: &Path) -> anyhow::Result<()> {
+    match run_agent(SiteConfig::load_file(config_path)?).await {
+        Err(cause) if cause.is::<RestartRequired>() => {
+            tracing::warn!("{cause}, so the agent restarts");
+            wait_for_valid_config(config_path).await;
+            let mut arguments = std::env::args_os();
+            let program = arguments.next().context("the command line is empty")?;
+            let error = std::process::Command::new(&program).args(arguments).exec();
+            Err(error).with_context(|| format!("{cause}, but {} cannot be executed again", program.display()))
+        }
+        result => result,
+    }
+}
+
+/// The engineer did not choose the time of the restart, and may be editing the file. The new process would exit.
+async fn wait_for_valid_config(config_path: &Path) {
+    let mut last_message = String::new();
+    while let Err(error) = SiteConfig::load_file(config_path) {
+        let message = format!("the restart waits for a valid config: {error:#}");
+        if message != last_message {
+            tracing::error!("{message}");
+            last_message = message;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
@@ -74,7 +104,7 @@ fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
     Ok(EnrolmentToken::decode_text(&text)?)
 }
 
-async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Output) -> anyhow::Result<()> {
+async fn enrol_site(config: SiteConfig, token: EnrolmentToken, output: Output) -> anyhow::Result<()> {
     let directory = &config.credentials_directory;
     let site = token.get_certificate_info()?.identity.name;
     if let Ok(existing) = Credentials::load_directory(directory) {
@@ -85,20 +115,26 @@ async fn enrol_site(config: SiteConfig, mut token: EnrolmentToken, output: Outpu
             directory.display()
         );
     }
-    if let Some(addresses) = config.replica_addresses {
-        token.replica_addresses = addresses;
+    let token_credentials = Credentials::from_token(&token)?;
+    if let Some(addresses) = &config.replica_addresses {
+        token_credentials.override_replica_addresses(addresses);
     }
     // The key is new, since an old one may have been stolen. It is stored first, so that a retry after a lost reply
     // presents it again, and apart, so that a refused token leaves working credentials intact.
     let pending_directory = directory.join("pending");
     let key_pem = load_or_create_key(&pending_directory)?;
     let signing_request = SigningRequest::create_pem(&key_pem)?;
-    let options = ClientOptions { proxy: config.proxy, ..ClientOptions::default() };
-    let certificate = Client::new(Credentials::from_token(&token)?, options)?.enrol_site(signing_request).await?;
+    let options = ClientOptions { proxy: config.proxy.clone(), ..ClientOptions::default() };
+    let lock = lock_credentials(directory)?;
+    let certificate = Client::new(token_credentials, options)?.enrol_site(signing_request).await?;
     store_key(directory, &key_pem)?;
     let credentials =
         Credentials::create_in_directory(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
     std::fs::remove_dir_all(pending_directory)?;
+    drop(lock);
+    if let Err(error) = pessimist_site::announce_history(&config).await {
+        eprintln!("warning: cannot announce this site's history, so start its agent before the next run: {error:#}");
+    }
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {
         format!("Enrolled site {site}. Its agent renews the certificate, which is valid until {expires_at}.")

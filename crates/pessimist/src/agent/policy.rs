@@ -6,7 +6,7 @@ use pessimist_protocol::wire::GainInterval;
 use pessimist_site::records::PolicyRecord;
 use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
 
-use crate::output::Output;
+use crate::output::{Output, format_time};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,16 +58,19 @@ fn format_status(status: &PolicyStatus) -> String {
     let mut text = installed.map_or("No policy is installed, so the plant's own controller acts.\n".into(), |record| {
         format_record("Installed", record)
     });
-    if let Some(latest) =
-        status.latest.as_ref().filter(|latest| installed.is_none_or(|record| record.release != latest.release))
-    {
+    if let Some(latest) = status.get_uninstalled_record() {
         text += &format_record("Latest", latest);
     }
     if let Some(savings) = status.latest.as_ref().and_then(|record| record.measured_savings.as_ref()) {
         let percent = format_percent_interval(Some(savings.percent));
         text += &format!("Saving measured in {:.0} days of trial: {percent}\n", savings.trial_days);
     }
-    if status.is_held {
+    if status.is_held_after_data_loss {
+        text += "The data directory was lost or outdated, so it may lack a hold or a withdrawal at this plant.\n";
+    }
+    if let Some(time) = status.withdrawn_at_ms.map(format_time) {
+        text += &format!("Withdrawn at this plant on {time}. `pessimist policy resume` undoes that.");
+    } else if status.is_held {
         text += "Releases are held. `pessimist policy approve` installs the latest, and `resume` ends the hold.";
     }
     text

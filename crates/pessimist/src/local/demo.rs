@@ -83,7 +83,7 @@ fn format_plant(site: &FieldSite, result: &SiteResult, true_saving_percent: f64)
         site.id.clone(),
         format!("{:.0} MW", site.design.power_megawatts),
         format_variant(site.operator.quality),
-        if result.adopted { "adopted" } else { "vetoed" }.into(),
+        if result.adopted { "adopted" } else { "not adopted" }.into(),
         format_percent_interval(result.measured_savings.as_ref().map(|savings| savings.percent)),
         format!("{true_saving_percent:.1}%"),
     ]

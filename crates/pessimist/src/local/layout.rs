@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +12,9 @@ use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_ledger::SiteId;
 use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
-use pessimist_site::records::SHARED_COLUMNS_FILE;
-use pessimist_site::{PolicyStore, SiteConfig, SiteLog};
+use pessimist_protocol::runtime::get_now_ms;
+use pessimist_site::{PolicyStore, SiteConfig, SiteLog, share_task_columns};
+use pessimist_task::RowReader;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +29,9 @@ const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 struct Membership {
     format_version: u32,
+    /// The inode and path of the state directory, which differ in a copy.
+    #[serde(default)]
+    directory_id: String,
     nodes: Vec<NodeConfig>,
 }
 
@@ -36,8 +41,6 @@ pub struct Layout {
     pub sites: Vec<ProcessSpec>,
     pub policy_stores: BTreeMap<SiteId, PolicyStore>,
     pub log_directory: PathBuf,
-    /// Excludes a second `local` from the output directory.
-    _lock: File,
 }
 
 impl Layout {
@@ -52,8 +55,6 @@ impl Layout {
         for directory in [&state_directory, &log_directory.join("sites")] {
             fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
-        let lock = File::create(state_directory.join("lock"))?;
-        lock.try_lock().with_context(|| format!("another run is using {}", output_directory.display()))?;
         let (authority, nodes) = load_or_create_cluster(&state_directory, replica_count)?;
         let writer = LayoutWriter { task_directory, state_directory, log_directory, authority, nodes };
 
@@ -62,15 +63,17 @@ impl Layout {
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let (sites, policy_stores) = sites.collect::<Result<_>>()?;
-        Ok(Self {
-            operator_credentials,
-            replicas,
-            sites,
-            policy_stores,
-            log_directory: writer.log_directory,
-            _lock: lock,
-        })
+        Ok(Self { operator_credentials, replicas, sites, policy_stores, log_directory: writer.log_directory })
     }
+}
+
+/// Excludes a second `local` from `output_directory` while the returned file is open.
+pub fn lock_output_directory(output_directory: &Path) -> Result<File> {
+    let state_directory = output_directory.join("state");
+    fs::create_dir_all(&state_directory).with_context(|| format!("cannot create {}", state_directory.display()))?;
+    let lock = File::create(state_directory.join("lock"))?;
+    lock.try_lock().with_context(|| format!("another run is using {}", output_directory.display()))?;
+    Ok(lock)
 }
 
 pub fn get_agent_log_path(log_directory: &Path, site: &SiteId) -> PathBuf {
@@ -103,6 +106,9 @@ impl LayoutWriter<'_> {
             raft_listen_address: node.raft_address.parse()?,
             scoring_thread_count: None,
             certificate_lifetime_seconds: None,
+            exclusion_delay_seconds: None,
+            is_sole_replica: false,
+            has_unique_names: false,
             storage: StorageConfig::default(),
             nodes: self.nodes.clone(),
         };
@@ -110,7 +116,11 @@ impl LayoutWriter<'_> {
         self.authority.save_files(&config.credentials_directory)?;
         let config_path = directory.join("coordinator.toml");
         fs::write(&config_path, toml::to_string(&config)?)?;
-        let kind = ProcessKind::Replica { address: node.api_address.clone(), data_directory: config.data_directory };
+        let kind = ProcessKind::Replica {
+            address: node.api_address.clone(),
+            data_directory: config.data_directory,
+            runtime_record_path: node.get_runtime_record_path(),
+        };
         Ok(ProcessSpec { kind, config_path, log_path: self.log_directory.join(format!("{}.log", node.name)) })
     }
 
@@ -119,7 +129,7 @@ impl LayoutWriter<'_> {
         let config = SiteConfig {
             credentials_directory: directory.join("credentials"),
             data_directory: directory.join("data"),
-            logs: vec![site_log.path.clone()],
+            logs: site_log.list_paths(),
             proxy: None,
             replica_addresses: None,
             ..site_log.config.clone()
@@ -134,8 +144,8 @@ impl LayoutWriter<'_> {
         Ok((process, (site.clone(), PolicyStore::new(&config))))
     }
 
-    /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial also keeps its state.
-    fn prepare_data_directory(&self, site: &SiteId, config: &SiteConfig) -> std::io::Result<()> {
+    /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial and the supervisor keep their state.
+    fn prepare_data_directory(&self, site: &SiteId, config: &SiteConfig) -> Result<()> {
         let (sites_directory, link) = (self.state_directory.with_file_name("sites"), config.get_released_directory());
         fs::create_dir_all(sites_directory.join(site.as_str()))?;
         if !link.is_symlink() {
@@ -148,20 +158,30 @@ impl LayoutWriter<'_> {
                     fs::rename(link.join(name), target)?;
                 }
             }
-            fs::remove_dir_all(&link)?;
+            // The remaining files may hold a later state of a trial or of the supervisor than their namesakes.
+            fs::remove_dir(&link)
+                .or_else(|_| fs::rename(&link, link.with_extension(format!("replaced-{}", get_now_ms()))))?;
             std::os::unix::fs::symlink(Path::new("../../../../sites").join(site.as_str()), link)?;
         }
+        let task = &self.task_directory.task;
+        // The agent reports a config that does not fit the task, and the other sites train without it.
+        if RowReader::new(task, &config.get_plant()).is_err() {
+            return Ok(());
+        }
         // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
-        let columns_path = config.data_directory.join(SHARED_COLUMNS_FILE);
-        if columns_path.exists() { fs::remove_file(columns_path) } else { Ok(()) }
+        share_task_columns(config, task)
     }
 }
 
 /// The membership file is written last, so its presence means that the authority is complete.
+///
+/// A copy of the directory gets its own authority and ports, so that it trusts no replica at the original's addresses.
 fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Result<(Authority, Vec<NodeConfig>)> {
     let (path, authority_directory) = (state_directory.join("membership.toml"), state_directory.join("authority"));
+    let directory_id =
+        format!("{} {}", fs::metadata(state_directory)?.ino(), state_directory.canonicalize()?.display());
     if path.exists() {
-        let Membership { format_version, nodes } =
+        let Membership { format_version, directory_id: stored_id, nodes } =
             toml::from_str(&fs::read_to_string(&path)?).with_context(|| format!("invalid {}", path.display()))?;
         ensure!(format_version == MEMBERSHIP_FORMAT_VERSION, "{} has unknown format {format_version}", path.display());
         ensure!(
@@ -171,13 +191,17 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
             nodes.len()
         );
         let is_free = |address: &String| TcpListener::bind(address).is_ok();
-        if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
+        if stored_id != directory_id {
+            // A successor keeps the cluster ID, to which the sites' histories belong.
+            Authority::load_directory(&authority_directory)?.generate_successor()?.save_files(&authority_directory)?;
+        } else if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
             return Ok((Authority::load_directory(&authority_directory)?, nodes));
         }
     } else {
         Authority::generate_self_signed()?.save_files(&authority_directory)?;
     }
-    let membership = Membership { format_version: MEMBERSHIP_FORMAT_VERSION, nodes: create_nodes(replica_count)? };
+    let membership =
+        Membership { format_version: MEMBERSHIP_FORMAT_VERSION, directory_id, nodes: create_nodes(replica_count)? };
     write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
     Ok((Authority::load_directory(&authority_directory)?, membership.nodes))
 }

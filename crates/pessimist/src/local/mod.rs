@@ -7,6 +7,7 @@ mod night;
 mod outputs;
 mod progress;
 mod site_results;
+mod summary;
 mod supervisor;
 mod task_directory;
 
@@ -58,7 +59,7 @@ pub struct LocalArguments {
     /// Learner settings as a JSON object; see docs/method.md
     #[arg(long, value_name = "JSON")]
     settings: Option<String>,
-    /// After a change of the task's columns, release the best version even if it scores below the previous release
+    /// Release the best version although the check cannot score the released one, as after a change of columns
     #[arg(long)]
     release_uncompared: bool,
 }

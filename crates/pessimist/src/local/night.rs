@@ -5,18 +5,20 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{Baselines, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus, check_gate};
+use pessimist_ledger::{ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_report::format_score;
+use pessimist_site::PolicyDirectory;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::LocalArguments;
-use super::layout::{Layout, get_agent_log_path};
+use super::layout::{Layout, get_agent_log_path, lock_output_directory};
 use super::outputs::Outputs;
 use super::progress::Progress;
 use super::site_results::wait_for_site_policies;
+use super::summary::PendingSummary;
 use super::supervisor::Supervisor;
 use super::task_directory::TaskDirectory;
 
@@ -28,19 +30,38 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const HEALTH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the outputs of a night that produced a usable policy.
+pub fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outputs> {
+    let output_directory = &arguments.output_directory;
+    let inputs = arguments
+        .format_overrides()
+        .and_then(|overrides| Ok((overrides, TaskDirectory::from_path(&arguments.task_directory)?)));
+    // Invalid input creates no output directory.
+    let inputs = if output_directory.join("state").is_dir() { inputs } else { Ok(inputs?) };
+    let _lock = lock_output_directory(output_directory)?;
+    let pending_summary = PendingSummary::write_file(output_directory)?;
+    inputs
+        .and_then(|(overrides, task_directory)| run_cluster_night(arguments, overrides, task_directory, prints_rounds))
+        .inspect_err(|error| pending_summary.record_failure(error))
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outputs> {
+async fn run_cluster_night(
+    arguments: &LocalArguments,
+    overrides: String,
+    task_directory: TaskDirectory,
+    prints_rounds: bool,
+) -> Result<Outputs> {
     let (started_at, started_at_ms) = (Instant::now(), get_now_ms());
     let parameters = RunParameters {
         task_text: None,
-        learner_settings: Some(arguments.format_overrides()?),
+        learner_settings: Some(overrides),
         round_count: arguments.round_count,
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
-        timing: RoundTiming { grace_percent: 300, ..RoundTiming::default() },
+        timing: RoundTiming { grace_percent: 300, min_grace_ms: 200, ..RoundTiming::default() },
     };
-    let task_directory = TaskDirectory::from_path(&arguments.task_directory)?;
     let layout =
         Layout::prepare_directory(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
+    remove_unmanaged_policies(&task_directory, &arguments.output_directory)?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(layout.operator_credentials.clone(), options)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -52,7 +73,7 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
-        // An agent that the roster does not list exits.
+        // The agent of an unregistered site exits.
         run_number = Some(supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
@@ -70,6 +91,7 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
         cancel_active_run(&client).await?;
+        remove_revoked_policies(&client, &arguments.output_directory).await?;
         Outputs::fetch_from_cluster(&client, &layout, run_number).await
     });
     let outputs = tokio::select! {
@@ -87,24 +109,42 @@ pub async fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Resul
     run_result.and(write_result)
 }
 
-/// The check cannot run a policy with other columns, so the cluster leaves its replacement to the operator. This
-/// compares the night's best version with the score that the released one had on its own task.
+/// A site without a log gets no agent, so no release, rollback or withdrawal would reach its policy.
+fn remove_unmanaged_policies(task_directory: &TaskDirectory, output_directory: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(output_directory.join("sites"))? {
+        let entry = entry?;
+        let site = entry.file_name().to_str().and_then(|name| name.parse::<SiteId>().ok());
+        if entry.path().is_dir() && site.is_some_and(|site| !task_directory.site_logs.contains_key(&site)) {
+            PolicyDirectory(entry.path()).remove_policy()?;
+        }
+    }
+    Ok(())
+}
+
+/// The cluster refuses a revoked site's agent, so no withdrawal would reach its policy either.
+async fn remove_revoked_policies(client: &Client, output_directory: &Path) -> Result<()> {
+    for report in client.list_sites().await? {
+        let directory = output_directory.join("sites").join(report.site.id.as_str());
+        if report.site.status == SiteStatus::Revoked && directory.is_dir() {
+            PolicyDirectory(directory).remove_policy()?;
+        }
+    }
+    Ok(())
+}
+
+/// An external check cannot run a policy with other columns, and scores of different tasks are not comparable. So, as
+/// in a cluster, only the operator can replace that policy.
 async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progress) -> Result<()> {
-    let status = client.get_status().await?;
-    let run = status.run.filter(|run| run.release_outcome == Some(ReleaseOutcome::NotCompared));
-    let (Some(best), Some(release)) = (run.and_then(|run| run.best), status.release) else { return Ok(()) };
-    let released_score = client.get_version(release.version).await?.manifest.score;
-    let baselines = Baselines { check_id: String::new(), previous_score: released_score, best_score: released_score };
-    let is_released = is_forced || check_gate(best.score, &baselines).is_ok();
-    if is_released {
+    let run = client.get_status().await?.run.filter(|run| run.release_outcome == Some(ReleaseOutcome::NotCompared));
+    let Some(best) = run.and_then(|run| run.best) else { return Ok(()) };
+    if is_forced {
         client.release_version(best.version).await?;
     }
     progress.print_line(format!(
-        "version {} scores {}, and the previous release scored {} on its own task; {}",
+        "version {} scores {}, and the check cannot score the released policy; {}",
         best.version,
         format_score(best.score),
-        format_score(released_score),
-        if is_released { "releasing it" } else { "run again with --release-uncompared to release such a version" }
+        if is_forced { "releasing it" } else { "run again with --release-uncompared to release such a version" }
     ));
     Ok(())
 }
@@ -123,7 +163,7 @@ async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: 
     }
 }
 
-/// Cancels the run of a `local` that was killed, and makes the roster equal to the sites that have a log.
+/// Cancels the run of a `local` that was killed, and activates exactly the sites that have a log.
 /// Returns the number that the next run gets.
 async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<u64> {
     cancel_active_run(client).await?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };
@@ -18,10 +18,9 @@ use rayon::prelude::*;
 use super::evaluation::NightEvaluation;
 use super::layout::Layout;
 use super::site_results::{SiteResult, read_site_results};
+use super::summary::{REPORT_FILE, Summary};
 use super::task_directory::TaskDirectory;
 use crate::output::format_reason;
-
-const SUMMARY_FORMAT_VERSION: u32 = 1;
 
 /// Everything that the files need from the cluster.
 pub struct Outputs {
@@ -89,11 +88,11 @@ impl Outputs {
         wall_time: Duration,
     ) -> Result<()> {
         let write_file =
-            |name: &str, contents: &[u8]| write_atomically(&output_directory.join(name), contents, PUBLIC_MODE);
+            |name: &str, contents: &[u8]| write_atomically(&output_directory.join(name), contents, PRIVATE_MODE);
         write_file("ledger.json", &self.ledger)?;
-        write_file("summary.json", &serde_json::to_vec_pretty(&self.create_summary(wall_time))?)?;
+        self.create_summary(wall_time).write_file(output_directory)?;
         if let Some(policy) = &self.released_policy {
-            write_file(POLICY_FILE, policy)?;
+            write_atomically(&output_directory.join(POLICY_FILE), policy, PUBLIC_MODE)?;
             if self.check_outcome().is_ok() && pessimist_plant::Evaluator::has_ground_truth(&task_directory.path) {
                 // The simulator does not fit a task that was edited.
                 self.evaluation = NightEvaluation::simulate_policies(task_directory, output_directory, policy)
@@ -112,7 +111,7 @@ impl Outputs {
             });
         }
         let benchmarks = self.evaluation.as_ref().map(|evaluation| &evaluation.benchmarks);
-        Ok(write_file("report.html", render_report(&task_directory.task.name, &self.night, benchmarks).as_bytes())?)
+        Ok(write_file(REPORT_FILE, render_report(&task_directory.task.name, &self.night, benchmarks).as_bytes())?)
     }
 
     pub fn print_warnings(&self) {
@@ -146,25 +145,25 @@ impl Outputs {
             "Site policies: {} (adopted by {adopted_count} of {site_count} sites)",
             format_path("sites")
         ));
-        lines.push(format!("Report: {}", format_path("report.html")));
+        lines.push(format!("Report: {}", format_path(REPORT_FILE)));
         lines.join("\n")
     }
 
-    fn create_summary(&self, wall_time: Duration) -> serde_json::Value {
+    fn create_summary(&self, wall_time: Duration) -> Summary<'_> {
         let status = &self.night.status;
         let get_seconds = |round: &Round| Some(round.closed_at_ms?.saturating_sub(round.opened_at_ms) as f64 / 1000.0);
-        serde_json::json!({
-            "format_version": SUMMARY_FORMAT_VERSION,
-            "final_version": status.state.latest_version,
-            "released_version": status.release.filter(|_| self.released_policy.is_some()).map(|release| release.version),
-            "status": status.run.as_ref().map(|run| run.status),
-            "error": self.check_outcome().err().map(|error| error.to_string()),
-            "wall_seconds": wall_time.as_secs_f64(),
-            "round_seconds": self.night.rounds.iter().filter_map(get_seconds).collect::<Vec<_>>(),
-            "rounds_refused": status.run.as_ref().map_or(0, |run| run.refused_count),
-            "upload_bytes_max": self.upload_bytes_max,
-            "sites": self.sites,
-        })
+        Summary {
+            final_version: status.state.latest_version,
+            released_version: status.release.filter(|_| self.released_policy.is_some()).map(|release| release.version),
+            status: status.run.as_ref().map(|run| run.status),
+            error: self.check_outcome().err().map(|error| error.to_string()),
+            wall_seconds: wall_time.as_secs_f64(),
+            round_seconds: self.night.rounds.iter().filter_map(get_seconds).collect(),
+            rounds_refused: status.run.as_ref().map_or(0, |run| run.refused_count),
+            upload_bytes_max: self.upload_bytes_max,
+            sites: &self.sites,
+            ..Summary::new()
+        }
     }
 
     fn is_release_from_run(&self, run: &Run) -> bool {
@@ -195,5 +194,5 @@ impl Outputs {
 fn write_plant_page(config_path: &Path) -> Result<()> {
     let config = SiteConfig::load_file(config_path)?;
     let path = config.get_released_directory().join(PLANT_PAGE_FILE);
-    Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PUBLIC_MODE)?)
+    Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PRIVATE_MODE)?)
 }

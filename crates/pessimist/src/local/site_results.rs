@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use pessimist_ledger::{Release, SiteId};
+use pessimist_ledger::{Release, SiteId, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteReport};
@@ -52,6 +52,9 @@ pub async fn wait_for_site_policies(
         }
         progress.show_message(format!("{} sites are deriving their policies", awaited_sites.len()));
         for SiteReport { site, seen_at_ms, .. } in client.list_sites().await? {
+            if site.status == SiteStatus::Revoked {
+                awaited_sites.remove(&site.id);
+            }
             let silence = Duration::from_millis(get_now_ms().saturating_sub(seen_at_ms.unwrap_or(started_at_ms)));
             if (silence > SILENCE_TIMEOUT || start.elapsed() > DERIVATION_TIMEOUT)
                 && awaited_sites.remove(&site.id).is_some()
@@ -75,7 +78,11 @@ pub fn read_site_results(layout: &Layout, reports: &[SiteReport], release: Optio
         let Some(store) = layout.policy_stores.get(&site.id) else { continue };
         let status = store.read_status()?;
         let record = status.installed.filter(|record| Some(record.release) == release).unwrap_or_else(|| {
-            let reason = if release.is_some() { "the release is not installed" } else { "the night has no release" };
+            let reason = match release {
+                _ if site.status == SiteStatus::Revoked => "the site is revoked",
+                Some(_) => "the release is not installed",
+                None => "the night has no release",
+            };
             PolicyRecord { reason: reason.into(), ..PolicyRecord::default() }
         });
         results.push(SiteResult {

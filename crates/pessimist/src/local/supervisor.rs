@@ -1,6 +1,7 @@
 //! Starts the cluster's processes, restarts those that die, and keeps cluster.json current.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -8,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
 use serde::Serialize;
 
 use super::progress::Progress;
+use crate::agent::REVOKED_EXIT_STATUS;
 
 const CLUSTER_FORMAT_VERSION: u32 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,8 +29,15 @@ const SITE_NICE_VALUE: i32 = 15;
 #[derive(Serialize)]
 #[serde(untagged)]
 pub enum ProcessKind {
-    Replica { address: String, data_directory: PathBuf },
-    Site { id: SiteId },
+    Replica {
+        address: String,
+        data_directory: PathBuf,
+        #[serde(skip)]
+        runtime_record_path: PathBuf,
+    },
+    Site {
+        id: SiteId,
+    },
 }
 
 pub struct ProcessSpec {
@@ -43,9 +52,15 @@ impl ProcessSpec {
     }
 
     fn spawn_child(&self, executable: &Path) -> Result<Child> {
-        let log = File::options().create(true).append(true).open(&self.log_path)?;
+        let log = File::options().create(true).append(true).mode(PRIVATE_MODE).open(&self.log_path)?;
         let mut command = Command::new(executable);
-        let arguments: &[&str] = if self.is_site() { &["site"] } else { &["coordinator", "--bootstrap"] };
+        // The number of replicas is fixed, so no disk can predate another replica. The lock on the output directory
+        // excludes a second process under a replica's name.
+        let arguments: &[&str] = if self.is_site() {
+            &["site"]
+        } else {
+            &["coordinator", "--bootstrap", "--sole-replica", "--unique-names"]
+        };
         command.args(arguments).arg("--config").arg(&self.config_path);
         // A separate process group keeps Ctrl-C from the children, which must outlive the run's cancellation.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -113,7 +128,7 @@ impl<'a> Supervisor<'a> {
     }
 
     fn poll_processes(&mut self) -> Result<()> {
-        let mut has_restarted = false;
+        let mut has_changed = self.remove_refused_sites()?;
         for process in &mut self.processes {
             if let Some(status) = process.child.try_wait()? {
                 let name = process.spec.log_path.file_stem().unwrap_or_default().display();
@@ -124,10 +139,27 @@ impl<'a> Supervisor<'a> {
                 self.progress.print_line(format!("{name} stopped ({status}); restarting it"));
                 process.child = process.spec.spawn_child(&self.executable)?;
                 process.started_at = Instant::now();
-                has_restarted = true;
+                has_changed = true;
             }
         }
-        if has_restarted { self.write_cluster_file() } else { Ok(()) }
+        if has_changed { self.write_cluster_file() } else { Ok(()) }
+    }
+
+    /// A restart cannot help an agent that the cluster refuses. Tells whether there was one.
+    fn remove_refused_sites(&mut self) -> Result<bool> {
+        let is_refused = |process: &mut Process| {
+            let status = process.child.try_wait().ok().flatten();
+            process.spec.is_site() && status.is_some_and(|status| status.code() == Some(REVOKED_EXIT_STATUS))
+        };
+        let refused: Vec<Process> = self.processes.extract_if(.., is_refused).collect();
+        for Process { spec, .. } in &refused {
+            if !self.processes.iter().any(|process| process.spec.is_site()) {
+                bail!("no site can train: {}", spec.describe_failure());
+            }
+            let name = spec.log_path.file_stem().unwrap_or_default().display();
+            self.progress.print_line(format!("warning: the cluster refuses {name}; continuing without it"));
+        }
+        Ok(!refused.is_empty())
     }
 
     pub fn write_cluster_file(&self) -> Result<()> {
@@ -187,5 +219,11 @@ impl Process<'_> {
 impl Drop for Supervisor<'_> {
     fn drop(&mut self) {
         self.stop_processes(|_| true);
+        for process in &self.processes {
+            if let ProcessKind::Replica { runtime_record_path, .. } = &process.spec.kind {
+                // The replica may have failed before it wrote one.
+                std::fs::remove_file(runtime_record_path).ok();
+            }
+        }
     }
 }

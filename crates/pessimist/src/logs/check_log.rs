@@ -7,7 +7,7 @@ use pessimist_safety::{Variation, measure_variation};
 use pessimist_task::{ImportReport, Task, import_log};
 use serde::Serialize;
 
-use super::load_site_config;
+use super::{load_site_config, select_log_paths, write_estimated_constants};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// The site's config, whose [format] table describes the files
     #[arg(long, value_name = "SITE.toml")]
     config: Option<PathBuf>,
+    /// First estimate the constants that the task derives from the log, and write them into the config
+    #[arg(long, requires = "config")]
+    write_constants: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -38,9 +41,19 @@ struct LogCheck<'a> {
 /// A log that was read but cannot be used gets both its report and an error.
 pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     let task = Task::load_file(&arguments.task)?;
+    if let Some(path) = arguments.config.as_ref().filter(|_| arguments.write_constants) {
+        write_estimated_constants(&task, path, &arguments.logs)?;
+    }
     let site = load_site_config(arguments.config.as_deref())?;
-    let logs = if arguments.logs.is_empty() { site.list_log_paths() } else { arguments.logs.clone() };
-    let result = import_log(&task, &logs, &site.get_plant());
+    // The config's entries for this task must not make it invalid for the installed one.
+    if site.get_released_directory().is_dir() && !site.data_directory.as_os_str().is_empty() {
+        pessimist_site::record_task(&site.data_directory, &pessimist_task::read_text_file(&arguments.task)?, None);
+    }
+    let plant = site.get_plant();
+    let mut result = import_log(&task, &select_log_paths(&arguments.logs, &site), &plant);
+    if let Ok((_, report)) = &mut result {
+        plant.report_ignored_entries(&task, report);
+    }
     let (report, variation) = match &result {
         Ok((log, report)) => (Some(report), measure_variation(&task, log)),
         Err(error) => (error.report.as_deref(), Ok(Vec::new())),
@@ -64,13 +77,14 @@ fn format_check(LogCheck { report, variation, variation_error }: &LogCheck) -> R
 
     let (skipped, dropped) = (&report.skipped_rows, &report.dropped_transitions);
     let counts = [
-        (report.skipped_files.len(), "files skipped"),
+        (report.skipped_files.len(), "files or parts skipped"),
         (skipped.not_data - report.damaged_row_count, "rows skipped: not data"),
         (report.damaged_row_count, "rows skipped: damaged"),
         (skipped.other_tag, "rows skipped: tag not in the task"),
         (skipped.duplicate, "rows skipped: duplicate"),
         (skipped.daylight_saving, "rows skipped: local time nonexistent or ambiguous"),
         (skipped.between_steps, "rows skipped: between steps"),
+        (skipped.before_equipment_change, "rows skipped: before equipment_changed"),
         (dropped.gap, "transitions dropped: gap"),
         (dropped.history, "transitions dropped: too few earlier steps for a lag or mean"),
         (dropped.not_running, "transitions dropped: plant not running"),
@@ -93,6 +107,13 @@ fn format_check(LogCheck { report, variation, variation_error }: &LogCheck) -> R
     }
     if !report.absent_columns.is_empty() {
         writeln!(output, "\nOptional and absent at this plant: {}", report.absent_columns.join(", "))?;
+    }
+    if !report.estimated_constraints.is_empty() {
+        writeln!(output, "Estimated by a soft sensor: {}", report.estimated_constraints.join(", "))?;
+    }
+    if !report.estimated_constants.is_empty() {
+        let constants = report.estimated_constants.iter().map(|(name, value)| format!("{name} = {value}"));
+        writeln!(output, "\nEstimated from the log: {}", constants.collect::<Vec<_>>().join(", "))?;
     }
     if let Some(cause) = variation_error {
         writeln!(output, "\nThe variation of the setpoints cannot be measured: {cause}")?;

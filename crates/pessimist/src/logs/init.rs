@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pessimist_task::{DraftFile, DraftOptions, Task, draft_files, strip_log_extensions};
 
+use super::write_estimated_constants;
 use crate::output::print_text;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Template {
-    /// Supply temperature and pump pressure, with a reward from the fuel and pump meters
+    /// Supply temperature and pump pressure, with the avoidable cost as the reward
     DistrictHeating,
 }
 
@@ -67,11 +68,11 @@ pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
         text: include_str!("../../../../examples/district-heating/task.toml").into(),
         questions: Vec::new(),
     });
+    let template = task_file.as_ref().map(|file| Task::parse_toml(&file.text));
+    let task = arguments.task.as_ref().map(Task::load_file).or(template).transpose()?;
     let mut site_file = None;
     if !arguments.exports.is_empty() {
         ensure!(!config_path.exists(), "{} exists; remove it, or pass another --output", config_path.display());
-        let template = task_file.as_ref().map(|file| Task::parse_toml(&file.text));
-        let task = arguments.task.as_ref().map(Task::load_file).or(template).transpose()?;
         let options = DraftOptions {
             exports: arguments.exports.clone(),
             logs: arguments.exports.iter().map(|path| format_log_path(path, &config_path)).collect::<Result<_, _>>()?,
@@ -92,11 +93,21 @@ pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
         lines.push(format!("Wrote {}.{request}", path.display()));
         lines.extend(questions.iter().map(|question| format!("- {question}")));
     }
+    let has_estimates = |task: &Task| {
+        task.inputs.iter().any(|input| input.estimate.is_some())
+            || task.constraints.iter().any(|constraint| constraint.soft_sensor.is_some())
+    };
+    // The log cannot be read while a question about its tags, units or times is open.
+    let lacks_estimates = match task.filter(has_estimates) {
+        Some(task) if site_file.is_some() => !write_estimated_constants(&task, &config_path, &[])?,
+        _ => false,
+    };
     lines.push(match site_file {
         Some(_) => format!(
-            "\nReview it, then run: pessimist check-log {} --config {}",
+            "\nReview it, then run: pessimist check-log {} --config {}{}",
             task_path.display(),
-            config_path.display()
+            config_path.display(),
+            if lacks_estimates { " --write-constants" } else { "" }
         ),
         None => format!("\nAt each plant, run: pessimist init EXPORT --task {}", task_path.display()),
     });

@@ -3,9 +3,13 @@
 mod check_log;
 mod init;
 
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
+use pessimist_protocol::files::write_atomically;
 use pessimist_site::SiteConfig;
+use pessimist_task::{Task, import_log, insert_constants, read_text_file};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,4 +28,33 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 
 pub fn load_site_config(path: Option<&Path>) -> anyhow::Result<SiteConfig> {
     path.map_or_else(|| Ok(SiteConfig::default()), SiteConfig::load_partial)
+}
+
+/// Returns `paths`, or if it is empty the config's logs.
+fn select_log_paths(paths: &[PathBuf], site: &SiteConfig) -> Vec<PathBuf> {
+    if paths.is_empty() { site.list_log_paths() } else { paths.into() }
+}
+
+/// Writes the constants that the log gives into the config. Returns false if it gives none.
+fn write_estimated_constants(task: &Task, config_path: &Path, log_paths: &[PathBuf]) -> anyhow::Result<bool> {
+    // `check-log` reports what is wrong with the config or the log.
+    let Ok(site) = SiteConfig::load_partial(config_path) else { return Ok(false) };
+    let constants = match import_log(task, &select_log_paths(log_paths, &site), &site.get_plant()) {
+        Ok((_, report)) => report.estimated_constants,
+        Err(error) => error.report.unwrap_or_default().estimated_constants,
+    };
+    if constants.is_empty() {
+        return Ok(false);
+    }
+    let replace_config = || -> anyhow::Result<()> {
+        let path = config_path.canonicalize()?;
+        let text = insert_constants(&read_text_file(&path)?, &constants)?;
+        let metadata = path.metadata()?;
+        write_atomically(&path, text.as_bytes(), metadata.mode())?;
+        // Root must leave the file to the agent's account. Other users cannot change its owner.
+        let _ = chown(&path, Some(metadata.uid()), Some(metadata.gid()));
+        Ok(())
+    };
+    replace_config().with_context(|| format!("cannot update {}", config_path.display()))?;
+    Ok(true)
 }

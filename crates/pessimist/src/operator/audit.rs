@@ -40,5 +40,7 @@ pub async fn run_audit(Arguments { config, from, session }: Arguments) -> anyhow
         warnings.chain(violations).chain([summary]).collect()
     })?;
     ensure!(report.violations.is_empty(), "the audit failed");
+    let names = report.unaudited_replicas.join(", ");
+    ensure!(names.is_empty(), "the audit is incomplete, since these replicas did not answer: {names}");
     Ok(())
 }

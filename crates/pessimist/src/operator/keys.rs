@@ -26,7 +26,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         let role = match role {
             RevocableRole::Operator => Role::Operator,
             RevocableRole::Monitor => Role::Monitor,
-            RevocableRole::Node => remove_member(client, &name).await.map(|_| Role::Node)?,
+            RevocableRole::Node => remove_member(client, &name, false).await.map(|_| Role::Node)?,
         };
         client.revoke_identity(&Identity::new(role, name)).await?;
         if role == Role::Node {

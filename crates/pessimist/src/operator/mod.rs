@@ -1,7 +1,9 @@
 //! Commands that set up and operate a cluster.
 
 mod audit;
+mod changes;
 mod keys;
+mod members;
 mod nodes;
 mod releases;
 mod runs;
@@ -46,6 +48,8 @@ pub enum Command {
     Uploads(versions::UploadsArguments),
     /// Choose the version that plants use: list, hold, resume, create and roll back releases
     Releases(Group<releases::Command>),
+    /// List which operator changed what, newest first
+    Changes(changes::Arguments),
     /// Verify the manifest chain, the hashes and the upload lists, or a site's own receipts
     Audit(audit::Arguments),
 }
@@ -121,7 +125,7 @@ impl<C: clap::Subcommand> Group<C> {
 }
 
 /// Runs `future` on a single-threaded runtime.
-pub fn run_to_completion(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+pub fn run_to_completion<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }
 
@@ -137,6 +141,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Versions(group) => group.run_subcommand(versions::run_command),
         Command::Uploads(arguments) => versions::list_uploads(arguments),
         Command::Releases(group) => group.run_subcommand(releases::run_command),
+        Command::Changes(arguments) => changes::list_changes(arguments),
         Command::Audit(arguments) => run_to_completion(audit::run_audit(arguments)),
     }
 }

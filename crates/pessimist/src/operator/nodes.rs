@@ -10,7 +10,7 @@ use pessimist_report::{NodeReport, format_gigabytes, inspect_nodes};
 use super::values::NodeAddress;
 use crate::output::{Output, format_option, format_table, format_variant};
 
-/// Without a quorum the membership cannot be read, and the list shows the known addresses instead.
+/// Without a quorum the membership cannot be read, and the list shows the last one that the nodes know.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
@@ -26,7 +26,12 @@ pub enum Command {
         worker: bool,
     },
     /// Remove a node, running or not, once the others hold its files
-    Remove { name: String },
+    Remove {
+        name: String,
+        /// Accept the loss of version files that no other replica holds
+        #[arg(long)]
+        force: bool,
+    },
     /// Continue the run without silent replicas that the others wait for; unsafe only if a running one has an old disk
     ResumeWithout {
         #[arg(required = true)]
@@ -42,22 +47,24 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             let request = AddNodeRequest { api_address: node.api_address, raft_address: node.raft_address, worker };
             client.add_node(&node.name, &request).await?;
         }
-        Command::Remove { name } => {
-            ensure!(remove_member(client, &name).await?, "no node is named {name}; see `pessimist nodes list`");
+        Command::Remove { name, force } => {
+            ensure!(remove_member(client, &name, force).await?, "no node is named {name}; see `pessimist nodes list`");
         }
         Command::ResumeWithout { names } => waive_replicas(client, &names).await?,
     }
     let status = tokio::time::timeout(MEMBERSHIP_TIMEOUT, client.get_status()).await;
-    let members = status.ok().and_then(Result::ok).map(|status| status.nodes).unwrap_or_default();
-    let reports = inspect_nodes(client, &members).await?;
+    let reports = inspect_nodes(client, status.ok().and_then(Result::ok).as_ref()).await?;
     output.print_result(&reports, || format_nodes(&reports))
 }
 
 /// Returns false if no member has `name`.
-pub async fn remove_member(client: &Client, name: &str) -> anyhow::Result<bool> {
+pub async fn remove_member(client: &Client, name: &str, force: bool) -> anyhow::Result<bool> {
     let nodes = client.get_status().await?.nodes;
     let Some(node) = nodes.iter().find(|node| node.name == name) else { return Ok(false) };
-    client.remove_node(name).await?;
+    match force {
+        true => client.force_node_removal(name).await?,
+        false => client.remove_node(name).await?,
+    }
     let mut addresses = client.get_credentials().get_replica_addresses();
     addresses.retain(|address| *address != node.address);
     client.get_credentials().set_replica_addresses(&addresses)?;
@@ -65,7 +72,7 @@ pub async fn remove_member(client: &Client, name: &str) -> anyhow::Result<bool> 
 }
 
 async fn waive_replicas(client: &Client, names: &[String]) -> anyhow::Result<()> {
-    for report in inspect_nodes(client, &[]).await?.iter().filter(|report| report.health.is_some()) {
+    for report in inspect_nodes(client, None).await?.iter().filter(|report| report.health.is_some()) {
         for name in names {
             client.waive_replica(&report.address, name).await?;
         }
@@ -86,5 +93,13 @@ pub fn format_nodes(reports: &[NodeReport]) -> String {
             report.describe_state(reports),
         ]
     });
-    format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows)
+    let table = format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows);
+    let note = if reports.iter().all(|report| report.is_membership_confirmed) {
+        return table;
+    } else if reports.iter().any(|report| report.member.is_some()) {
+        "these are the last members that the answering nodes know"
+    } else {
+        "these are the addresses that this machine knows"
+    };
+    format!("{table}No quorum confirms the membership: {note}.\n")
 }

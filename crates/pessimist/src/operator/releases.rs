@@ -1,11 +1,13 @@
 //! `pessimist releases`.
 
-use pessimist_ledger::{HoldReason, Release};
+use anyhow::bail;
+use pessimist_ledger::{HoldReason, Release, trace_rollback_targets};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, PageQuery};
+use pessimist_protocol::wire::{ClusterStatus, MAX_PAGE_SIZE, PageQuery};
 use serde_json::json;
 
-use crate::output::{Output, format_table, format_time};
+use super::changes::fetch_changes_since;
+use crate::output::{Output, format_option, format_table, format_time};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,25 +29,63 @@ pub enum Command {
     Withdraw,
 }
 
+#[derive(serde::Serialize)]
+struct ListedRelease<'a> {
+    #[serde(flatten)]
+    release: Release,
+    operator: Option<&'a str>,
+}
+
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
         Command::List { limit } => {
             let releases = client.list_releases(PageQuery { from: None, limit: Some(limit) }).await?;
-            let rows = releases.iter().map(|release| {
+            let changes = fetch_changes_since(client, releases.last().map_or(0, |last| last.released_at_ms)).await?;
+            let add_operator = |release: Release| {
+                let change = changes.iter().find(|change| change.release == Some(release.release));
+                ListedRelease { release, operator: change.map(|change| change.operator.as_str()) }
+            };
+            let releases: Vec<_> = releases.into_iter().map(add_operator).collect();
+            let rows = releases.iter().map(|ListedRelease { release, operator }| {
                 let time = format_time(release.released_at_ms);
-                [release.release.to_string(), release.version.to_string(), time, describe_origin(release)]
+                [
+                    release.release.to_string(),
+                    release.version.to_string(),
+                    time,
+                    describe_origin(release),
+                    format_option(*operator),
+                ]
             });
-            return output.print_result(&releases, || format_table(["release", "version", "time", "origin"], rows));
+            return output
+                .print_result(&releases, || format_table(["release", "version", "time", "origin", "operator"], rows));
         }
         Command::Hold => client.set_release_hold(true).await?,
         Command::Resume => client.set_release_hold(false).await?,
         Command::Create { version } => _ = client.release_version(version).await?,
-        Command::Rollback => _ = client.roll_back_release().await?,
+        Command::Rollback => roll_back_release(client).await?,
         Command::Withdraw => _ = client.withdraw_release().await?,
     }
     let status = client.get_status().await?;
     let result = json!({"release": status.release, "held": status.state.release_held});
     output.print_result(&result, || describe_release(&status))
+}
+
+/// Until its last node is upgraded, a cluster of ledger version 1 has no rollback command. A hold and a release have
+/// the same effect there.
+async fn roll_back_release(client: &Client) -> anyhow::Result<()> {
+    if client.get_status().await?.state.version.ledger > 1 {
+        client.roll_back_release().await?;
+        return Ok(());
+    }
+    let releases = client.list_releases(PageQuery { from: None, limit: Some(MAX_PAGE_SIZE) }).await?;
+    for target in trace_rollback_targets(&releases, releases.len()) {
+        if client.get_version(target.version).await?.manifest.is_releasable() {
+            client.set_release_hold(true).await?;
+            client.release_version(target.version).await?;
+            return Ok(());
+        }
+    }
+    bail!("no trained version was released before")
 }
 
 fn describe_origin(release: &Release) -> String {
@@ -59,6 +99,9 @@ fn describe_origin(release: &Release) -> String {
 
 pub fn describe_release(status: &ClusterStatus) -> String {
     let release = status.release.map_or("Nothing is released.".to_owned(), |release| {
+        if status.is_release_undone(release.release) {
+            return format!("Release {} was withdrawn or rolled back after the backup.", release.release);
+        }
         let time = format_time(release.released_at_ms);
         format!("Release {} is version {}, since {time}.", release.release, release.version)
     });

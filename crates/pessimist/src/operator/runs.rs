@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use pessimist_ledger::{RoundTiming, Run, Schedule};
+use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteId};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score};
 use serde_json::json;
 
+use super::changes::{fetch_changes_since, format_change};
 use super::values::parse_duration;
 use crate::DEFAULT_ROUND_COUNT;
 use crate::output::{Output, format_option, format_reason, format_table, format_time, format_variant};
@@ -197,6 +198,8 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
 
 async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<()> {
     let rounds = fetch_rounds(client, &run).await?;
+    let mut changes = fetch_changes_since(client, run.started_at_ms).await?;
+    changes.retain(|change| change.run == Some(run.run));
     let rows = rounds.iter().map(|round| {
         let duration_ms = round.closed_at_ms.map(|closed_at_ms| closed_at_ms.saturating_sub(round.opened_at_ms));
         [
@@ -206,14 +209,25 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
             format_option(duration_ms.map(|duration_ms| format!("{:.1}", duration_ms as f64 / 1000.0))),
             format_option(round.candidate_score.map(format_score)),
             format_option(round.version),
-            format_reason(round.reason, round.detail.as_ref()),
+            format_round_reason(round),
         ]
     });
     let header = ["round", "status", "sites", "seconds", "score", "version", "reason"];
-    output.print_result(&json!({"run": run, "rounds": rounds}), || {
+    output.print_result(&json!({"run": run, "rounds": rounds, "changes": changes}), || {
         let table = if rounds.is_empty() { String::new() } else { format_table(header, rows) };
-        format!("{}\n{table}Outcome: {}.", format_runs(std::slice::from_ref(&run)), run.describe_outcome())
+        let changes: String = changes.iter().rev().map(format_change).collect();
+        format!("{}\n{table}{changes}Outcome: {}.", format_runs(std::slice::from_ref(&run)), run.describe_outcome())
     })
+}
+
+fn format_round_reason(round: &Round) -> String {
+    let reason = format_reason(round.reason, round.detail.as_ref());
+    match round.missing_sites.as_ref().filter(|_| round.reason == Some(RefusalReason::NoQuorum)) {
+        Some(sites) => {
+            format!("{reason}; missing: {}", sites.iter().map(SiteId::as_str).collect::<Vec<_>>().join(", "))
+        }
+        None => reason,
+    }
 }
 
 pub fn format_runs(runs: &[Run]) -> String {

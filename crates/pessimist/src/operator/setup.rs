@@ -7,16 +7,22 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
-use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, replace_key};
+use pessimist_coordinator::{ClusterBackup, NodeConfig};
+use pessimist_protocol::files::{copy_directory, inherit_owner, sync_directory};
+use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
 use pessimist_task::Task;
 use serde_json::json;
 
+use super::members::{find_members, list_api_addresses};
 use super::values::{NodeAddress, parse_duration};
 use crate::output::Output;
 
 /// Prometheus cannot renew a certificate, and this one can only read metrics.
 const MONITOR_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
+/// Holds a rotation's files, laid out like the cluster directory, until all of them are durable.
+const STAGING_DIRECTORY: &str = "rotation.partial";
+/// Its name from then until all of them are installed.
+const ROTATION_DIRECTORY: &str = "rotation";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,11 +43,14 @@ enum Command {
     /// Create the authority, the operator's credentials and a directory for each replica
     Create {
         /// Three or five replicas. Sites connect to PORT, and the replicas to each other also on PORT+1
-        #[arg(value_name = "NAME=HOST:PORT", required = true)]
+        #[arg(value_name = "NAME=HOST:PORT", required_unless_present = "from_backup")]
         replicas: Vec<NodeAddress>,
         /// The directory with task.toml and the reference files; each node gets a copy, without sites/
+        #[arg(long, value_name = "DIRECTORY", required_unless_present = "from_backup")]
+        task: Option<PathBuf>,
+        /// Take the authority, and by default the replicas and the task, from a backup, before `pessimist restore`
         #[arg(long, value_name = "DIRECTORY")]
-        task: PathBuf,
+        from_backup: Option<PathBuf>,
     },
     /// Create the directory of one more node, to start before `pessimist nodes add`
     CreateNode {
@@ -79,16 +88,36 @@ struct ClusterDirectory {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
-    let authority = match command {
+    let is_new = matches!(command, Command::Create { .. });
+    let _lock = (!is_new).then(|| lock_cluster_directory(&path)).transpose()?;
+    let authority = match &command {
+        Command::Create { from_backup: Some(directory), .. } => ClusterBackup::load_authority(directory)?,
         Command::Create { .. } => Authority::generate_self_signed()?,
         _ => Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?,
     };
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
     let directories = match command {
-        Command::Create { replicas, task } => cluster.create_cluster(&replicas, &task)?,
+        Command::Create { mut replicas, mut task, from_backup } => {
+            if let Some(backup) = from_backup.as_deref().map(ClusterBackup::load_directory).transpose()? {
+                task.get_or_insert(backup.task_directory);
+                if replicas.is_empty() {
+                    let addresses =
+                        backup.replicas.iter().map(|node| format!("{}={}", node.name, node.address).parse());
+                    replicas = addresses.collect::<anyhow::Result<_>>()?;
+                }
+            }
+            cluster.create_cluster(&replicas, &task.expect("clap requires --task or --from-backup"))?
+        }
         Command::CreateNode { node, task, worker } => {
             Task::load_file(task.join("task.toml"))?;
-            let mut nodes = cluster.list_current_nodes()?;
+            let mut nodes = find_members(&cluster.path, &cluster.authority)?.nodes;
+            // With --bootstrap, a node that lists no other replica would create a second cluster.
+            ensure!(
+                nodes.iter().any(|other| !other.worker),
+                "no node answers, and {} has no directory of a current replica; start the cluster first",
+                cluster.path.join("nodes").display()
+            );
+            nodes.retain(|other| other.name != node.name);
             nodes.push(node.to_config(worker));
             check_distinct(&nodes)?;
             vec![cluster.create_node(&node, &nodes, &task)?]
@@ -102,18 +131,50 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             } else {
                 Role::Operator
             };
-            let (identity, nodes) = (Identity::new(role, name), cluster.list_current_nodes()?);
-            // The earlier name may be revoked because this key was stolen.
-            if Credentials::load_directory(&credentials).is_ok_and(|earlier| earlier.get_identity() != identity) {
-                replace_key(&credentials)?;
-            }
-            cluster.issue_credentials(&credentials, &identity, &nodes)?;
+            let addresses = find_members(&cluster.path, &cluster.authority)?.addresses;
+            cluster.issue_credentials(&credentials, &Identity::new(role, name), &addresses)?;
             vec![credentials]
         }
     };
     output.print_result(&json!({"directories": directories}), || {
         directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
     })
+}
+
+/// Waits for other `cluster` commands, and completes a rotation that was interrupted.
+fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
+    let lock = fs::File::open(path).context("no cluster directory; set --directory")?;
+    lock.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    if path.join(ROTATION_DIRECTORY).join("authority").exists() {
+        eprintln!("Completing an interrupted rotation.");
+        install_rotation(path)?;
+    }
+    Ok(lock)
+}
+
+/// Returns the holders' directories, relative to the cluster directory `path`.
+fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let mut directories = vec![PathBuf::from("operator"), PathBuf::from("monitor")];
+    for entry in fs::read_dir(path.join("nodes"))? {
+        directories.push(Path::new("nodes").join(entry?.file_name()).join("credentials"));
+    }
+    directories.retain(|directory| path.join(directory).exists());
+    directories.sort();
+    Ok(directories)
+}
+
+/// Copies the files of `ROTATION_DIRECTORY` over those of the cluster directory `path`. It can be repeated.
+fn install_rotation(path: &Path) -> anyhow::Result<()> {
+    copy_directory(&path.join(ROTATION_DIRECTORY), path, &[])
+        .context("the new keys are only partly installed; remove the cause and repeat the command")?;
+    for directory in list_credentials_directories(path)?.into_iter().chain(["authority".into()]) {
+        inherit_owner(&path.join(directory))?;
+    }
+    fs::rename(path.join(ROTATION_DIRECTORY), path.join(STAGING_DIRECTORY))?;
+    sync_directory(path)?;
+    fs::remove_dir_all(path.join(STAGING_DIRECTORY))?;
+    eprintln!("Copy each node's credentials over those on its machine, and then restart all nodes.");
+    Ok(())
 }
 
 impl ClusterDirectory {
@@ -128,10 +189,14 @@ impl ClusterDirectory {
         );
         let mut directories = vec![self.path.join("authority"), self.path.join("operator"), self.path.join("monitor")];
         self.authority.save_files(&directories[0])?;
-        self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &nodes)?;
-        self.issue_credentials(&directories[2], &Identity::new(Role::Monitor, "monitor"), &nodes)?;
+        let addresses = list_api_addresses(&nodes);
+        self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &addresses)?;
+        self.issue_credentials(&directories[2], &Identity::new(Role::Monitor, "monitor"), &addresses)?;
         for replica in replicas {
             directories.push(self.create_node(replica, &nodes, task_directory)?);
+        }
+        if replicas.len() == 1 {
+            eprintln!("One replica tolerates no fault, and needs `coordinator --sole-replica` after each reboot.");
         }
         Ok(directories)
     }
@@ -139,8 +204,20 @@ impl ClusterDirectory {
     fn create_node(&self, node: &NodeAddress, nodes: &[NodeConfig], task_directory: &Path) -> anyhow::Result<PathBuf> {
         let directory = self.path.join("nodes").join(&node.name);
         ensure!(!directory.exists(), "{} exists; choose another name", directory.display());
-        let credentials_directory = directory.join("credentials");
-        self.issue_credentials(&credentials_directory, &Identity::new(Role::Node, &node.name), nodes)?;
+        // An incomplete directory would block the name.
+        self.write_node(&directory, node, nodes, task_directory).inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
+        Ok(directory)
+    }
+
+    fn write_node(
+        &self,
+        directory: &Path,
+        node: &NodeAddress,
+        nodes: &[NodeConfig],
+        task_directory: &Path,
+    ) -> anyhow::Result<()> {
+        let (credentials_directory, identity) = (directory.join("credentials"), Identity::new(Role::Node, &node.name));
+        self.issue_credentials(&credentials_directory, &identity, &list_api_addresses(nodes))?;
         if nodes.iter().any(|config| config.name == node.name && !config.worker) {
             self.authority.save_files(&credentials_directory)?;
         }
@@ -157,54 +234,51 @@ impl ClusterDirectory {
             "certificate_lifetime_seconds": self.certificate_lifetime.as_secs(),
             "nodes": nodes,
         });
-        fs::write(directory.join("coordinator.toml"), toml::to_string(&config)?)?;
-        Ok(directory)
+        Ok(fs::write(directory.join("coordinator.toml"), toml::to_string(&config)?)?)
     }
 
     /// The new keys travel as files. A replica must not take them over a connection that the stolen key could make.
     fn rotate_authority(self) -> anyhow::Result<Vec<PathBuf>> {
-        let nodes = self.list_current_nodes()?;
-        let mut directories = vec![self.path.join("operator"), self.path.join("monitor")];
-        for entry in fs::read_dir(self.path.join("nodes"))? {
-            directories.push(entry?.path().join("credentials"));
+        let directories = list_credentials_directories(&self.path)?;
+        let staging_path = self.path.join(STAGING_DIRECTORY);
+        if staging_path.exists() {
+            fs::remove_dir_all(&staging_path)?;
         }
-        directories.retain(|directory| directory.exists());
-        directories.sort();
-        let holders = directories.iter().map(|directory| Credentials::load_directory(directory));
-        let holders = holders.collect::<Result<Vec<_>, _>>()?;
+        let addresses = find_members(&self.path, &self.authority)?.addresses;
         let cluster = Self { authority: self.authority.generate_successor()?, ..self };
-        for (directory, holder) in directories.iter().zip(holders) {
-            replace_key(directory)?;
-            cluster.issue_credentials(directory, &holder.get_identity(), &nodes)?;
-        }
-        cluster.authority.save_files(&cluster.path.join("authority"))?;
-        eprintln!("Copy each node's credentials over those on its machine, and then restart all nodes.");
-        Ok(directories)
+        cluster.stage_rotation(&staging_path, &directories, &addresses).inspect_err(|_| {
+            // The next rotation removes what this leaves.
+            fs::remove_dir_all(&staging_path).ok();
+        })?;
+        fs::rename(&staging_path, cluster.path.join(ROTATION_DIRECTORY))?;
+        sync_directory(&cluster.path)?;
+        install_rotation(&cluster.path)?;
+        Ok(directories.iter().map(|directory| cluster.path.join(directory)).collect())
     }
 
-    fn issue_credentials(&self, directory: &Path, identity: &Identity, nodes: &[NodeConfig]) -> anyhow::Result<()> {
-        let addresses: Vec<_> = nodes.iter().map(|node| node.api_address.clone()).collect();
+    /// Durably writes this authority, and new credentials for each of `directories`, under `staging_path`.
+    fn stage_rotation(&self, staging_path: &Path, directories: &[PathBuf], addresses: &[String]) -> anyhow::Result<()> {
+        self.authority.save_files(&staging_path.join("authority"))?;
+        for directory in directories {
+            let (current_path, staged_path) = (self.path.join(directory), staging_path.join(directory));
+            let identity = Credentials::read_identity(&current_path)
+                .with_context(|| format!("cannot rotate {}", current_path.display()))?;
+            self.issue_credentials(&staged_path, &identity, addresses)?;
+            if current_path.join("ca-key.pem").exists() {
+                self.authority.save_files(&staged_path)?;
+            }
+            directory.ancestors().try_for_each(|ancestor| sync_directory(&staging_path.join(ancestor)))?;
+        }
+        Ok(())
+    }
+
+    fn issue_credentials(&self, directory: &Path, identity: &Identity, addresses: &[String]) -> anyhow::Result<()> {
         let lifetime = if identity.role == Role::Monitor { MONITOR_LIFETIME } else { self.certificate_lifetime };
         if directory.join("ca-key.pem").exists() {
             self.authority.save_files(directory)?;
         }
-        self.authority.issue_credentials(directory, identity, &addresses, lifetime)?;
+        self.authority.issue_credentials(directory, identity, addresses, lifetime)?;
         Ok(())
-    }
-
-    /// The nodes under `nodes/` that are in the operator's address list, which `nodes add` and `nodes remove` maintain.
-    fn list_current_nodes(&self) -> anyhow::Result<Vec<NodeConfig>> {
-        let addresses = Credentials::load_directory(&self.path.join("operator"))?.get_replica_addresses();
-        let mut nodes = Vec::new();
-        for entry in fs::read_dir(self.path.join("nodes"))? {
-            let path = entry?.path();
-            if path.is_dir() {
-                nodes.push(CoordinatorConfig::load_file(&path.join("coordinator.toml"))?.get_own_node()?.clone());
-            }
-        }
-        nodes.retain(|node| addresses.contains(&node.api_address));
-        nodes.sort_by(|left, right| left.name.cmp(&right.name));
-        Ok(nodes)
     }
 }
 
@@ -212,23 +286,6 @@ fn check_distinct(nodes: &[NodeConfig]) -> anyhow::Result<()> {
     let mut seen = BTreeSet::new();
     for value in nodes.iter().flat_map(|node| [&node.name, &node.api_address, &node.raft_address]) {
         ensure!(seen.insert(value), "two nodes use {value}; each needs its own name, PORT and PORT+1");
-    }
-    Ok(())
-}
-
-fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> anyhow::Result<()> {
-    fs::create_dir_all(target)?;
-    for entry in fs::read_dir(source)? {
-        let entry = entry?;
-        let (source, target) = (entry.path(), target.join(entry.file_name()));
-        if excluded.contains(&source) {
-            continue;
-        }
-        if source.is_dir() {
-            copy_directory(&source, &target, excluded)?;
-        } else {
-            fs::copy(&source, &target).with_context(|| format!("cannot copy {}", source.display()))?;
-        }
     }
     Ok(())
 }

@@ -20,9 +20,9 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
         lifetime: Duration,
     },
-    /// Take a site off the roster; it still receives releases
+    /// Stop counting a site toward quorums; it still receives releases
     Suspend { site: SiteId },
-    /// Put a suspended site back on the roster
+    /// Make a suspended site active again
     Resume { site: SiteId },
     /// Refuse a site's certificate from now on; only a new token lets it return
     Revoke { site: SiteId },

@@ -2,13 +2,14 @@
 
 use std::fmt::Write;
 
-use pessimist_ledger::SiteId;
+use pessimist_ledger::{Change, SiteId};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
 use serde::Serialize;
 use serde_json::json;
 
+use super::changes::format_change;
 use super::nodes::format_nodes;
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
@@ -23,6 +24,7 @@ struct Report {
     previous_released_score: Option<f64>,
     node_health: Vec<NodeReport>,
     site_problems: Vec<SiteProblem>,
+    last_change: Option<Change>,
 }
 
 #[derive(Serialize)]
@@ -54,6 +56,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         previous_released_score: previous.map(|manifest| manifest.score),
         node_health,
         site_problems: site_problems.collect(),
+        last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
     };
     output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))
@@ -72,6 +75,11 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
             text,
             "A restore is in progress and waits for {site_count} sites. No run starts until it is finished."
         )?;
+        if site_count > 0 {
+            let names: Vec<_> = restore.awaited_sites.iter().take(10).map(|site| site.as_str()).collect();
+            let suffix = if names.len() < site_count { " and others" } else { "" };
+            writeln!(text, "Start {}{suffix}. Invite a site again if its agent is refused.", names.join(", "))?;
+        }
     }
     writeln!(text, "\n{}", describe_release(status))?;
     if let Some(score) = report.released_score {
@@ -79,6 +87,9 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
             format!(", {:+.4} against the release before (higher is better)", score - previous)
         });
         writeln!(text, "It scores {}{comparison}.", format_score(score))?;
+    }
+    if let Some(change) = &report.last_change {
+        write!(text, "Last change, {}", format_change(change))?;
     }
     writeln!(text, "{}\n\n{}", describe_schedule(status.schedule.as_ref()), format_nodes(&report.node_health))?;
     let (roster_size, problem_count) = (status.state.roster_size, report.site_problems.len());

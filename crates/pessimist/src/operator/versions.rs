@@ -48,16 +48,10 @@ pub struct UploadsArguments {
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
         Command::List { from, limit } => {
-            let version_end = client.get_status().await?.state.latest_version.map_or(0, |latest| latest + 1);
-            let mut from = from.unwrap_or(version_end.saturating_sub(limit as u64));
-            let mut versions = Vec::new();
-            while versions.len() < limit {
-                let page_size = MAX_PAGE_SIZE.min(limit - versions.len());
-                let page = client.list_versions(PageQuery { from: Some(from), limit: Some(page_size) }).await?;
-                let Some(last) = page.last() else { break };
-                from = last.manifest.version + 1;
-                versions.extend(page);
-            }
+            let versions = match from {
+                Some(from) => fetch_versions(client, from, limit).await?,
+                None => fetch_latest_versions(client, limit).await?,
+            };
             output.print_result(&versions, || format_versions(&versions))
         }
         Command::Show { version } => show_version(client, client.get_version(version).await?, output).await,
@@ -68,6 +62,33 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             output.print_result(&json!({"file": file, "version": version}), || format!("Wrote {}", file.display()))
         }
     }
+}
+
+async fn fetch_versions(client: &Client, mut from: u64, limit: usize) -> anyhow::Result<Vec<Version>> {
+    let mut versions = Vec::new();
+    while versions.len() < limit {
+        let page_size = MAX_PAGE_SIZE.min(limit - versions.len());
+        let page = client.list_versions(PageQuery { from: Some(from), limit: Some(page_size) }).await?;
+        let Some(last) = page.last() else { break };
+        from = last.manifest.version + 1;
+        versions.extend(page);
+    }
+    Ok(versions)
+}
+
+/// Follows `parent_version` across the numbers that a forced restore skipped.
+async fn fetch_latest_versions(client: &Client, limit: usize) -> anyhow::Result<Vec<Version>> {
+    let mut last_version = client.get_status().await?.state.latest_version;
+    let mut versions = Vec::new();
+    while let Some(last) = last_version.filter(|_| versions.len() < limit) {
+        let missing_count = limit - versions.len();
+        let mut earlier =
+            fetch_versions(client, (last + 1).saturating_sub(missing_count as u64), missing_count).await?;
+        earlier.retain(|version| version.manifest.version <= last);
+        last_version = earlier.first().and_then(|first| first.manifest.parent_version);
+        versions.splice(..0, earlier);
+    }
+    Ok(versions)
 }
 
 async fn show_version(client: &Client, version: Version, output: Output) -> anyhow::Result<()> {

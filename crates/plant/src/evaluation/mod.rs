@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 pub(crate) use outcome::Outcome;
 use pessimist_nn::{Matrix, Policy};
+use pessimist_task::Task;
 use rayon::prelude::*;
 pub use report::{Evaluation, PairedDifference, PlantResult, Rates};
 
@@ -85,11 +86,18 @@ impl Evaluator {
 
     /// Loads a generated fleet of any form.
     pub fn load_directory(directory: &Path) -> Result<Self> {
-        if FieldFleet::is_generated(directory) {
-            Ok(Self::from_field_fleet(&FieldFleet::load_directory(directory)?))
+        let evaluator = if FieldFleet::is_generated(directory) {
+            Self::from_field_fleet(&FieldFleet::load_directory(directory)?)
         } else {
-            Ok(Self::new(&Fleet::load_directory(directory)?))
-        }
+            Self::new(&Fleet::load_directory(directory)?)
+        };
+        let task_path = directory.join("task.toml");
+        ensure!(
+            evaluator.form.matches_task(&Task::load_file(&task_path)?),
+            "the simulator needs the observations and actions that `pessimist generate` wrote to {}, in that order",
+            task_path.display()
+        );
+        Ok(evaluator)
     }
 
     fn from_episodes(form: Form, sites: Vec<SiteTruth>, episodes: Box<dyn HeldOutEpisodes>) -> Self {

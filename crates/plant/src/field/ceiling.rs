@@ -69,7 +69,7 @@ fn compute_action(plant: &LivePlant, weights: &Weights) -> Action {
     let tank_terms = [0.2, nominal_load - 0.4, 0.4 * level_deficit, -relative_price, 0.2 * cosine, 0.2 * sine];
     let mut weights = weights.iter();
     let mut sum_terms = |terms: &[f32]| terms.iter().zip(&mut weights).map(|(term, weight)| term * weight).sum::<f32>();
-    let supply = curve + 4.0 + sum_terms(&supply_terms);
+    let supply = curve + 4.0 + sum_terms(&supply_terms) + plant.network.customer_temperature_rise;
     let pressure = CONTRACT_PRESSURE + 0.1 + 1.1 * design.pipe_resistance * flow * flow + sum_terms(&pressure_terms);
     let tank_rate = 0.3 * level_deficit + sum_terms(&tank_terms);
     // The tank never charges from the peak boiler, and replaces it while it can.

@@ -12,6 +12,7 @@ use super::rows::{Action, Row, SENSOR_NAMES, Sensor, list_constants};
 use super::weather::{Weather, get_time_of_day};
 use crate::Fault;
 use crate::random::{Purpose, create_rng, sample_normal};
+use crate::scenario::compute_mild_meter_error;
 use crate::weather::{STEP_SECONDS, STEPS_PER_DAY, STEPS_PER_YEAR};
 
 pub(super) const STEPS_PER_HOUR: usize = STEPS_PER_DAY / 24;
@@ -36,6 +37,13 @@ pub enum Event {
     ColdSpell { day_count: usize },
     /// The pump permanently loses a fifth of its speed, and so of its flow.
     PumpLoss,
+    /// A new heat source permanently halves the extra fuel that hot supply and return water cost.
+    NewBoiler,
+    /// The fuel's price becomes `factor` times the logged one.
+    FuelPrice { factor: f32 },
+    /// Customers need water that is `rise` kelvin hotter than usual, and the operator adds that to the curve.
+    /// Meanwhile the cost meter counts their unmet demand at every plant.
+    CustomerTemperature { rise: f32 },
     /// The sensor fails permanently. The plant's own controller does not use it.
     SensorFailure(Sensor, SensorFailure),
 }
@@ -83,7 +91,7 @@ pub struct LivePlant {
     features: Features,
     step: usize,
     weather: Weather,
-    network: Network,
+    pub(super) network: Network,
     manual_changes: ManualChanges,
     previous_action: Action,
     trip_end_step: usize,
@@ -132,6 +140,11 @@ impl LivePlant {
         self.previous_action
     }
 
+    /// Returns the current price of heat, in EUR per MWh.
+    pub fn get_fuel_price(&self) -> f32 {
+        self.network.get_fuel_costs(&self.design).price
+    }
+
     /// Returns the value of the task's `running` expression for a working flow sensor.
     pub fn is_running(&self) -> bool {
         self.network.flow > 0.0
@@ -142,6 +155,9 @@ impl LivePlant {
         match event {
             Event::ColdSpell { day_count } => self.weather.cold_spell_end_step = self.step + day_count * STEPS_PER_DAY,
             Event::PumpLoss => self.network.pump_capacity = 0.8,
+            Event::NewBoiler => self.network.source_loss_factor = 0.5,
+            Event::FuelPrice { factor } => self.network.fuel_price_factor = factor,
+            Event::CustomerTemperature { rise } => self.network.customer_temperature_rise = rise,
             Event::SensorFailure(sensor, failure) => self.sensor_failures.push((sensor, failure, self.step)),
         }
     }
@@ -227,14 +243,15 @@ impl LivePlant {
     /// Returns the rate at which the cost meter advances, in the unit of `costs`.
     fn measure_cost(&self, costs: Costs) -> f32 {
         let Self { design, network, .. } = self;
-        let sales = network.heat_sold * design.fuel.get_costs().price;
+        let sales = network.heat_sold * self.get_fuel_price();
         let avoidable_cost = costs.energy
             - (1.0 - self.features.get_weight(Feature::HeatCarryOver)) * costs.stored_heat
-            + f32::from(design.is_comfort_metered) * costs.unmet_demand;
+            + f32::from(design.is_comfort_metered || network.customer_temperature_rise > 0.0) * costs.unmet_demand;
         let total_cost = sales + avoidable_cost;
         let measured_cost = match self.fault {
             None => total_cost,
             Some(Fault::Byzantine { reward_factor }) => sales + reward_factor.max(-1.0) * avoidable_cost,
+            Some(Fault::MildMeter) => total_cost * (1.0 - compute_mild_meter_error(network.supply_temperature)),
             // The error is large enough to reverse the sign of the cost's gradient in both setpoints.
             Some(Fault::WrongMeter) => {
                 let (supply, pressure) = design.compute_design_curves(self.weather.conditions.outdoor_average);
@@ -259,7 +276,8 @@ impl LivePlant {
             let forecast = conditions.storm_forecast;
             self.manual_changes.advance_hour(&self.operator, self.features, hour, forecast, has_complaints);
         }
-        let curves = self.operator.compute_curves(&self.design, conditions.outdoor_average, hour);
+        let mut curves = self.operator.compute_curves(&self.design, conditions.outdoor_average, hour);
+        curves[0] += self.network.customer_temperature_rise;
         self.row.action = self.limit_ramp(self.clamp_action(self.manual_changes.apply_offsets(curves)));
 
         let (readings, time) = (self.read_sensors(), get_time_of_day(self.step));

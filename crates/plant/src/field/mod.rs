@@ -39,4 +39,4 @@ pub use fleet::{FieldFleet, FieldSite};
 pub use live::{Event, LivePlant, SensorFailure, StepOutcome};
 pub use operator::FieldOperator;
 pub(crate) use rows::create_task;
-pub use rows::{ACTION_NAMES, Action, OBSERVATION_COUNT, Row, Sensor};
+pub use rows::{ACTION_NAMES, Action, OBSERVATION_COUNT, Row, SENSOR_NAMES, Sensor, TASK_TEXT};

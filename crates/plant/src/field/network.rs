@@ -1,6 +1,6 @@
 //! The physics and costs of a field plant: a plug-flow pipe that feeds near and remote substations.
 
-use super::design::Design;
+use super::design::{Design, FuelCosts};
 use super::rows::Action;
 use super::weather::{Conditions, MEAN_ELECTRICITY_PRICE};
 use crate::rollout::COMFORT_TOLERANCE;
@@ -32,6 +32,11 @@ pub(super) struct Network {
     pub shortfall: f32,
     /// The pump's highest speed as a fraction of its design speed.
     pub pump_capacity: f32,
+    pub fuel_price_factor: f32,
+    /// A factor on the fuel's sensitivities to the supply and return temperatures.
+    pub source_loss_factor: f32,
+    /// The substations' secondary circuits are this much hotter than their design.
+    pub customer_temperature_rise: f32,
     pipe_temperatures: [f32; CELL_COUNT],
 }
 
@@ -65,12 +70,25 @@ impl Network {
             tank_level: 0.5,
             shortfall: 0.0,
             pump_capacity: 1.0,
+            fuel_price_factor: 1.0,
+            source_loss_factor: 1.0,
+            customer_temperature_rise: 0.0,
             pipe_temperatures: [supply_temperature; CELL_COUNT],
         }
     }
 
     pub fn get_remote_temperature(&self) -> f32 {
         self.pipe_temperatures[CELL_COUNT - 1]
+    }
+
+    pub fn get_fuel_costs(&self, design: &Design) -> FuelCosts {
+        let costs = design.fuel.get_costs();
+        FuelCosts {
+            price: self.fuel_price_factor * costs.price,
+            supply_sensitivity: self.source_loss_factor * costs.supply_sensitivity,
+            return_sensitivity: self.source_loss_factor * costs.return_sensitivity,
+            ..costs
+        }
     }
 
     pub fn is_comfort_violated(&self) -> bool {
@@ -102,7 +120,7 @@ impl Network {
         let (tank_charge, tank_loss) = self.charge_tank(design, (MAX_TANK_HEAT_RATE * tank_rate).max(-sent_heat));
         let production = sent_heat + tank_charge;
 
-        let fuel = design.fuel.get_costs();
+        let fuel = self.get_fuel_costs(design);
         // Flue gas condensation makes the efficiency most sensitive to the return temperature near 45 C.
         let return_excess = (self.return_temperature - 45.0) / 18.0;
         let return_penalty = fuel.return_sensitivity * 18.0 * (0.7 + return_excess / return_excess.hypot(1.0));
@@ -132,7 +150,8 @@ impl Network {
             let temperature = self.pipe_temperatures[cell_index];
             let resistance = resistance_fraction * design.pipe_resistance;
             let max_flow = ((self.pump_pressure - VALVE_PRESSURE) / (resistance + VALVE_RESISTANCE)).sqrt();
-            let substation = simulate_substation(design, conditions, demand, temperature, max_flow);
+            let effective_temperature = temperature - self.customer_temperature_rise;
+            let substation = simulate_substation(design, conditions, demand, effective_temperature, max_flow);
             // The remote group is last, so its pressure remains.
             self.remote_pressure = self.pump_pressure - resistance * substation.flow * substation.flow;
             // Bypasses and leaking valves pass supply water into the return.

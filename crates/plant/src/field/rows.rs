@@ -15,12 +15,12 @@ use super::design::{CONTRACT_PRESSURE, Design};
 use super::fleet::FieldSite;
 use crate::dynamics::ACTION_COUNT;
 
-pub(super) const TASK_TEXT: &str = include_str!("task.toml");
+pub const TASK_TEXT: &str = include_str!("task.toml");
 /// The [`Sensor`]s, then the sine and cosine of the time of day, then three site constants.
 pub const OBSERVATION_COUNT: usize = SENSOR_NAMES.len() + 5;
 pub const ACTION_NAMES: [&str; ACTION_COUNT] = ["supply_setpoint", "pressure_setpoint", "tank_rate"];
 const COST_METER_NAME: &str = "cost_meter";
-pub(super) const SENSOR_NAMES: [&str; 12] = [
+pub const SENSOR_NAMES: [&str; 12] = [
     "outdoor_temperature",
     "outdoor_average",
     "heat_load",

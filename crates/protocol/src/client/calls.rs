@@ -1,8 +1,9 @@
 //! One method for each route, other than the transfers.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pessimist_ledger::{Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version};
+use pessimist_ledger::{Change, Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,7 +24,9 @@ impl Client {
             async move {
                 let activity = Activity::new(Duration::from_millis(request.wait_ms));
                 let request = self.build_request(Method::POST, &address, "/v1/poll").json(&request);
-                self.fetch_json(&address, request, &activity).await
+                let view: SiteView = self.fetch_json(&address, request, &activity).await?;
+                self.roster_size.store(view.roster_size, Ordering::Relaxed);
+                Ok(view)
             }
         })
         .await
@@ -57,6 +60,11 @@ impl Client {
         self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/uploads"), |request| request).await
     }
 
+    /// Returns the input of `decompress_upload_list`. A node of ledger version 2 answers `not_found`.
+    pub async fn get_compressed_upload_list(&self, version: u64) -> Result<Vec<u8>> {
+        self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/uploads.deflate"), |request| request).await
+    }
+
     pub async fn download_onnx(&self, version: u64) -> Result<Vec<u8>> {
         self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/policy.onnx"), |request| request).await
     }
@@ -82,6 +90,7 @@ impl Client {
         if !self.credentials.is_renewal_due() {
             return Ok(false);
         }
+        self.credentials.check_directory_writable()?;
         let reply: IssuedCertificate = self.send_json(Method::POST, "/v1/renew", &()).await?;
         self.credentials.install_certificate(&reply.certificate)?;
         Ok(true)
@@ -93,6 +102,10 @@ impl Client {
 
     pub async fn restore_revocations(&self, revocations: String) -> Result<()> {
         self.send_command(Method::POST, "/v1/restore/revocations", &RevocationsRequest { revocations }).await
+    }
+
+    pub async fn restore_outcome(&self, upload: &Upload) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/outcomes", upload).await
     }
 
     pub async fn restore_manifests(&self, manifests: Vec<String>) -> Result<()> {
@@ -121,7 +134,7 @@ impl Client {
         let request = self.build_request(Method::GET, address, "/v1/health");
         self.fetch_json(address, request, &Activity::new(Duration::ZERO)).await.map_err(|failure| match failure {
             Failure::Refused(error) => error.message,
-            Failure::Transient(cause) | Failure::Persistent(cause) => cause,
+            Failure::Transient(cause) | Failure::Busy(cause) | Failure::Persistent(cause) => cause,
         })
     }
 
@@ -130,12 +143,12 @@ impl Client {
         let request_id = format!("{:032x}", rand::random::<u128>());
         let finish_within_ms = finish_by_ms.map(|time_ms| time_ms.saturating_sub(crate::runtime::get_now_ms()));
         let request = StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms };
-        self.send_json(Method::POST, "/v1/runs", &request).await
+        self.begin_change().await?.send_json(Method::POST, "/v1/runs", &request).await
     }
 
     /// Returns a run that has already finished unchanged.
     pub async fn cancel_run(&self, run: u64) -> Result<Run> {
-        self.send_json(Method::POST, &format!("/v1/runs/{run}/cancel"), &()).await
+        self.begin_change().await?.send_json(Method::POST, &format!("/v1/runs/{run}/cancel"), &()).await
     }
 
     pub async fn get_run(&self, run: u64) -> Result<Run> {
@@ -163,24 +176,27 @@ impl Client {
     }
 
     pub async fn register_sites(&self, sites: Vec<SiteId>) -> Result<()> {
-        self.send_command(Method::POST, "/v1/sites", &RegisterSitesRequest { sites }).await
+        self.begin_change().await?.send_command(Method::POST, "/v1/sites", &RegisterSitesRequest { sites }).await
     }
 
     pub async fn create_token(&self, site: &SiteId, lifetime: Duration) -> Result<TokenReply> {
         let request = TokenRequest { lifetime_seconds: lifetime.as_secs() };
-        self.send_json(Method::POST, &format!("/v1/sites/{site}/token"), &request).await
+        self.begin_change().await?.send_json(Method::POST, &format!("/v1/sites/{site}/token"), &request).await
     }
 
     pub async fn set_site_status(&self, site: &SiteId, status: SiteStatus) -> Result<Site> {
-        self.send_json(Method::PUT, &format!("/v1/sites/{site}/status"), &SiteStatusRequest { status }).await
+        self.begin_change()
+            .await?
+            .send_json(Method::PUT, &format!("/v1/sites/{site}/status"), &SiteStatusRequest { status })
+            .await
     }
 
     pub async fn set_schedule(&self, request: &ScheduleRequest) -> Result<Schedule> {
-        self.send_json(Method::PUT, "/v1/schedule", request).await
+        self.begin_change().await?.send_json(Method::PUT, "/v1/schedule", request).await
     }
 
     pub async fn clear_schedule(&self) -> Result<()> {
-        self.send_command(Method::DELETE, "/v1/schedule", &()).await
+        self.begin_change().await?.send_command(Method::DELETE, "/v1/schedule", &()).await
     }
 
     /// Newest first.
@@ -188,36 +204,55 @@ impl Client {
         self.get_json("/v1/releases", &page).await
     }
 
+    /// Newest first. A node of ledger version 2 has no such route, and has recorded no change.
+    pub async fn list_changes(&self, page: PageQuery) -> Result<Vec<Change>> {
+        match self.get_json("/v1/changes", &page).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
     pub async fn release_version(&self, version: u64) -> Result<Release> {
-        let release = self.get_status().await?.state.last_release + 1;
-        self.send_json(Method::POST, "/v1/releases", &ReleaseRequest { release, version }).await
+        let (client, release) = self.begin_release().await?;
+        client.send_json(Method::POST, "/v1/releases", &ReleaseRequest { release, version }).await
     }
 
     pub async fn roll_back_release(&self) -> Result<Release> {
-        let release = self.get_status().await?.state.last_release + 1;
-        self.send_json(Method::POST, "/v1/releases/rollback", &NextReleaseRequest { release }).await
+        let (client, release) = self.begin_release().await?;
+        client.send_json(Method::POST, "/v1/releases/rollback", &NextReleaseRequest { release }).await
     }
 
     pub async fn withdraw_release(&self) -> Result<Release> {
-        let release = self.get_status().await?.state.last_release + 1;
-        self.send_json(Method::POST, "/v1/releases/withdrawal", &NextReleaseRequest { release }).await
+        let (client, release) = self.begin_release().await?;
+        client.send_json(Method::POST, "/v1/releases/withdrawal", &NextReleaseRequest { release }).await
     }
 
     pub async fn set_release_hold(&self, held: bool) -> Result<()> {
-        self.send_command(Method::PUT, "/v1/release-hold", &HoldRequest { held }).await
+        self.begin_change().await?.send_command(Method::PUT, "/v1/release-hold", &HoldRequest { held }).await
     }
 
     /// Returns when the node has joined and holds its share of the blobs.
     pub async fn add_node(&self, name: &str, request: &AddNodeRequest) -> Result<()> {
-        self.send_command(Method::PUT, &format_node_path(name)?, request).await
+        let path = format_node_path(name)?;
+        self.begin_change().await?.send_command(Method::PUT, &path, request).await
     }
 
     pub async fn remove_node(&self, name: &str) -> Result<()> {
-        self.send_command(Method::DELETE, &format_node_path(name)?, &()).await
+        let path = format_node_path(name)?;
+        self.begin_change().await?.send_command(Method::DELETE, &path, &()).await
+    }
+
+    /// Removes the node even if it may hold the last copy of a version's file.
+    pub async fn force_node_removal(&self, name: &str) -> Result<()> {
+        let path = format!("{}?force=true", format_node_path(name)?);
+        self.begin_change().await?.send_command(Method::DELETE, &path, &()).await
     }
 
     pub async fn finish_restore(&self, force: bool) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/finish", &FinishRestoreRequest { force }).await
+        self.begin_change()
+            .await?
+            .send_command(Method::POST, "/v1/restore/finish", &FinishRestoreRequest { force })
+            .await
     }
 
     /// Returns the bytes of `ledger.json`.
@@ -227,6 +262,29 @@ impl Client {
 }
 
 impl Client {
+    /// Returns a client for one change. All its attempts name the present revision, so that the change takes effect at
+    /// most once, and an attempt that the network delays cannot undo a later change.
+    pub(crate) async fn begin_change(&self) -> Result<Self> {
+        #[derive(serde::Deserialize)]
+        struct StatusRevision {
+            revision: Option<String>,
+        }
+        let StatusRevision { revision } = self.get_json("/v1/status", &()).await?;
+        Ok(Self { revision, ..self.clone() })
+    }
+
+    /// Like `begin_change`, for a pinned node that may have no quorum.
+    pub(crate) async fn begin_waiver(&self) -> Result<Self> {
+        let NodeHealth { wait_revision, .. } = self.get_json("/v1/health", &()).await?;
+        Ok(Self { revision: wait_revision, ..self.clone() })
+    }
+
+    /// Like `begin_change`, and also returns the next release number.
+    async fn begin_release(&self) -> Result<(Self, u64)> {
+        let ClusterStatus { revision, state, .. } = self.get_status().await?;
+        Ok((Self { revision, ..self.clone() }, state.last_release + 1))
+    }
+
     async fn call_for_bytes(
         &self,
         method: Method,
@@ -258,11 +316,18 @@ impl Client {
     }
 
     async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
-        self.call_for_json(method, path, |request| attach_json(request, body)).await
+        self.call_for_json(method, path, |request| attach_json(self.attach_revision(request), body)).await
     }
 
     pub(crate) async fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
-        self.call_for_bytes(method, path, |request| attach_json(request, body)).await.map(drop)
+        self.call_for_bytes(method, path, |request| attach_json(self.attach_revision(request), body)).await.map(drop)
+    }
+
+    fn attach_revision(&self, request: RequestBuilder) -> RequestBuilder {
+        match &self.revision {
+            Some(revision) => request.header(REVISION_HEADER, revision),
+            None => request,
+        }
     }
 
     async fn collect_site_pages<T: DeserializeOwned>(&self, path: &str, get_site: fn(&T) -> &SiteId) -> Result<Vec<T>> {

@@ -1,15 +1,16 @@
 //! One request to one node, with stall detection.
 //!
-//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a second starts
+//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a moment starts
 //! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all
 //! pings alike, and a busy node still answers its own. See journal/client-failover.md.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -20,7 +21,11 @@ use crate::pki::Role;
 use crate::wire::{ApiError, ErrorCode};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
-const PING_HEAD_START: Duration = Duration::from_millis(500);
+/// For a request that has only just started, since a needless failover costs it little.
+const MIN_SILENCE_BEFORE_PING: Duration = Duration::from_millis(400);
+/// Limits a whole fleet to 2,500 pings a second, which would otherwise add to the overload that causes them.
+const SILENCE_PER_SITE: Duration = Duration::from_micros(400);
+const MAX_SILENCE_BEFORE_PING: Duration = Duration::from_secs(8);
 /// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
 const MAX_COMPARED_NODE_COUNT: usize = 2;
@@ -89,6 +94,9 @@ impl Client {
                 Err(error) => Err(diagnose_error(error, self, address).await),
             },
             cause = self.wait_for_stall(address, activity) => Err(Failure::Transient(cause)),
+            () = self.wait_for_stall_event(address), if activity.get_silence().start > Instant::now() => {
+                Err(Failure::Transient("another request to this replica got no reply".into()))
+            }
         }
     }
 
@@ -123,10 +131,20 @@ impl Client {
             + if self.credentials.get_identity().role == Role::Site { MAX_SITE_SILENCE } else { MAX_SILENCE }
     }
 
+    /// A long poll is expected to be silent, so it learns of a silent node sooner from the other requests.
+    async fn wait_for_stall_event(&self, address: &str) {
+        let mut events = self.stall_events.subscribe();
+        while events.recv().await.as_deref() != Ok(address) {}
+    }
+
     async fn wait_for_stall(&self, address: &str, activity: &Activity) -> String {
+        let start = activity.get_silence().start;
         loop {
             let silence = activity.get_silence();
-            sleep_until(silence.start.max(Instant::now()) + SILENCE_BEFORE_PING).await;
+            let ping_delay = (start.elapsed() + silence.drain_time).clamp(MIN_SILENCE_BEFORE_PING, SILENCE_BEFORE_PING);
+            let fleet_delay = SILENCE_PER_SITE * self.roster_size.load(Ordering::Relaxed);
+            let ping_delay = ping_delay.max(fleet_delay).min(MAX_SILENCE_BEFORE_PING);
+            sleep_until(silence.start.max(Instant::now()) + ping_delay).await;
             if activity.get_silence() != silence {
                 continue;
             }
@@ -134,11 +152,13 @@ impl Client {
                 biased;
                 () = sleep_until(self.get_silence_deadline(activity)) => true,
                 true = self.send_ping(address) => continue,
-                () = self.wait_for_other_node(address) => false,
+                () = self.wait_for_other_node(address, ping_delay / 2) => false,
             };
             if activity.get_silence() != silence {
                 continue;
             }
+            self.stalled_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
+            self.stall_events.send(address.to_owned()).ok();
             let seconds = silence.start.elapsed().as_secs_f64();
             if has_timed_out {
                 // A proxy or firewall that discards one connection's data usually does so for the idle ones too.
@@ -149,33 +169,52 @@ impl Client {
         }
     }
 
+    /// When more than a minority has stalled lately, the cause is more likely overload, which a failover would add to.
+    fn scale_head_start(&self, head_start: Duration) -> Duration {
+        let minority_size = self.credentials.get_replica_addresses().len().saturating_sub(1) / 2;
+        let mut stalled_at = self.stalled_at.lock().expect("lock is not poisoned");
+        stalled_at.retain(|_, time| time.elapsed() < super::DEMOTION_DURATION);
+        head_start * (1 << stalled_at.len().saturating_sub(minority_size).min(4))
+    }
+
     /// Returns once another node has answered a series of pings. If none does, failing over gains nothing, so this
     /// keeps pinging until the connect timeout.
-    async fn wait_for_other_node(&self, address: &str) {
-        // When several nodes have failed lately, the cause is more likely overload, which a failover would add to.
-        let failed_node_count = self.failed_at.lock().expect("lock is not poisoned").len();
-        sleep(PING_HEAD_START * (1 << failed_node_count.min(4))).await;
+    async fn wait_for_other_node(&self, address: &str, head_start: Duration) {
+        sleep(self.scale_head_start(head_start)).await;
         let deadline = Instant::now() + super::CONNECT_TIMEOUT;
-        let mut others = self.rank_addresses();
-        others.retain(|other| other != address);
-        let compared_count = others.len().min(MAX_COMPARED_NODE_COUNT);
-        loop {
-            let send_pings = |other| stream::iter(0..PING_SERIES_LENGTH).all(move |_| self.send_ping(other));
-            let series: FuturesUnordered<_> =
-                others[..compared_count].iter().map(|other| send_pings(other.as_str())).collect();
-            if timeout_at(deadline, series.any(std::future::ready)).await != Ok(false) || Instant::now() >= deadline {
-                return;
-            }
-            others.rotate_left(compared_count);
+        while timeout_at(deadline, self.compare_other_nodes(address)).await == Ok(false) && Instant::now() < deadline {
             sleep(SILENCE_BEFORE_PING).await;
         }
+    }
+
+    /// Returns true once a node other than `address` has answered a series of pings. Nodes that rank before it and
+    /// have answered none are demoted, so that the failover does not wait for a second silent node.
+    async fn compare_other_nodes(&self, address: &str) -> bool {
+        let others = self.rank_addresses().into_iter().filter(|other| other != address);
+        let others = &Vec::from_iter(others.map(|other| (other, AtomicBool::new(false))));
+        let send_pings = |index: usize| async move {
+            let (other, has_answered) = &others[index];
+            for _ in 0..PING_SERIES_LENGTH {
+                self.send_ping(other).await.then(|| has_answered.store(true, Ordering::Relaxed))?;
+            }
+            Some(index)
+        };
+        let series = stream::iter(0..others.len()).map(send_pings).buffer_unordered(MAX_COMPARED_NODE_COUNT);
+        let Some(index) = series.filter_map(std::future::ready).next().await else { return false };
+        for (other, _) in others[..index].iter().filter(|(_, has_answered)| !has_answered.load(Ordering::Relaxed)) {
+            self.demote_node(other);
+        }
+        true
     }
 
     async fn send_ping(&self, address: &str) -> bool {
         if self.check_login_backoff().is_err() {
             return false;
         }
-        let Err(error) = self.build_request(Method::GET, address, "/v1/ping").send().await else { return true };
+        let Err(error) = self.build_request(Method::GET, address, "/v1/ping").send().await else {
+            self.stalled_at.lock().expect("lock is not poisoned").remove(address);
+            return true;
+        };
         // A ping's refused login starts the backoff too.
         diagnose_error(error, self, address).await;
         false
@@ -192,5 +231,13 @@ async fn read_error(response: Response) -> Failure {
         let code = if status.is_server_error() { ErrorCode::Internal } else { ErrorCode::InvalidRequest };
         ApiError::new(code, format!("HTTP {status} {}", String::from_utf8_lossy(&body)))
     });
-    if error.code.is_retryable() { Failure::Transient(error.message) } else { Failure::Refused(error) }
+    match error.code {
+        ErrorCode::Busy => Failure::Busy(error.message),
+        code if code.is_retryable() => Failure::Transient(error.message),
+        ErrorCode::NotFound if error.message.starts_with("the route ") => {
+            let remedy = "the node runs an earlier build; upgrade or remove those that `pessimist status` names";
+            Failure::Refused(ApiError::new(error.code, format!("{}: {remedy}", error.message)))
+        }
+        _ => Failure::Refused(error),
+    }
 }

@@ -6,11 +6,13 @@ mod exchange;
 mod proxy;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use reqwest::Url;
+use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 use crate::pki::{Credentials, PkiError};
@@ -68,6 +70,8 @@ enum Failure {
     Refused(ApiError),
     /// Another node, or a later attempt, may succeed.
     Transient(String),
+    /// The node is serving other clients, so the retry timeout starts again.
+    Busy(String),
     /// This node will fail again until a person acts, as with an expired certificate.
     Persistent(String),
 }
@@ -81,7 +85,15 @@ pub struct Client {
     retry_timeout: Duration,
     login_refusal: Arc<Mutex<Option<proxy::LoginRefusal>>>,
     failed_at: Arc<Mutex<BTreeMap<String, Instant>>>,
+    /// When each node was last abandoned for its silence, unless it has answered a ping since.
+    stalled_at: Arc<Mutex<BTreeMap<String, Instant>>>,
+    /// The address of each node that is abandoned for its silence.
+    stall_events: broadcast::Sender<String>,
+    /// From the last poll.
+    roster_size: Arc<AtomicU32>,
     pinned_address: Option<String>,
+    /// See `begin_change`.
+    revision: Option<String>,
 }
 
 impl Client {
@@ -96,8 +108,12 @@ impl Client {
             proxy_url,
             retry_timeout: options.retry_timeout,
             failed_at: Arc::default(),
+            stalled_at: Arc::default(),
+            stall_events: broadcast::Sender::new(4),
             login_refusal: Arc::default(),
+            roster_size: Arc::default(),
             pinned_address: None,
+            revision: None,
         })
     }
 
@@ -128,6 +144,10 @@ impl Client {
         addresses
     }
 
+    fn demote_node(&self, address: &str) {
+        self.failed_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
+    }
+
     /// Runs `attempt` against the best-ranked node until it succeeds, is refused, or the retry timeout has passed.
     async fn run_with_failover<T, F>(&self, mut attempt: impl FnMut(String) -> F) -> Result<T, ClientError>
     where
@@ -137,8 +157,12 @@ impl Client {
         let mut first_failure_time = None;
         let mut backoff = MIN_BACKOFF;
         loop {
-            let mut may_recover = false;
-            for address in self.pinned_address.clone().map_or_else(|| self.rank_addresses(), |pinned| vec![pinned]) {
+            let (mut may_recover, mut is_busy) = (false, false);
+            let mut tried = BTreeSet::new();
+            // The pings of one attempt can demote other nodes.
+            let list_addresses =
+                || self.pinned_address.clone().map_or_else(|| self.rank_addresses(), |pinned| vec![pinned]);
+            while let Some(address) = list_addresses().into_iter().find(|address| tried.insert(address.clone())) {
                 let cause = match attempt(address.clone()).await {
                     Ok(value) => {
                         self.failed_at.lock().expect("lock is not poisoned").remove(&address);
@@ -146,19 +170,25 @@ impl Client {
                     }
                     Err(Failure::Refused(error)) => return Err(error.into()),
                     Err(Failure::Persistent(cause)) => cause,
+                    Err(Failure::Busy(cause)) => {
+                        (may_recover, is_busy) = (true, true);
+                        cause
+                    }
                     Err(Failure::Transient(cause)) => {
                         may_recover = true;
                         cause
                     }
                 };
                 tracing::debug!(address, cause, "request failed");
-                self.failed_at.lock().expect("lock is not poisoned").insert(address.clone(), Instant::now());
+                self.demote_node(&address);
                 causes.insert(address, cause);
             }
             if !may_recover {
                 return Err(ClientError::Misconfigured(causes));
             }
-            if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
+            if is_busy {
+                first_failure_time = None;
+            } else if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
                 return Err(ClientError::Unavailable(causes));
             }
             tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -88,7 +88,7 @@ impl Client {
         let received = &Mutex::new(Vec::new());
         let lock_received = || received.lock().expect("lock is not poisoned");
         self.run_with_failover(|address| async move {
-            let query = DownloadQuery { offset: lock_received().len() as u64 };
+            let query = DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0 };
             let request = self.build_request(Method::GET, &address, path).query(&query);
             let append_chunk = |chunk: Bytes| lock_received().extend_from_slice(&chunk);
             self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await?;
@@ -97,6 +97,17 @@ impl Client {
                 return Err(Failure::Transient(format!("the model of version {} has a wrong hash", manifest.version)));
             }
             Ok(model)
+        })
+        .await
+    }
+
+    /// Returns the model of `version` as soon as it is published, or `not_found` after `timeout`. It is not verified.
+    pub async fn wait_for_model(&self, version: u64, timeout: Duration) -> Result<Vec<u8>, ClientError> {
+        let path = &format!("/v1/versions/{version}/model");
+        self.run_with_failover(|address| async move {
+            let query = DownloadQuery { offset: 0, wait_ms: timeout.as_millis() as u64 };
+            let request = self.build_request(Method::GET, &address, path).query(&query);
+            self.fetch_bytes(&address, request, &Activity::new(timeout)).await
         })
         .await
     }

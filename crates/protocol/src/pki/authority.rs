@@ -13,7 +13,7 @@ use super::identity::CLOCK_SKEW_ALLOWANCE;
 use super::trust::{TrustBundle, split_certificates};
 use super::{
     CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
-    read_text,
+    read_text, store_key,
 };
 use crate::files::{PRIVATE_MODE, write_atomically};
 use crate::runtime::{convert_to_ms, get_now_ms};
@@ -22,6 +22,8 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(365);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+/// The DER bytes before the 32 of an Ed25519 private key (RFC 8410, section 10.3).
+const ED25519_PKCS8_PREFIX: &[u8; 16] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// A PKCS #10 request with a verified signature. Only its public key is used: the authority chooses the subject.
 pub struct SigningRequest(rcgen::PublicKey);
@@ -54,7 +56,7 @@ impl Authority {
     }
 
     fn generate_after(predecessor: Option<&Self>) -> Result<Self, PkiError> {
-        let key = KeyPair::generate()?;
+        let key = super::generate_key()?;
         let mut parameters = create_parameters(Vec::new(), AUTHORITY_LIFETIME)?;
         // A unique name makes another cluster's certificate fail as "unknown issuer" instead of "bad signature".
         parameters.distinguished_name.push(DnType::CommonName, format!("Pessimist {:016x}", rand::random::<u64>()));
@@ -100,7 +102,11 @@ impl Authority {
         self.trust.get_pem()
     }
 
-    /// Writes a complete credentials directory, keeping a key that is already there.
+    pub fn compute_cluster_id(&self) -> String {
+        self.trust.compute_cluster_id()
+    }
+
+    /// Writes a complete credentials directory, keeping a key that is already there unless another holder has it.
     ///
     /// A node's certificate also names the hosts of `replica_addresses`, so that ordinary HTTPS clients can verify it.
     pub fn issue_credentials(
@@ -110,9 +116,15 @@ impl Authority {
         replica_addresses: &[String],
         lifetime: Duration,
     ) -> Result<Credentials, PkiError> {
-        let key = KeyPair::from_pem(&load_or_create_key(directory)?)?;
+        // The earlier name may be revoked because its key was stolen.
+        let has_other_holder = Credentials::read_identity(directory).is_ok_and(|earlier| earlier != *identity);
+        let key =
+            if has_other_holder { super::generate_key()? } else { KeyPair::from_pem(&load_or_create_key(directory)?)? };
         let hosts = replica_addresses.iter().map(|address| get_host(address).to_owned()).collect();
         let certificate_pem = self.sign_key(identity, &key, hosts, lifetime)?;
+        if has_other_holder {
+            store_key(directory, &key.serialize_pem())?;
+        }
         Credentials::create_in_directory(directory, self.trust.get_pem(), &certificate_pem, replica_addresses)
     }
 
@@ -142,6 +154,12 @@ impl Authority {
         parameters.not_before = parameters.not_before.min(convert_time(convert_to_ms(certificate.not_before)));
         parameters.not_after = parameters.not_after.max(convert_time(convert_to_ms(certificate.not_after)));
         Ok(parameters.signed_by(&SubjectPublicKeyInfo::from_der(&certificate.public_key_der)?, &self.issuer)?.pem())
+    }
+
+    /// Returns a key that only a holder of the authority's key can compute from `seed`.
+    pub(super) fn derive_key(&self, seed: [u8; 32]) -> Result<KeyPair, PkiError> {
+        let secret = blake3::derive_key("Pessimist enrolment token key", self.issuer.key().serialized_der());
+        Ok(KeyPair::try_from([&ED25519_PKCS8_PREFIX[..], blake3::keyed_hash(&secret, &seed).as_bytes()].concat())?)
     }
 
     pub(super) fn sign_key(

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -49,6 +50,8 @@ struct SharedCredentials {
     key_pem: String,
     certificate: RwLock<(Arc<CertifiedKey>, CertificateInfo)>,
     replica_addresses: RwLock<Vec<String>>,
+    /// Used in place of `replica_addresses`, and never stored.
+    address_override: OnceLock<Vec<String>>,
     /// Each is an `Identity` as text.
     revoked_identities: RwLock<BTreeSet<String>>,
 }
@@ -57,13 +60,9 @@ struct SharedCredentials {
 pub fn load_or_create_key(directory: &Path) -> Result<String, PkiError> {
     let path = directory.join(KEY_FILE);
     if !path.exists() {
-        replace_key(directory)?;
+        store_key(directory, &super::generate_key()?.serialize_pem())?;
     }
     read_text(path)
-}
-
-pub fn replace_key(directory: &Path) -> Result<(), PkiError> {
-    store_key(directory, &rcgen::KeyPair::generate()?.serialize_pem())
 }
 
 pub fn store_key(directory: &Path, key_pem: &str) -> Result<(), PkiError> {
@@ -90,9 +89,19 @@ impl Credentials {
         let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
         let trust = TrustBundle::load_directory(directory)?;
         let key_pem = read_text(directory.join(KEY_FILE))?;
-        let addresses = read_list::<ReplicaList>(directory.join(REPLICAS_FILE))?.addresses;
+        let addresses = Self::read_replica_addresses(directory)?;
         Self::from_parts(Some(directory.to_owned()), trust, &certificate_pem, key_pem, addresses)
             .map_err(|error| PkiError::from_cause(format!("credentials in {}", directory.display()), error))
+    }
+
+    /// Reads only the certificate, so that a directory whose key does not match can be issued again.
+    pub fn read_identity(directory: &Path) -> Result<Identity, PkiError> {
+        let certificate = decode_certificate(&read_text(directory.join(CERTIFICATE_FILE))?)?;
+        Ok(CertificateInfo::from_der(&certificate)?.identity)
+    }
+
+    pub fn read_replica_addresses(directory: &Path) -> Result<Vec<String>, PkiError> {
+        Ok(read_list::<ReplicaList>(directory.join(REPLICAS_FILE))?.addresses)
     }
 
     pub fn from_token(token: &EnrolmentToken) -> Result<Self, PkiError> {
@@ -118,11 +127,22 @@ impl Credentials {
             is_authority_replaced: AtomicBool::new(false),
             key_pem,
             replica_addresses: RwLock::new(replica_addresses),
+            address_override: OnceLock::new(),
         })))
     }
 
     pub fn get_certificate_info(&self) -> CertificateInfo {
         self.0.certificate.read().expect("lock is not poisoned").1.clone()
+    }
+
+    /// Names who runs a command with these credentials on their machine, such as `root on node a`.
+    pub fn describe_local_user(&self) -> String {
+        let user = ["SUDO_USER", "USER", "LOGNAME"].into_iter().find_map(|name| std::env::var(name).ok());
+        format!("{} on {}", user.as_deref().unwrap_or("a user"), self.get_identity())
+    }
+
+    pub fn get_directory(&self) -> Option<&Path> {
+        self.0.directory.as_deref()
     }
 
     pub fn get_identity(&self) -> Identity {
@@ -131,7 +151,24 @@ impl Credentials {
 
     /// Identifies the cluster by the key of its first authority.
     pub fn compute_cluster_id(&self) -> String {
-        format!("{:.16}", blake3::hash(&self.get_trust().all_roots.roots[0].subject_public_key_info).to_hex())
+        self.get_trust().compute_cluster_id()
+    }
+
+    /// Changes with each rotation of the authority and each revoked identity.
+    pub fn compute_access_hash(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.get_trust().current_root.roots[0].subject_public_key_info);
+        for identity in self.list_revoked_identities() {
+            hasher.update(format!("\n{identity}").as_bytes());
+        }
+        hasher.finalize()
+    }
+
+    /// Tells whether the authority was ever rotated, or an identity revoked.
+    pub fn has_access_changed(&self) -> bool {
+        let trust = self.get_trust();
+        trust.current_root.roots[0].subject_public_key_info != trust.all_roots.roots[0].subject_public_key_info
+            || !self.list_revoked_identities().is_empty()
     }
 
     /// After a rotation a site renews at once, so that it stops trusting the replaced authority.
@@ -143,12 +180,23 @@ impl Credentials {
 
     /// The replicas' API addresses, as `host:port`.
     pub fn get_replica_addresses(&self) -> Vec<String> {
+        let announced = self.0.replica_addresses.read().expect("lock is not poisoned");
+        self.0.address_override.get().unwrap_or(&announced).clone()
+    }
+
+    /// Returns the announced addresses, even if [`Self::override_replica_addresses`] hides them.
+    pub fn get_stored_addresses(&self) -> Vec<String> {
         self.0.replica_addresses.read().expect("lock is not poisoned").clone()
+    }
+
+    /// Makes this process dial only `addresses`. The stored list still follows [`Self::set_replica_addresses`].
+    pub fn override_replica_addresses(&self, addresses: &[String]) {
+        self.0.address_override.set(addresses.to_vec()).expect("the addresses are overridden once");
     }
 
     /// Stores `addresses` if they differ, so that the holder still finds the cluster after replicas were replaced.
     pub fn set_replica_addresses(&self, addresses: &[String]) -> Result<(), PkiError> {
-        if self.get_replica_addresses() != addresses {
+        if *self.0.replica_addresses.read().expect("lock is not poisoned") != addresses {
             addresses.clone_into(&mut self.0.replica_addresses.write().expect("lock is not poisoned"));
             if let Some(directory) = &self.0.directory {
                 write_replica_list(directory, addresses)?;
@@ -180,6 +228,16 @@ impl Credentials {
         }
     }
 
+    /// The cluster records each certificate that it issues as the holder's, so one that cannot be stored must not be
+    /// requested.
+    pub(crate) fn check_directory_writable(&self) -> Result<(), PkiError> {
+        let Some(directory) = &self.0.directory else { return Ok(()) };
+        let result = tempfile::tempfile_in(directory)
+            .and_then(|mut file| file.write_all(self.get_trust().get_pem().as_bytes()).and_then(|()| file.sync_data()));
+        let describe_error = |error: io::Error| format!("cannot write to {}: {error}", directory.display());
+        Ok(result.map_err(|error| io::Error::new(error.kind(), describe_error(error)))?)
+    }
+
     /// Stores the result of `Authority::renew_certificate`. Every later handshake uses it.
     pub fn install_certificate(&self, pem: &str) -> Result<(), PkiError> {
         let parts = split_certificates(pem);
@@ -188,7 +246,10 @@ impl Credentials {
             return Err(PkiError::from_cause("renewal", "its authority is not a successor of the one in ca.pem"));
         }
         let certificate = pair_certificate_with_key(pem, &self.0.key_pem, &trust)?;
-        if let Some(directory) = &self.0.directory {
+        // An administrator may have copied new credentials there for the next start.
+        let has_other_key =
+            |directory: &Path| std::fs::read_to_string(directory.join(KEY_FILE)).is_ok_and(|pem| pem != self.0.key_pem);
+        if let Some(directory) = self.0.directory.as_deref().filter(|directory| !has_other_key(directory)) {
             trust.save_files(directory)?;
             write_atomically(&directory.join(CERTIFICATE_FILE), parts[0].as_bytes(), PUBLIC_MODE)?;
         }

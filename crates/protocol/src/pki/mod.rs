@@ -12,12 +12,17 @@ mod trust;
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, SigningRequest};
-pub use credentials::{Credentials, load_or_create_key, replace_key, store_key};
+pub use credentials::{Credentials, load_or_create_key, store_key};
 pub use identity::{CertificateInfo, Identity, Role};
 pub use token::EnrolmentToken;
 
 /// The DNS name in every node certificate, and in no other. Clients verify it instead of the host that they dialled.
 pub const NODE_SERVER_NAME: &str = "node.pessimist.invalid";
+
+/// With rcgen's default, P-384, handshakes took over half of a loaded node's time. See journal/admission.md.
+fn generate_key() -> Result<rcgen::KeyPair, rcgen::Error> {
+    rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum PkiError {

@@ -22,13 +22,15 @@ pub struct EnrolmentToken {
 }
 
 impl EnrolmentToken {
+    /// Every holder of `authority` derives the same key from `seed`, so that a retry returns the recorded token.
     pub fn issue_for_site(
         authority: &Authority,
         site: &str,
         replica_addresses: Vec<String>,
         lifetime: Duration,
+        seed: [u8; 32],
     ) -> Result<Self, PkiError> {
-        let key = rcgen::KeyPair::generate()?;
+        let key = authority.derive_key(seed)?;
         Ok(Self {
             authority_pem: authority.get_certificate_pem().to_owned(),
             certificate_pem: authority.sign_key(&Identity::new(Role::Enrolment, site), &key, Vec::new(), lifetime)?,

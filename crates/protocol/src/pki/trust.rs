@@ -37,6 +37,11 @@ pub(crate) struct TrustBundle {
 }
 
 impl TrustBundle {
+    /// A rotation keeps it, since it identifies the first authority.
+    pub(super) fn compute_cluster_id(&self) -> String {
+        format!("{:.16}", blake3::hash(&self.all_roots.roots[0].subject_public_key_info).to_hex())
+    }
+
     pub(super) fn from_pem(pem: &str) -> Result<Self, PkiError> {
         let (current, parts) = (decode_certificate(pem)?, split_certificates(pem));
         let history = parts[1..].iter().map(|part| decode_certificate(part)).collect::<Result<Vec<_>, _>>()?;
@@ -71,13 +76,27 @@ impl TrustBundle {
 
     /// Whether the current authority is that of `earlier`, or descends from it by the signatures in the history.
     pub(super) fn descends_from(&self, earlier: &Self) -> bool {
-        let chain = [&earlier.current].into_iter().chain(&self.history).chain([&self.current]);
-        let certificates: Vec<_> =
-            chain.flat_map(|der| parse_x509_certificate(der)).map(|(_, parsed)| parsed).collect();
-        let trusted = certificates.iter().reduce(|trusted, next| {
-            if next.is_ca() && next.verify_signature(Some(trusted.public_key())).is_ok() { next } else { trusted }
-        });
-        parse_x509_certificate(&self.current).is_ok_and(|(_, current)| trusted == Some(&current))
+        let successors = earlier.list_successors(self.history.iter().chain([&self.current]));
+        successors.last().copied().unwrap_or(&earlier.current) == &self.current
+    }
+
+    /// Returns those of `candidates`, which are oldest first, that form a chain of signatures from the current authority.
+    pub(crate) fn list_successors<'a, 'b>(
+        &self,
+        candidates: impl Iterator<Item = &'a CertificateDer<'b>>,
+    ) -> Vec<&'a CertificateDer<'b>> {
+        let Ok((_, mut trusted)) = parse_x509_certificate(&self.current) else { return Vec::new() };
+        let mut successors = Vec::new();
+        for der in candidates {
+            if let Ok((_, next)) = parse_x509_certificate(der)
+                && next.is_ca()
+                && next.verify_signature(Some(trusted.public_key())).is_ok()
+            {
+                trusted = next;
+                successors.push(der);
+            }
+        }
+        successors
     }
 
     pub(super) fn get_pem(&self) -> &str {

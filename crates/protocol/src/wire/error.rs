@@ -26,6 +26,8 @@ pub enum ErrorCode {
     Unavailable,
     /// This node has no disk space for the upload. Try another.
     DiskFull,
+    /// This node works through a queue of such requests. Repeat the request.
+    Busy,
     /// Also stands for a code that a newer node sent.
     #[serde(other)]
     Internal,
@@ -40,7 +42,7 @@ impl ErrorCode {
             Self::Conflict | Self::UploadConflict => 409,
             Self::TooLarge => 413,
             Self::Internal => 500,
-            Self::Unavailable => 503,
+            Self::Unavailable | Self::Busy => 503,
             Self::DiskFull => 507,
         }
     }

@@ -1,6 +1,6 @@
 //! What a node reports about itself and its peers.
 
-use pessimist_ledger::ClusterVersion;
+use pessimist_ledger::{ClusterVersion, Node};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,10 +23,16 @@ pub struct NodeHealth {
     pub leader: Option<String>,
     pub term: u64,
     pub applied_index: u64,
+    /// The last membership on the node's disk, which can be outdated or uncommitted.
+    pub members: Vec<Node>,
+    /// The epoch, term and log index of `members`.
+    pub membership_position: [u64; 3],
     pub free_disk_bytes: u64,
     pub certificate_expires_at_ms: u64,
     /// Present on the leader.
     pub driver_phase: Option<DriverPhase>,
+    /// The value of the header `Pessimist-Revision` for a waiver, which then cannot end a later wait.
+    pub wait_revision: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -48,6 +54,8 @@ pub enum NodeProblemKind {
     DiskFailing,
     /// Too few nodes can store an upload for it to be acknowledged.
     TooFewDisks,
+    /// The node stores and serves data, but cannot start or drive a run.
+    TaskDirectoryHung,
     UnreachablePeers,
     WrongClock,
     /// A kind that a newer node sent.

@@ -8,6 +8,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{NodeReport, SiteHealth};
 
+/// Carries `ClusterStatus::revision` in an operator's change.
+pub const REVISION_HEADER: &str = "Pessimist-Revision";
+
 /// The query of a list that is keyed by a number.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,6 +47,10 @@ pub struct ClusterStatus {
     pub applied_index: u64,
     /// The leader's name.
     pub leader: Option<String>,
+    /// The value of the header `Pessimist-Revision` for a change that is based on this status. Absent until every node
+    /// runs 0.3.0 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<String>,
     pub nodes: Vec<Node>,
     /// From the answering node's pings, so not linearizable. The same holds for `live_site_count`.
     #[serde(default)]
@@ -57,7 +64,22 @@ pub struct ClusterStatus {
     pub round: Option<Round>,
     pub latest_version: Option<Version>,
     pub release: Option<Release>,
+    /// The inclusive ranges of the release numbers that were withdrawn or rolled back. Nodes before 0.3.0 omit it.
+    #[serde(default)]
+    pub undone_releases: Option<Vec<[u64; 2]>>,
     pub schedule: Option<Schedule>,
+}
+
+impl ClusterStatus {
+    /// Tells whether the release `number` was withdrawn or rolled back.
+    pub fn is_release_undone(&self, number: u64) -> bool {
+        match (&self.undone_releases, self.release) {
+            (Some(ranges), _) => ranges.iter().any(|&[first, last]| (first..=last).contains(&number)),
+            (None, _) if number >= self.state.last_release => false,
+            (None, Some(current)) => current.restored_release.is_some_and(|target| target < number),
+            (None, None) => true,
+        }
+    }
 }
 
 /// A site's record, and its last heartbeat since the answering node started.
@@ -68,6 +90,9 @@ pub struct SiteReport {
     pub seen_at_ms: Option<u64>,
     pub progress: Option<SiteProgress>,
     pub health: Option<SiteHealth>,
+    /// Heartbeats of several agents alternated within the last minute.
+    #[serde(default)]
+    pub has_duplicate_agents: bool,
 }
 
 /// What to train. The node validates it and derives the `RunSpec`.

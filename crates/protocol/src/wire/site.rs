@@ -20,6 +20,11 @@ pub struct PollRequest {
     /// Present from the start of a round's download to the acknowledgement of its upload.
     pub progress: Option<SiteProgress>,
     pub health: SiteHealth,
+    /// A random number that the agent draws when it starts. It reveals two agents that use one certificate.
+    pub instance_id: Option<u32>,
+    /// The epoch of the site's stored `revocations`, sent only after an enrolment. If it is earlier than the cluster's,
+    /// the restore begins again for this site.
+    pub revocations_epoch: Option<u64>,
 }
 
 /// A position in the history. Positions are ordered by epoch, then by version.
@@ -35,25 +40,46 @@ pub struct VersionMark {
 pub struct SiteView {
     pub revision: String,
     pub epoch: u64,
-    /// While true, the site reports its history and hands back the versions after `latest_version`.
+    /// While true, the site reports its history and returns the versions after `latest_version`.
     pub is_restoring: bool,
     pub site_status: SiteStatus,
+    /// The number of active sites.
+    #[serde(default)]
+    pub roster_size: u32,
     pub active_run: Option<u64>,
     /// The round that is open or sealed.
     pub round: Option<Round>,
     pub latest_version: Option<u64>,
     /// The hash of the latest version's manifest.
     pub latest_hash: Option<Hash>,
+    /// The stored text of that manifest, if `highest_seen` is an earlier version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_manifest: Option<String>,
     pub release: Option<Release>,
+    /// A restore may have lost the withdrawal of `release`, so a site that lacks it must not install it.
+    #[serde(default)]
+    pub is_release_withheld: bool,
     /// Present instead of `release` while the plants must use their own controllers.
     #[serde(default)]
     pub withdrawal: Option<Release>,
+    /// The inclusive ranges of the release numbers that were withdrawn or rolled back. Their policies must not run.
+    #[serde(default)]
+    pub undone_releases: Vec<[u64; 2]>,
+    /// During a restore, the last release or withdrawal of the lost history, if that undid a release. It only ends policies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned_release: Option<Release>,
     /// The learner version whose uploads the cluster accepts.
     #[serde(default)]
     pub learner_version: Option<u32>,
     /// A signed text that the site keeps and returns in a restore. It is omitted while the revision is unchanged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revocations: Option<String>,
+    /// The fault that the last merge found in this site's data, such as `wrong_unit`.
+    #[serde(default)]
+    pub diagnosis: Option<String>,
+    /// No version has merged this site since a restore, which may have lost a later `diagnosis`.
+    #[serde(default)]
+    pub is_diagnosis_outdated: bool,
     /// This site's most recently recorded upload.
     pub last_upload: Option<Upload>,
     /// The API addresses of all replicas and workers, sorted.
@@ -65,7 +91,10 @@ impl SiteView {
     pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
         let restored_version = state.restore.as_ref().map(|_| state.latest_version);
         let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
-        format!("{:.16}", Hash::digest_bytes(format!("{fields:?}{site_status:?}{}", state.revocation_count).as_bytes()))
+        // Only after a restore can the end of a hold change `is_release_withheld`.
+        let hold = if state.epoch > 0 && state.release_held { "held" } else { "" };
+        let text = format!("{fields:?}{site_status:?}{}{hold}", state.revocation_count);
+        format!("{:.16}", Hash::digest_bytes(text.as_bytes()))
     }
 }
 
@@ -114,6 +143,9 @@ pub struct DownloadQuery {
     /// The number of leading bytes to omit.
     #[serde(default)]
     pub offset: u64,
+    /// The node waits this long (at most 30,000) for the version to be published.
+    #[serde(default)]
+    pub wait_ms: u64,
 }
 
 /// The body of `POST /v1/enrol`.

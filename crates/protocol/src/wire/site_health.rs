@@ -8,23 +8,39 @@ use utoipa::ToSchema;
 #[serde(default)]
 pub struct SiteHealth {
     pub agent_version: String,
-    /// Agents with learner version 1 do not report it.
     pub learner_version: Option<u32>,
     /// From the last import.
     pub transition_count: Option<u64>,
     /// Why the site cannot train, or cannot use a release. It never quotes the log.
     pub problem: Option<String>,
+    /// Why the plant gets no advice, such as a frozen sensor. It holds the task's names, and no logged value.
+    pub live_problem: Option<String>,
     /// The release that is in effect at the plant.
     pub release: Option<u64>,
     /// Whether the plant's installed policy may act.
     pub adoption: Option<Adoption>,
     /// The plant's engineer approves each release.
     pub is_held: bool,
+    /// The plant's engineer removed the policy with `pessimist policy withdraw`.
+    pub is_withdrawn: bool,
+    pub has_trial: bool,
+    pub shares_costs: bool,
+    /// Why the installed policy is not adopted. It holds no amount and no logged value.
+    pub decline_reason: Option<String>,
     /// What a model of the plant expects from the installed policy, in percent of today's cost.
     pub estimated_gain_percent: Option<GainInterval>,
     /// The same in reward units per step, if the plant shares its costs.
     pub estimated_gain: Option<GainInterval>,
     pub measured_savings: Option<SavingsReport>,
+    pub violation_rises: Vec<ViolationRise>,
+}
+
+/// A constraint that the log's last 14 days violate clearly more often than the plant's own controller does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ViolationRise {
+    pub constraint: String,
+    pub baseline_percent: f64,
+    pub recent_percent: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -32,6 +48,8 @@ pub struct SiteHealth {
 pub enum Adoption {
     Adopted,
     /// The plant's log gives no evidence of a gain, so the policy acts only in a trial.
+    InsufficientEvidence,
+    /// Nothing acts, not even in a trial. Without a `decline_reason`, it may also stand for insufficient evidence.
     Vetoed,
     /// The release is withdrawn, unusable or not approved. Also stands for a value that a newer agent sent.
     #[serde(other)]
@@ -62,4 +80,10 @@ pub struct SavingsReport {
     pub trial_days: f64,
     /// In reward units, if the plant shares its costs.
     pub total: Option<GainInterval>,
+    /// What `percent` is a percentage of, in reward units, if the plant shares its costs.
+    #[serde(default)]
+    pub baseline_cost: Option<f64>,
+    /// The share of steps with a violated constraint, under the plant's own controller and under the policy.
+    #[serde(default)]
+    pub violation_percent: Option<[f64; 2]>,
 }

@@ -1,7 +1,7 @@
-//! The tables of runs, releases and versions.
+//! The tables of runs, releases, versions and changes.
 
 use maud::{Markup, html};
-use pessimist_ledger::{MergedUpload, Release, Run, Version};
+use pessimist_ledger::{Change, MergedUpload, Release, Run, Version};
 
 use super::links::Links;
 use super::runs::{classify_run, describe_score};
@@ -9,9 +9,9 @@ use super::sites::format_weight;
 use crate::format::format_variant;
 use crate::page::{render_cells, render_optional, render_table, render_time};
 
-pub fn render_runs(runs: &[Run], links: &Links) -> Markup {
+pub fn render_runs(runs: &[Run], releases: &[Release], links: &Links) -> Markup {
     let rows = runs.iter().map(|run| {
-        let (severity, outcome) = classify_run(run);
+        let (severity, outcome) = classify_run(run, releases);
         render_cells![
             links.link_record("run", run.run),
             render_time(run.started_at_ms),
@@ -23,20 +23,46 @@ pub fn render_runs(runs: &[Run], links: &Links) -> Markup {
     render_table(["Run", "Started", "Outcome", "Rounds published", "Released"], rows)
 }
 
-pub fn render_releases(releases: &[Release], links: &Links) -> Markup {
+pub fn render_releases(releases: &[Release], changes: &[Change], links: &Links) -> Markup {
     let rows = releases.iter().map(|release| {
         let origin = html! {
             @match (release.restored_release, release.run) {
                 (Some(target), _) => { "rollback to " (links.link_record("release", target)) }
                 (_, Some(run)) => (links.link_record("run", run)),
-                _ => "operator",
+                _ => "manual",
             }
         };
         let version =
             html! { @if release.is_withdrawal { "withdrawal of " } (links.link_record("version", release.version)) };
-        [links.link_record("release", release.release), render_time(release.released_at_ms), version, origin]
+        let change = changes.iter().find(|change| change.release == Some(release.release));
+        let operator = render_optional(change.map(|change| &change.operator));
+        [links.link_record("release", release.release), render_time(release.released_at_ms), version, origin, operator]
     });
-    render_table(["Release", "Time", "Version", "Origin"], rows)
+    render_table(["Release", "Time", "Version", "Origin", "Operator"], rows)
+}
+
+pub fn render_change(change: Option<&Change>) -> Markup {
+    html! {
+        @if let Some(Change { operator, description, changed_at_ms, .. }) = change {
+            p.note.message { "Operator " b { (operator) } " " (description) " on " (render_time(*changed_at_ms)) "." }
+        }
+    }
+}
+
+pub fn render_changes(changes: &[Change], links: &Links) -> Markup {
+    let rows = changes.iter().map(|change| {
+        let subject = (change.release.map(|release| links.link_record("release", release)))
+            .or(change.run.map(|run| links.link_record("run", run)))
+            .or(change.site.as_ref().map(|site| links.link_site(site)));
+        render_cells![
+            change.change,
+            render_time(change.changed_at_ms),
+            change.operator,
+            html! { .message { (change.description) } },
+            render_optional(subject),
+        ]
+    });
+    render_table(["Change", "Time", "Operator", "Action", "Concerns"], rows)
 }
 
 pub fn render_versions(versions: &[Version], links: &Links) -> Markup {

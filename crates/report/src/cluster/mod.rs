@@ -4,11 +4,17 @@ mod answers;
 mod dashboard;
 mod history;
 mod links;
+mod local_report;
 mod night;
+mod nodes;
+mod pages;
+mod policy_state;
 mod report;
 mod runs;
+mod savings;
 mod sites;
 
 pub use dashboard::Dashboard;
 pub use night::Night;
+pub use policy_state::PolicyState;
 pub use report::{Benchmarks, render_report};

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use pessimist_ledger::{
-    MAX_STALENESS, RefusalReason, RejectionReason, Round, RoundStatus, Run, SiteId, SiteStatus, Version,
+    Change, MAX_STALENESS, Release, Round, RoundStatus, Run, SiteId, SiteStatus, UploadStatus, Version,
 };
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{ClusterStatus, SiteReport};
+use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
 use pessimist_task::Task;
 
-use crate::diagnosis::{Problem, list_site_problems};
-use crate::fetch::{convert_not_found, fetch_rounds};
+use crate::diagnosis::{Problem, find_veto, list_site_problems};
+use crate::fetch::{convert_not_found, fetch_changes, fetch_rounds};
 
 /// What the ledger holds about the last run, active or not.
 pub struct Night {
@@ -24,8 +24,9 @@ pub struct Night {
     pub(super) released_task: Option<Task>,
     /// The sites that the open round lacks.
     pub(super) awaited_sites: Vec<SiteId>,
-    /// The sites that the last round without a quorum lacked.
-    pub(super) missing_sites: Vec<SiteId>,
+    /// Newest first, as are `changes`.
+    pub(super) releases: Vec<Release>,
+    pub(super) changes: Vec<Change>,
     pub(super) fetched_at_ms: u64,
 }
 
@@ -49,15 +50,29 @@ impl Night {
             let description = convert_not_found(client.get_run_description(version.manifest.run).await)?;
             released_task = description.and_then(|description| Task::parse_toml(&description.spec.task_text).ok());
         }
-        let (awaited_sites, missing_sites) = tokio::try_join!(
-            fetch_absent_sites(client, &sites, &rounds, |round| round.status == RoundStatus::Open),
-            fetch_absent_sites(client, &sites, &rounds, lacks_quorum),
-        )?;
-        Ok(Self { status, rounds, sites, released_version, released_task, awaited_sites, missing_sites, fetched_at_ms })
+        let (awaited_sites, releases) = tokio::try_join!(fetch_awaited_sites(client, &sites, &rounds), async {
+            Ok(client.list_releases(PageQuery::default()).await?)
+        })?;
+        let times =
+            [status.run.as_ref().map(|run| run.started_at_ms), releases.first().map(|last| last.released_at_ms)];
+        let changes = fetch_changes(client, times.into_iter().flatten().min().unwrap_or(u64::MAX)).await?;
+        Ok(Self {
+            status,
+            rounds,
+            sites,
+            released_version,
+            released_task,
+            awaited_sites,
+            releases,
+            changes,
+            fetched_at_ms,
+        })
     }
 
     pub(super) fn list_problems(&self, report: &SiteReport) -> Vec<Problem> {
-        list_site_problems(report, &self.status, self.fetched_at_ms)
+        let mut problems = list_site_problems(report, &self.status, self.fetched_at_ms);
+        problems.extend(find_veto(report));
+        problems
     }
 
     /// Returns the sites that receive releases.
@@ -66,22 +81,14 @@ impl Night {
     }
 }
 
-pub(super) fn lacks_quorum(round: &Round) -> bool {
-    round.reason == Some(RefusalReason::NoQuorum)
-}
-
-/// Returns the active sites without a usable upload for the last of `rounds` that `is_selected` accepts.
-async fn fetch_absent_sites(
-    client: &Client,
-    sites: &[SiteReport],
-    rounds: &[Round],
-    is_selected: fn(&Round) -> bool,
-) -> Result<Vec<SiteId>> {
-    use RejectionReason::{RoundRefused, RunFinished, Superseded};
-    let Some(index) = rounds.iter().rposition(is_selected) else { return Ok(Vec::new()) };
-    let round = &rounds[index];
+/// Returns the active sites without an upload for the open round.
+async fn fetch_awaited_sites(client: &Client, sites: &[SiteReport], rounds: &[Round]) -> Result<Vec<SiteId>> {
+    let Some((round, earlier_rounds)) = rounds.split_last().filter(|(round, _)| round.status == RoundStatus::Open)
+    else {
+        return Ok(Vec::new());
+    };
     // Uploads keep waiting through rounds that are never sealed.
-    let unsealed_count = rounds[..index].iter().rev().take_while(|round| round.sealed_at_ms.is_none()).count();
+    let unsealed_count = earlier_rounds.iter().rev().take_while(|round| round.sealed_at_ms.is_none()).count();
     let first_target = round.round - unsealed_count as u64;
     let mut reported = BTreeSet::new();
     for number in (first_target.saturating_sub(MAX_STALENESS).max(rounds[0].round)..=round.round).rev() {
@@ -90,7 +97,7 @@ async fn fetch_absent_sites(
         }
         let uploads = client.list_round_uploads(number).await?.into_iter().filter(|upload| {
             (first_target..=round.round).contains(&upload.receipt.target_round)
-                && matches!(upload.reason, None | Some(RoundRefused | RunFinished | Superseded))
+                && upload.status == UploadStatus::Pending
         });
         reported.extend(uploads.map(|upload| upload.receipt.site));
     }

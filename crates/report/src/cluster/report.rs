@@ -7,7 +7,7 @@ use super::links::Links;
 use super::night::Night;
 use super::runs::{render_rounds, render_scores};
 use super::sites::render_sites;
-use crate::page::{render_cells, render_page, render_section, render_table};
+use crate::page::{render_cells, render_date, render_page, render_section, render_table};
 
 /// Results that only a simulator can give.
 pub struct Benchmarks {
@@ -26,7 +26,7 @@ pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchma
         (render_scores(night, benchmarks.and_then(|benchmarks| benchmarks.best_plant_reference_score)))
         (render_rounds(night, links, usize::MAX))
     };
-    render_page(&format!("Pessimist report: {task_name}"), html! {}, false, content)
+    render_page(&format!("Pessimist report: {task_name}"), render_date(night.fetched_at_ms), false, content)
 }
 
 fn render_benchmarks(benchmarks: &Benchmarks) -> Markup {

@@ -2,19 +2,30 @@
 
 use maud::{Markup, html};
 use pessimist_ledger::{
-    FLEET_BASELINE_SCORE, RefusalReason, ReleaseOutcome, Round, RoundStatus, Run, RunStatus, is_fleet_check,
+    FLEET_BASELINE_SCORE, RefusalReason, Release, ReleaseOutcome, Round, RoundStatus, Run, RunStatus, is_fleet_check,
 };
 
+use super::history::render_change;
 use super::links::Links;
-use super::night::{Night, lacks_quorum};
+use super::night::Night;
 use crate::chart::{Chart, Scale, Shape, render_chart};
 use crate::format::{format_interval, format_quantity, format_score, format_variant};
 use crate::page::{
     Severity, render_answer, render_cells, render_optional, render_section, render_sentence, render_table, render_time,
 };
 
-/// Only a run that released a version, and published at least half of its rounds, is a success.
-pub fn classify_run(run: &Run) -> (Severity, String) {
+/// Says how the last release of `version` was undone, if it was. `releases` are newest first.
+fn find_reversal(version: u64, releases: &[Release]) -> Option<&'static str> {
+    let index = releases.iter().position(|release| release.version == version && !release.is_withdrawal)?;
+    let next = releases[..index].last()?;
+    if next.is_withdrawal { Some("withdrawn") } else { next.restored_release.map(|_| "rolled back") }
+}
+
+/// Only a run that released a version for good, and published at least half of its rounds, is a success.
+pub fn classify_run(run: &Run, releases: &[Release]) -> (Severity, String) {
+    if let Some(reversal) = run.released_version.and_then(|version| find_reversal(version, releases)) {
+        return (Severity::Warning, format!("Its policy was released, and later {reversal}"));
+    }
     let (closed_count, refused_count) = (run.count_closed_rounds(), run.refused_count);
     let is_mostly_refused = 2 * refused_count > closed_count;
     match (run.status, run.released_version) {
@@ -27,21 +38,21 @@ pub fn classify_run(run: &Run) -> (Severity, String) {
         }
         (_, Some(_)) => (Severity::Success, "A new policy was released".into()),
         (RunStatus::Cancelled, _) => (Severity::Warning, "Cancelled: nothing was released".into()),
-        _ if run.best.is_some() && run.status != RunStatus::Failed => {
+        _ if run.has_succeeded() || run.best.is_some() && run.status != RunStatus::Failed => {
             (Severity::Warning, "The run released nothing new".into())
         }
         _ => (Severity::Error, "Failed: nothing was released".into()),
     }
 }
 
-/// Returns the estimated saving in percent under the fleet check, whose scores are relative to the logged operation.
+/// Returns points above the logged operation under the fleet check. They rank policies, and are not a saving.
 fn convert_score(check_id: &str, score: f64) -> f64 {
     if is_fleet_check(check_id) { 100.0 * (score - FLEET_BASELINE_SCORE) } else { score }
 }
 
 pub fn describe_score(check_id: &str, score: f64) -> String {
     match is_fleet_check(check_id) {
-        true => format!("{} (estimated saving {:.1}%)", format_score(score), convert_score(check_id, score)),
+        true => format!("{} ({:+.1} points)", format_score(score), convert_score(check_id, score)),
         false => format_score(score),
     }
 }
@@ -49,7 +60,7 @@ pub fn describe_score(check_id: &str, score: f64) -> String {
 fn compare_scores(check_id: &str, scores: [f64; 2]) -> String {
     let [new, earlier] = scores.map(|score| convert_score(check_id, score));
     match is_fleet_check(check_id) {
-        true => format!("saves an estimated {new:.2}% on the fleet check, against {earlier:.2}%"),
+        true => format!("scores {new:.2} points on the fleet check (higher is better), against {earlier:.2}"),
         false => format!("scores {} (higher is better), against {}", format_score(new), format_score(earlier)),
     }
 }
@@ -70,7 +81,7 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         released_version: run.released_version.or(manual_release.map(|manifest| manifest.version)),
         ..run.clone()
     };
-    let (mut severity, mut answer) = classify_run(run);
+    let (mut severity, mut answer) = classify_run(run, &night.releases);
     let live_site_count = night.status.live_site_count;
     if let Some(round) = night.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())
         && live_site_count < round.quorum_size
@@ -78,7 +89,8 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         severity = Severity::Warning;
         answer = format!("Stalled: {live_site_count} of {} required plants are online", round.quorum_size);
     }
-    let quorum_failures: Vec<_> = night.rounds.iter().filter(|round| lacks_quorum(round)).collect();
+    let quorum_failures: Vec<_> =
+        night.rounds.iter().filter(|round| round.reason == Some(RefusalReason::NoQuorum)).collect();
     if !quorum_failures.is_empty() && severity != Severity::Error {
         severity = Severity::Warning;
     }
@@ -103,8 +115,11 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         @if let Some(round) = quorum_failures.last() {
             .line.warning #missing-sites {
                 (format_quantity(quorum_failures.len(), "round")) " had no quorum. Missing in round " (round.round) ": "
-                (links.link_sites(&night.missing_sites))
+                @if let Some(sites) = &round.missing_sites { (links.link_sites(sites)) } @else { "not recorded" }
             }
+        }
+        @for change in night.changes.iter().rev().filter(|change| change.run == Some(run.run)) {
+            (render_change(Some(change)))
         }
         (footer)
     };
@@ -183,13 +198,13 @@ pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
             .into_iter()
             .filter_map(|(label, class, score)| Some((label, class, Shape::Level(convert_score(check_id, score?))))),
     );
-    let y_label = if is_fleet { "Estimated saving (%)" } else { "Score" };
+    let y_label = if is_fleet { "Points" } else { "Score" };
     let content = html! {
         (render_chart(Chart { x_label: "Round", x_scale: Scale::Integer, y_label, layers }))
         p.note {
             @if is_fleet {
-                "The fleet check estimates each candidate from the plants' summaries, to choose the release. Each "
-                "plant then makes its own estimate from its whole log, so the two differ."
+                "The fleet check ranks the candidates from the plants' summaries, to choose the release. Its points "
+                "are not a saving: each plant estimates that from its whole log, and a trial measures it."
             } @else {
                 "Scores are from the task's reference check, and higher is better. A rise from the first rounds, in "
                 "which a new policy is untrained, is not a saving."
@@ -204,7 +219,7 @@ fn describe_refusal(round: &Round) -> Option<Markup> {
     let rule = match round.reason? {
         RefusalReason::NoQuorum => format!("no quorum: {} sites are needed, 60% of the roster", round.quorum_size),
         RefusalReason::BelowPrevious => "more than 2% below the previous version".into(),
-        RefusalReason::BelowBest => "more than 2% below the best version".into(),
+        RefusalReason::BelowBest => "too far below the best version".into(),
         RefusalReason::CheckFailed => "the reference check failed".into(),
         RefusalReason::MergeFailed => "the merge failed".into(),
         RefusalReason::RunFinished => "the run ended first".into(),
@@ -245,7 +260,8 @@ mod tests {
         let get_severity = |published_count: u32, released_version| {
             let best = (published_count > 0).then_some(ScoredVersion { version: 1, score: 0.0 });
             let (status, refused_count) = (RunStatus::Completed, 12 - published_count);
-            classify_run(&Run { status, published_count, refused_count, best, released_version, ..Run::default() }).0
+            classify_run(&Run { status, published_count, refused_count, best, released_version, ..Run::default() }, &[])
+                .0
         };
         assert_eq!(get_severity(12, Some(1)), Severity::Success);
         assert_eq!(get_severity(12, None), Severity::Warning);

@@ -1,75 +1,35 @@
 //! The sites: what each runs, saves and uploads, and its problems.
 
+use std::collections::BTreeMap;
+
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, RejectionReason, Upload, UploadStatus};
-use pessimist_protocol::wire::{Adoption, SiteReport};
+use pessimist_ledger::{Evidence, Hash, Upload, UploadStatus};
+use pessimist_protocol::wire::SiteReport;
 
 use super::links::Links;
 use super::night::Night;
+use super::policy_state::PolicyState;
 use crate::format::{format_count, format_percent_interval, format_variant};
 use crate::page::{render_cells, render_optional, render_section, render_sentence, render_table, render_time};
 
-/// What controls a plant, as of its last heartbeat.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum PolicyState {
-    EarlierRelease {
-        release: u64,
-        is_held: bool,
-    },
-    /// An agent of version 0.1 installs the shared policy.
-    SharedPolicy,
-    Adopted,
-    Declined,
-    NoPolicy,
-    Unknown,
-}
-
-impl PolicyState {
-    pub fn from_report(report: &SiteReport, last_release: u64) -> Self {
-        let Some(health) = &report.health else { return Self::Unknown };
-        match (health.release, health.adoption) {
-            (None, _) | (_, Some(Adoption::NoPolicy)) => Self::NoPolicy,
-            (Some(release), _) if release != last_release => Self::EarlierRelease { release, is_held: health.is_held },
-            (_, Some(Adoption::Adopted)) => Self::Adopted,
-            (_, Some(Adoption::Vetoed)) => Self::Declined,
-            (_, None) => Self::SharedPolicy,
-        }
-    }
-
-    pub fn is_outdated(&self) -> bool {
-        matches!(self, Self::EarlierRelease { .. } | Self::SharedPolicy)
-    }
-
-    pub fn render_label(self, links: &Links) -> Markup {
-        html! {
-            span.warning[self.is_outdated()] {
-                @match self {
-                    Self::EarlierRelease { release, is_held } => {
-                        "Still on " (links.link_record("release", release)) @if is_held { ", held by the plant" }
-                    }
-                    Self::SharedPolicy => "Shared policy, without safeguards",
-                    Self::Adopted => "Adopted",
-                    Self::Declined => "Declined",
-                    Self::NoPolicy => "Own controller",
-                    Self::Unknown => "Not reported",
-                }
-            }
-        }
-    }
+/// Returns whether the merge left a flagged upload out. Some faults only flag it.
+fn is_excluded(evidence: Evidence) -> bool {
+    evidence.flagged && evidence.weight == 0.0
 }
 
 pub fn format_weight(evidence: Evidence) -> String {
-    format!("{:.1}%", 100.0 * evidence.weight)
+    if is_excluded(evidence) { "excluded".into() } else { format!("{:.1}%", 100.0 * evidence.weight) }
 }
 
 /// Is empty if none of `reports` has a problem.
 pub fn render_problems(night: &Night, reports: &[SiteReport], links: &Links) -> Markup {
     let sites = reports.iter().map(|report| (&report.site.id, night.list_problems(report)));
     let rows = sites.filter(|(_, problems)| !problems.is_empty()).map(|(site, problems)| {
+        let remedies = problems.chunk_by(|left, right| left.remedy == right.remedy);
         [
             links.link_site(site),
             html! { @for problem in &problems { .error.message { (render_sentence(&problem.summary)) } } },
-            html! { @for problem in &problems { div { (render_sentence(problem.remedy)) } } },
+            html! { @for group in remedies { div { (render_sentence(group[0].remedy)) } } },
         ]
     });
     let rows: Vec<_> = rows.collect();
@@ -90,11 +50,19 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
             html! {
                 @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) }
             },
-            PolicyState::from_report(report, night.status.state.last_release).render_label(links),
+            html! {
+                (PolicyState::from_report(report, night.status.state.last_release).render_label(links))
+                @if let Some(reason) = health.and_then(|health| health.decline_reason.as_ref()) {
+                    .note.message { (render_sentence(reason)) }
+                }
+            },
             render_optional(measured.map(format_percent_interval)),
             render_optional(health.and_then(|health| health.estimated_gain_percent).map(format_percent_interval)),
             render_optional(statistics.last_evidence.map(format_weight)),
-            statistics.merged_count,
+            html! {
+                (statistics.merged_count - statistics.flagged_count)
+                @if statistics.flagged_count > 0 { .error { (statistics.flagged_count) " flagged" } }
+            },
             statistics.rejected_count - statistics.unused_count,
         ]
     });
@@ -103,8 +71,8 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
             ["Plant", "State", "Policy", "Measured saving", "Estimated saving", "Weight", "Merged", "Rejected"], rows
         ))
         p.note {
-            "Weight is the plant's share of its last merge. Upload counts cover all runs, and an upload to a refused "
-            "round does not count as rejected."
+            "A negative saving is a loss. Weight is the plant's share of its last merge. Upload counts cover all runs. "
+            "An upload to a refused round, or one that a newer upload replaced, does not count as rejected."
         }
     }
 }
@@ -117,7 +85,10 @@ pub fn render_agent(report: &SiteReport) -> Markup {
         render_optional(report.site.certificate.map(|certificate| render_time(certificate.expires_at_ms))),
         render_optional(health.and_then(|health| Some(format_count(health.transition_count? as usize)))),
         render_optional(statistics.last_diagnosis.as_ref().map(format_variant)),
-        render_optional(statistics.last_evidence.map(|evidence| format!("{:.0}%", 100.0 * evidence.disagreement))),
+        render_optional(statistics.last_evidence.map(|evidence| match is_excluded(evidence) {
+            true => "not measured: excluded from the merge".into(),
+            false => format!("{:.0}%", 100.0 * evidence.disagreement),
+        })),
     ];
     let content = html! {
         (render_table(
@@ -131,14 +102,19 @@ pub fn render_agent(report: &SiteReport) -> Markup {
     render_section("agent", "Agent and data", content)
 }
 
-pub fn render_uploads(uploads: &[Upload], links: &Links) -> Markup {
+/// `evidence` must hold the flagged ones among `uploads`.
+pub fn render_uploads(uploads: &[Upload], evidence: &BTreeMap<Hash, Evidence>, links: &Links) -> Markup {
     let rows = uploads.iter().map(|upload| {
-        let is_unused = matches!(upload.reason, Some(RejectionReason::RoundRefused | RejectionReason::RunFinished));
+        let is_unused = upload.reason.is_some_and(|reason| reason.is_unused());
         let outcome = html! {
             @match upload.status {
                 UploadStatus::Pending => "pending",
                 UploadStatus::Merged => {
-                    "merged into "
+                    @match evidence.get(&upload.receipt.hash) {
+                        Some(&evidence) if is_excluded(evidence) => span.error { "flagged, and excluded from " }
+                        Some(evidence) if evidence.flagged => span.warning { "flagged, but merged into " }
+                        _ => "merged into ",
+                    }
                     (render_optional(upload.version.map(|version| links.link_record("version", version))))
                 }
                 UploadStatus::Rejected if is_unused => { "unused: " (format_variant(upload.reason)) }

@@ -1,24 +1,23 @@
 //! Each setpoint against the observation that it follows. For a heating plant, that is the heating curve.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use maud::{Markup, html};
+use pessimist_advice::{RECENT_DAY_COUNT, TrialConfig};
 use pessimist_nn::Matrix;
 use pessimist_safety::{Assessment, SitePolicy};
-use pessimist_site::POLICY_FILE;
 use pessimist_task::Variable;
+use pessimist_task::statistics::{compute_correlation, compute_mean};
 
-use super::{Plant, RECENT_DAY_COUNT};
+use super::Plant;
 use crate::chart::{Chart, Scale, Shape, render_chart};
-use crate::format::format_number;
+use crate::format::{format_number, format_unit};
 
 const MAX_ROW_COUNT: usize = 4000;
 const MAX_LOGGED_POINT_COUNT: usize = 200;
 const BIN_COUNT: usize = 20;
 
-pub fn render_curves(plant: &Plant) -> Result<Markup> {
-    let (log, path) = (plant.log, plant.config.get_released_directory().join(POLICY_FILE));
-    let read_policy = || anyhow::Ok(SitePolicy::from_onnx(&std::fs::read(&path)?)?);
-    let policy = read_policy().with_context(|| format!("cannot read the site policy in {}", path.display()))?;
+pub fn render_curves(plant: &Plant, policy: &SitePolicy) -> Result<Markup> {
+    let log = plant.log;
     let (actual, expected) =
         ((policy.get_observation_count(), policy.get_action_count()), (log.observation_count, log.action_count));
     ensure!(actual == expected, "the policy has {actual:?} observations and actions, but its task has {expected:?}");
@@ -31,15 +30,22 @@ pub fn render_curves(plant: &Plant) -> Result<Markup> {
     Ok(html! {
         .columns {
             @for action in (0..log.action_count).filter(|&action| !policy.is_action_fixed(action)) {
-                div { (render_curve(plant, &policy, &rows, &assessment, action)) }
+                div { (render_curve(plant, policy, &rows, &assessment, action)) }
             }
         }
         p.note {
-            "The lines are means over the logged conditions, and today's is a fit of the plant's own controller. The "
-            "policy stays in the trust region: the range that the evidence of this and similar plants supports."
-            @if plant.config.trial.is_some() { " The trial adds its own changes, which the logged points include." }
+            "The lines are means over the logged conditions, and today's is a fit of the plant's own controller. "
+            "Without a trial, an adopted policy stays in the range that the plant's own log supports."
+            @if is_exploring(plant, policy) {
+                " The trial moves toward the learner's proposal as far as the supervisor allows, and varies the "
+                "setpoints. The logged points show what it did."
+            }
         }
     })
+}
+
+fn is_exploring(plant: &Plant, policy: &SitePolicy) -> bool {
+    policy.verdict.allows_trial() && plant.config.trial.as_ref().is_some_and(TrialConfig::has_dither)
 }
 
 /// An odd stride does not select the same times of every day.
@@ -57,19 +63,24 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
         };
         rows.iter().enumerate().map(convert_action).collect()
     };
-    let [today, proposed, lower, upper] =
-        [&assessment.baseline, &assessment.action, &assessment.lower, &assessment.upper].map(list_setpoints);
+    let [today, bounded, proposed, lower, upper] =
+        [&assessment.baseline, &assessment.action, &assessment.shared, &assessment.lower, &assessment.upper]
+            .map(list_setpoints);
     let list_observations =
         |column: usize| -> Vec<f64> { rows.iter().map(|&row| log.get_observation(row)[column].into()).collect() };
-    let candidates = (0..log.observation_count)
-        .map(|column| (policy.is_disturbance(column), compute_correlation(&list_observations(column), &today)));
+    let candidates = (0..log.observation_count).map(|column| {
+        let values = list_observations(column);
+        let is_varying = values.iter().any(|&value| value != values[0]);
+        (policy.is_disturbance(column), is_varying.then(|| compute_correlation(&values, &today)))
+    });
     let column = select_axis(&candidates.collect::<Vec<_>>());
 
     let x = list_observations(column);
     let mut indices: Vec<usize> = (0..rows.len()).collect();
     indices.sort_by(|&left, &right| x[left].total_cmp(&x[right]));
     let average_bin = |bin: &[usize]| {
-        [&x, &today, &proposed, &lower, &upper].map(|values| compute_mean(bin.iter().map(|&index| values[index])))
+        [&x, &today, &bounded, &proposed, &lower, &upper]
+            .map(|values| compute_mean(bin.iter().map(|&index| values[index])))
     };
     let bins: Vec<_> = indices.chunks(rows.len().div_ceil(BIN_COUNT)).map(average_bin).collect();
     let logged = recent_rows.iter().step_by(compute_stride(recent_rows.len(), MAX_LOGGED_POINT_COUNT)).map(|&row| {
@@ -77,20 +88,28 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
             .map(f64::from)
     });
     let logged_label = format!("Last {RECENT_DAY_COUNT} days");
+    let proposal = bins.iter().filter(|_| is_exploring(plant, policy)).map(|&[x, _, _, proposed, ..]| [x, proposed]);
     let layers = vec![
         (logged_label.as_str(), "logged", Shape::Points(logged.collect())),
-        ("Trust region", "policy", Shape::Band(bins.iter().map(|&[x, .., lower, upper]| [x, lower, upper]).collect())),
+        (
+            "Supported by the log",
+            "policy",
+            Shape::Band(bins.iter().map(|&[x, .., lower, upper]| [x, lower, upper]).collect()),
+        ),
         ("Today", "neutral", Shape::Line(bins.iter().map(|&[x, today, ..]| [x, today]).collect())),
-        ("Policy", "policy", Shape::Line(bins.iter().map(|&[x, _, proposed, ..]| [x, proposed]).collect())),
+        ("Policy", "policy", Shape::Line(bins.iter().map(|&[x, _, bounded, ..]| [x, bounded]).collect())),
+        ("Learner's proposal", "warning", Shape::Line(proposal.collect())),
     ];
     let variable = &task.actions[action];
-    let [_, today_mean, proposed_mean, ..] = average_bin(&indices).map(format_number);
+    let [_, today_mean, bounded_mean, proposed_mean, ..] = average_bin(&indices).map(format_number);
     html! {
         h3 { (format_label(variable)) }
         p.caption {
             "On average " (today_mean) " today"
-            @if lower == today && upper == today { ". No evidence supports a change yet." }
-            @else { ", and " (proposed_mean) " under the policy." }
+            @if lower == today && upper == today { ". The log alone supports no change." }
+            @else if policy.verdict.is_adopted() { ", and " (bounded_mean) " under the policy." }
+            @else { ", and " (bounded_mean) " if the policy were adopted." }
+            @if is_exploring(plant, policy) { " The learner proposes " (proposed_mean) "." }
         }
         (render_chart(
             Chart {
@@ -112,25 +131,10 @@ fn select_axis(observations: &[(bool, Option<f64>)]) -> usize {
     magnitudes.into_iter().position(|magnitude| magnitude >= Some(0.5 * max_magnitude)).unwrap_or(0)
 }
 
-fn compute_mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
-    let count = values.len();
-    values.sum::<f64>() / count as f64
-}
-
-/// Returns `None` if `x` is constant, and 0 if `y` is.
-fn compute_correlation(x: &[f64], y: &[f64]) -> Option<f64> {
-    let compute_covariance = |left: &[f64], right: &[f64]| {
-        let [left_mean, right_mean] = [left, right].map(|values| compute_mean(values.iter().copied()));
-        compute_mean(left.iter().zip(right).map(|(left, right)| (left - left_mean) * (right - right_mean)))
-    };
-    let scale = (compute_covariance(x, x) * compute_covariance(y, y)).sqrt();
-    x.iter().any(|&value| value != x[0]).then(|| if scale > 0.0 { compute_covariance(x, y) / scale } else { 0.0 })
-}
-
 /// An offset is labelled as its absolute setpoint.
 fn format_label(variable: &Variable) -> String {
     let name = variable.setpoint.as_ref().unwrap_or(&variable.name).replace('_', " ");
-    variable.unit.as_ref().map_or(name.clone(), |unit| format!("{name} ({})", unit.replace("degC", "°C")))
+    variable.unit.as_ref().map_or(name.clone(), |unit| format!("{name} ({})", format_unit(unit)))
 }
 
 #[cfg(test)]
@@ -143,7 +147,5 @@ mod tests {
             [(true, None), (false, Some(1.0)), (true, Some(0.2)), (true, Some(-0.9)), (true, Some(0.95))];
         assert_eq!(select_axis(&observations), 3);
         assert_eq!(select_axis(&observations[..2]), 1);
-        assert_eq!(compute_correlation(&[1.0, 3.0], &[5.0, 1.0]), Some(-1.0));
-        assert_eq!(compute_correlation(&[1.0, 1.0], &[5.0, 1.0]), None);
     }
 }

@@ -1,10 +1,11 @@
 //! The quality of the plant's log.
 
 use maud::{Markup, html};
-use pessimist_task::ImportReport;
+use pessimist_task::{ImportReport, Task};
 use serde_json::{Value, json};
 
-use crate::format::{format_count, format_number, format_quantity};
+use super::find_unit;
+use crate::format::{format_count, format_number, format_quantity, format_unit};
 use crate::page::{render_cells, render_list, render_optional, render_table, render_time};
 
 /// Lists the nonzero fields of a struct of counts.
@@ -17,13 +18,14 @@ fn render_counts(label: &str, counts: Value) -> Markup {
     html! { @if !causes.is_empty() { .line { (label) ": " (render_list(causes)) } } }
 }
 
-pub fn render_data_quality(report: &ImportReport) -> Markup {
+pub fn render_data_quality(report: &ImportReport, task: &Task) -> Markup {
     let rows = report.columns.iter().map(|column| {
         let [min, mean, max] =
             [column.min, column.mean, column.max].map(|value| render_optional(value.map(format_number)));
         let [missing, invalid, out_of_range] = [column.missing_count, column.invalid_count, column.out_of_range_count]
             .map(|count| html! { span.warning[count > 0] { (format_count(count)) } });
-        render_cells![column.name, min, mean, max, missing, invalid, out_of_range]
+        let unit = render_optional(find_unit(task, &column.name).map(format_unit));
+        render_cells![column.name, unit, min, mean, max, missing, invalid, out_of_range]
     });
     html! {
         p {
@@ -43,7 +45,7 @@ pub fn render_data_quality(report: &ImportReport) -> Markup {
         @for warning in &report.warnings { p.warning { "Warning: " (warning.message) } }
         details {
             summary { "All " (format_quantity(report.columns.len(), "column")) }
-            (render_table(["Column", "Lowest", "Mean", "Highest", "Missing", "Invalid", "Out of range"], rows))
+            (render_table(["Column", "Unit", "Lowest", "Mean", "Highest", "Missing", "Invalid", "Out of range"], rows))
         }
     }
 }

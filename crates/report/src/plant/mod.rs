@@ -3,23 +3,24 @@
 mod curves;
 mod data;
 mod limits;
+mod policy;
 mod savings;
 mod sharing;
 
 use anyhow::{Context, Result};
 use maud::{Markup, html};
+use pessimist_advice::{RECENT_DAY_COUNT, ViolationRates, read_live_problem, read_pause_reason};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
+use pessimist_site::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
 use pessimist_task::{ImportReport, Log, Task, import_log};
 
 use crate::chart::SECONDS_PER_DAY;
 use crate::format::{format_quantity, get_reward_unit};
-use crate::page::{Severity, render_answer, render_page, render_section, render_sentence, render_time};
+use crate::page::{Severity, render_answer, render_date, render_page, render_section, render_sentence};
 
 /// The name of the page that `local` writes beside each site's policy.
 pub const PLANT_PAGE_FILE: &str = "plant.html";
-const RECENT_DAY_COUNT: u32 = 14;
 
 struct Plant<'a> {
     config: &'a SiteConfig,
@@ -27,10 +28,13 @@ struct Plant<'a> {
     log: &'a Log,
     /// The transitions of the log's last `RECENT_DAY_COUNT` days.
     recent_rows: Vec<usize>,
+    /// Absent if the trial's files are unreadable.
+    trial: Option<TrialLog<'a>>,
+    violation_rates: Vec<ViolationRates>,
 }
 
 impl<'a> Plant<'a> {
-    fn new(config: &'a SiteConfig, task: &'a Task, log: &'a Log) -> Self {
+    fn new(config: &'a SiteConfig, task: &'a Task, log: &'a Log, trial: Option<TrialLog<'a>>) -> Self {
         let rows = log.segments.iter().flat_map(|segment| {
             let start_seconds = segment.start_microseconds as f64 / 1e6;
             segment
@@ -44,7 +48,16 @@ impl<'a> Plant<'a> {
             task,
             log,
             recent_rows: rows.filter(|&(_, seconds)| seconds > start_seconds).map(|(row, _)| row).collect(),
+            violation_rates: match &trial {
+                Some(trial) => trial.measure_violations(task),
+                None => ViolationRates::measure_constraints(task, log, None),
+            },
+            trial,
         }
+    }
+
+    fn has_trial_run(&self) -> bool {
+        self.trial.as_ref().is_some_and(TrialLog::has_trial)
     }
 }
 
@@ -60,79 +73,61 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
         Some(Err(error)) => (None, error.report.as_deref(), Some(format!("the log cannot be used: {error}"))),
         None => (None, None, Some("the agent has not taken part in a run yet".into())),
     };
-    let plant = task.as_ref().zip(log).map(|(task, log)| Plant::new(config, task, log));
-
     let mut problems = Vec::from_iter(log_error.or(status.latest.as_ref().and_then(|record| record.problem.clone())));
-    let history = plant
-        .as_ref()
-        .and_then(|plant| record_failure(savings::measure_history(plant), &mut problems))
-        .unwrap_or_default();
-    let curves = plant
-        .as_ref()
-        .filter(|_| status.has_policy)
-        .and_then(|plant| record_failure(curves::render_curves(plant), &mut problems));
+    let site_id = credentials.get_identity().name;
+    let plant = task.as_ref().zip(log).map(|(task, log)| {
+        Plant::new(
+            config,
+            task,
+            log,
+            record_failure(TrialLog::load_files(config, config.get_plant(), &site_id, task, log), &mut problems),
+        )
+    });
+    let measurement = plant.as_ref().and_then(savings::Measurement::from_plant);
+    let policy = status.has_policy.then(|| record_failure(policy::load_policy(config), &mut problems)).flatten();
+    let curves = (plant.as_ref().zip(policy.as_ref()))
+        .and_then(|(plant, policy)| record_failure(curves::render_curves(plant, policy), &mut problems));
     let sharing = record_failure(sharing::render_sharing(config, &credentials), &mut problems);
-    problems.extend(plant.iter().flat_map(limits::list_violations).chain(savings::describe_loss(&history)));
+    let policy_path = config.get_released_directory().join(POLICY_FILE);
+    let read_supervisor = || Ok((read_live_problem(&policy_path)?, read_pause_reason(&policy_path)?));
+    let (live_problem, pause_reason) = record_failure(read_supervisor(), &mut problems).unwrap_or_default();
+    problems.extend(live_problem.clone());
+    problems.extend(policy::list_policy_problems(&status, policy.as_ref(), config));
+    problems.extend(plant.iter().flat_map(limits::list_violations));
+    problems.extend(measurement.as_ref().and_then(savings::Measurement::describe_loss));
+    problems.extend(plant.as_ref().and_then(savings::describe_missing_state));
 
     let unit = get_reward_unit(task.as_ref());
     let content = html! {
         .columns {
-            (render_policy_answer(&status, config))
+            (policy::render_policy_answer(&status, policy.as_ref(), config, live_problem.or(pause_reason)))
             (render_attention_answer(&problems, report))
-            (savings::render_measured_answer(&history, config, plant.is_some(), unit))
-            (savings::render_estimated_answer(&status, task.as_ref()))
+            (savings::render_measured_answer(measurement.as_ref(), plant.as_ref(), config))
+            (savings::render_estimated_answer(policy.as_ref().map(|policy| &policy.verdict), task.as_ref()))
         }
-        @if !history.is_empty() {
-            (render_section("history", "Savings over time", savings::render_history(&history, unit)))
+        @if let Some(measurement) = &measurement {
+            (render_section("history", "Savings over time", savings::render_history(measurement, unit)))
         }
         @if let Some(curves) = curves { (render_section("curves", "Setpoints today and under the policy", curves)) }
         @if let Some(plant) = &plant {
             (render_section("limits", "Constraints and limits", limits::render_limits(plant)))
         }
-        @if let Some(report) = report { (render_section("data", "Data quality", data::render_data_quality(report))) }
+        @if let Some((report, task)) = report.zip(task.as_ref()) {
+            (render_section("data", "Data quality", data::render_data_quality(report, task)))
+        }
         @if let Some(sharing) = sharing { (render_section("sharing", "What the plant sent to the alliance", sharing)) }
     };
-    let time = html! { span.note { "As of " (render_time(get_now_ms())) } };
-    Ok(render_page(&format!("Plant {}", credentials.get_identity().name), time, false, content))
+    Ok(render_page(&format!("Plant {site_id}"), render_date(get_now_ms()), false, content))
+}
+
+fn find_unit<'a>(task: &'a Task, column: &str) -> Option<&'a str> {
+    let mut variables = task.inputs.iter().chain(&task.observations).chain(&task.actions);
+    variables.find(|variable| variable.name == column)?.unit.as_deref()
 }
 
 /// Adds an error to `problems`, so that one damaged file does not hide the rest of the page.
 fn record_failure<T>(result: Result<T>, problems: &mut Vec<String>) -> Option<T> {
     result.inspect_err(|error| problems.push(format!("{error:#}"))).ok()
-}
-
-fn render_policy_answer(status: &PolicyStatus, config: &SiteConfig) -> Markup {
-    let installed = status.installed.as_ref().filter(|_| status.has_policy);
-    let latest =
-        status.latest.as_ref().filter(|latest| installed.is_none_or(|record| record.release != latest.release));
-    let (severity, answer) = match installed {
-        Some(record) if record.adopted => (Severity::Success, format!("Release {} is adopted", record.release.release)),
-        Some(record) => (Severity::Warning, format!("Release {} is declined", record.release.release)),
-        None => (Severity::Neutral, "Its own controller: no policy is installed".into()),
-    };
-    let details = html! {
-        @if let Some(record) = installed {
-            p { b { "Why: " } (render_sentence(&record.reason)) }
-            p {
-                @match (config.trial.is_some(), record.adopted) {
-                    (true, true) => "A trial gives random blocks of hours to it or to the plant's own controller.",
-                    (true, false) => "The plant's own controller acts, except while the trial gathers evidence.",
-                    (false, true) => "In unfamiliar conditions, the plant's own controller still acts.",
-                    (false, false) => "The plant's own controller acts. A trial can gather the missing evidence.",
-                }
-            }
-            p.note {
-                "Version " (record.release.version) ", released on " (render_time(record.release.released_at_ms)) "."
-            }
-        }
-        @if let Some(record) = latest {
-            p { "Release " (record.release.release) " is not installed. " (render_sentence(&record.reason)) }
-        }
-        @if status.is_held {
-            p.warning { (render_sentence("this plant holds releases; `pessimist policy approve` installs the latest")) }
-        }
-    };
-    render_answer("policy", "What does the plant run?", severity, answer, details)
 }
 
 fn render_attention_answer(problems: &[String], report: Option<&ImportReport>) -> Markup {
@@ -145,7 +140,7 @@ fn render_attention_answer(problems: &[String], report: Option<&ImportReport>) -
     let details = html! {
         @for problem in problems { p { (render_sentence(problem)) } }
         @if problems.is_empty() {
-            p { "The log is usable, and no constraint is violated clearly more often than before." }
+            p { "The log is usable. " a href="#limits" { "See how often each constraint was violated" } }
         }
         @if warning_count > 0 { p { a href="#data" { "See the warnings about the data" } } }
     };

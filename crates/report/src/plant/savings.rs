@@ -1,110 +1,147 @@
 //! The plant's measured and estimated savings.
 
-use anyhow::Result;
+use jiff::Timestamp;
 use maud::{Markup, html};
-use pessimist_advice::{Interval, MeasuredSavings, TrialState};
+use pessimist_advice::{Interval, MeasuredSavings, MonthlySavings, SavingsEstimator, TrialState};
 use pessimist_protocol::wire::GainInterval;
-use pessimist_site::{POLICY_FILE, PolicyStatus, SiteConfig};
-use pessimist_task::{Segment, Task};
+use pessimist_safety::Verdict;
+use pessimist_site::{POLICY_FILE, SiteConfig};
+use pessimist_task::{RowReader, Task};
 
 use super::Plant;
 use crate::chart::{Chart, SECONDS_PER_DAY, Scale, Shape, render_chart};
-use crate::format::{describe_gain, format_number, format_quantity, get_reward_unit};
-use crate::page::{Severity, render_answer};
+use crate::format::{
+    describe_bounds, describe_gain, format_amount_interval, format_number, format_percent_interval, format_quantity,
+    format_rate, get_reward_unit, name_gain,
+};
+use crate::page::{Severity, render_answer, render_cells, render_optional, render_sentence, render_table};
+use crate::savings_notes::{describe_cost, list_savings_notes};
 
-/// Each point repeats the estimator's fit.
-const MAX_POINT_COUNT: usize = 8;
+const MAX_POINT_COUNT: i32 = 12;
 
+/// What `pessimist savings` reports.
 pub struct Measurement {
-    /// In days since the Unix epoch.
-    day: f64,
-    savings: MeasuredSavings,
+    total: MeasuredSavings,
+    months: Vec<MonthlySavings>,
+    /// The saving from the trial's start until each time.
+    history: Vec<(Timestamp, MeasuredSavings)>,
 }
 
-/// Returns the saving up to each of a few times. The last is what `pessimist savings` gives.
-pub fn measure_history(Plant { config, task, log, .. }: &Plant) -> Result<Vec<Measurement>> {
-    let Some(state) = TrialState::load_file(&config.get_released_directory().join(POLICY_FILE))? else {
-        return Ok(Vec::new());
-    };
-    let step_microseconds = (1e6 * task.step_seconds) as i64;
-    let get_end_time =
-        |segment: &Segment| segment.start_microseconds + segment.get_rows().len() as i64 * step_microseconds;
-    let log_end_time = log.segments.iter().map(get_end_time).max().unwrap_or(0);
-    let mut times: Vec<i64> = state.list_block_end_times().into_iter().map(|time| time.min(log_end_time)).collect();
-    times.dedup();
-    let stride = times.len().div_ceil(MAX_POINT_COUNT).max(1);
-    let times: Vec<i64> = times.into_iter().rev().step_by(stride).collect();
-    let create_measurement = |(&time, savings): (&i64, Option<_>)| {
-        Some(Measurement { day: time as f64 / 1e6 / SECONDS_PER_DAY, savings: savings? })
-    };
-    // The latest point also uses the rows after the trial's last block.
-    let end_times: Vec<i64> = std::iter::once(i64::MAX).chain(times.iter().copied().skip(1)).collect();
-    let results = MeasuredSavings::measure_until(log, &state, &end_times);
-    let mut history: Vec<_> = times.iter().zip(results).map_while(create_measurement).collect();
-    history.reverse();
-    Ok(history)
+impl Measurement {
+    pub fn from_plant(Plant { config, task, trial, .. }: &Plant) -> Option<Self> {
+        let estimator = trial.as_ref()?.fit_estimator()?;
+        let (period, reader) = (estimator.get_period(), RowReader::new(task, &config.get_plant()).ok()?);
+        let interval = period.end.duration_since(period.start) / MAX_POINT_COUNT;
+        let times = (0..MAX_POINT_COUNT).rev().map(|index| period.end - interval * index);
+        let history = times.filter_map(|time| Some((time, estimator.measure_period(period.start..time)?)));
+        let total = estimator.measure_trial()?;
+        // The first intervals are so wide that they would flatten the chart.
+        let is_informative =
+            |savings: &MeasuredSavings| savings.baseline_block_count >= SavingsEstimator::MIN_VARIANCE_BLOCK_COUNT;
+        Some(Self {
+            history: history.filter(|(_, savings)| is_informative(savings)).collect(),
+            months: estimator.measure_months(period, reader.get_time_zone()),
+            total,
+        })
+    }
+
+    pub fn describe_loss(&self) -> Option<String> {
+        let message = "the trial measures a loss; check the meters, or run `pessimist policy withdraw`";
+        (self.total.percent.upper < 0.0).then(|| message.into())
+    }
 }
 
-pub fn describe_loss(history: &[Measurement]) -> Option<String> {
-    let message = "the trial measures a loss; check the meters, or run `pessimist policy withdraw`";
-    (history.last()?.savings.percent.upper < 0.0).then(|| message.into())
+pub fn describe_missing_state(plant: &Plant) -> Option<String> {
+    let path = TrialState::get_path(&plant.config.get_released_directory().join(POLICY_FILE));
+    (plant.has_trial_run() && !path.exists()).then(|| {
+        format!(
+            "`{}` is missing, although the log shows a trial; restore it from a backup, or let `advise --live` or \
+             `control` begin a new one",
+            path.display()
+        )
+    })
 }
 
-pub fn render_measured_answer(history: &[Measurement], config: &SiteConfig, has_log: bool, unit: &str) -> Markup {
+pub fn render_measured_answer(measurement: Option<&Measurement>, plant: Option<&Plant>, config: &SiteConfig) -> Markup {
     let question = "What has it saved?";
-    let Some(Measurement { savings, .. }) = history.last() else {
-        let cause = match (&config.trial, has_log) {
-            (None, _) => "Only a trial measures the saving. Add [trial] to site.toml to consent to one.",
-            (Some(_), true) => "The log holds too few of the trial's blocks so far.",
-            (Some(_), false) => "The measurement needs a usable log.",
+    let Some((Measurement { total: savings, .. }, Plant { task, log, .. })) = measurement.zip(plant) else {
+        let cause = match (&config.trial, plant.map(Plant::has_trial_run)) {
+            (_, Some(true)) => "the log holds too few of the trial's blocks so far",
+            (None, _) => "only a trial measures the saving; add `[trial]` to site.toml to consent to one",
+            (Some(_), Some(false)) => {
+                "there is no usable `policy.trial.json`, and the log shows no trial; one runs in `advise --live` or \
+                 `control`"
+            }
+            (Some(_), None) => "the measurement needs a usable log",
         };
-        return render_answer("measured", question, Severity::Neutral, "Nothing is measured", html! { p { (cause) } });
+        let details = html! { p { (render_sentence(cause)) } };
+        return render_answer("measured", question, Severity::Neutral, "Nothing is measured", details);
     };
-    let (Interval { mean, lower, upper }, total) = (savings.percent, savings.total);
-    let percent = GainInterval { mean, lower, upper };
+    let (percent, unit) = (savings.percent.into(), get_reward_unit(Some(task)));
+    let violations = savings.violations.map(|change| [change.baseline_percent, change.policy_percent]);
+    let severity = Severity::from_gain(percent, violations);
     let details = html! {
         p {
-            (describe_bounds(percent)) " In total, that is " (format_number(total.mean)) " " (unit)
-            " (" (format_number(total.lower)) " to " (format_number(total.upper)) ")."
+            "That is a " (name_gain(percent.mean)) " of " (format_number(savings.total.mean.abs())) " " (unit)
+            ", against the " (format_number(savings.baseline_cost)) " " (unit)
+            " that the policy's blocks would have cost under the plant's own controller. " (describe_bounds(percent))
+        }
+        @if let Some([baseline, policy]) = violations {
+            p {
+                "A constraint was violated " (format_rate(policy)) " of the time under the policy, and "
+                (format_rate(baseline)) " in the trial's baseline blocks."
+            }
         }
         p {
             (format!(
                 "The policy had {:.0}% of a randomised trial of {:.0} days", 100.0 * savings.policy_share,
                 savings.trial_days
             ))
-            ", and returned control early " (format_quantity(savings.fallback_count, "time")) "."
+            @if let Some(count) = savings.fallback_count.filter(|_| savings.reconstructed_days == 0.0) {
+                ", and returned control early " (format_quantity(count, "time"))
+            } "."
         }
+        @for note in list_savings_notes(savings, task, log) { p.warning { (render_sentence(&note)) } }
+        p.note { (render_sentence(&describe_cost(task))) }
     };
-    render_answer("measured", question, Severity::from_gain(percent), describe_gain(percent, "measured"), details)
+    render_answer("measured", question, severity, describe_gain(percent, "measured"), details)
 }
 
-pub fn render_estimated_answer(status: &PolicyStatus, task: Option<&Task>) -> Markup {
+pub fn render_estimated_answer(verdict: Option<&Verdict>, task: Option<&Task>) -> Markup {
     let question = "What is the policy expected to save?";
-    let record = status.installed.as_ref().filter(|_| status.has_policy);
-    let Some((percent, gain)) = record.and_then(|record| record.estimated_gain_percent.zip(record.estimated_gain))
-    else {
-        return render_answer("estimated", question, Severity::Neutral, "There is no estimate", html! {});
-    };
-    let details = html! {
-        p {
-            (describe_bounds(percent))
-            @if let Some(step_count) = task.map(|task| SECONDS_PER_DAY / task.step_seconds) {
-                " On an average day, that is " (format_number(gain.mean * step_count)) " " (get_reward_unit(task)) "."
+    let render_estimate = || {
+        let (verdict, task) = verdict.zip(task)?;
+        let (gain, factor) = (verdict.estimated_gain?, 100.0 / verdict.reward_scale);
+        let percent = GainInterval::from_finite(factor * gain.mean, factor * gain.lower, factor * gain.upper)?;
+        let format_daily = |amount: f64| {
+            format!(
+                "{} {}",
+                format_number(amount.abs() * SECONDS_PER_DAY / task.step_seconds),
+                get_reward_unit(Some(task))
+            )
+        };
+        let details = html! {
+            p {
+                "On an average day, that is a " (name_gain(gain.mean)) " of " (format_daily(gain.mean))
+                ", against a cost of " (format_daily(verdict.reward_scale)) " in the log. " (describe_bounds(percent))
             }
-        }
-        p { "This comes from a model of the plant, not from a measurement." }
+            p {
+                "This comes from a model of the plant, not from a measurement."
+                @if !verdict.is_adopted() { " It assumes that the policy is adopted, which it is not." }
+            }
+            p.note { (render_sentence(&describe_cost(task))) }
+        };
+        Some(render_answer("estimated", question, Severity::Neutral, describe_gain(percent, "estimated"), details))
     };
-    render_answer("estimated", question, Severity::Neutral, describe_gain(percent, "estimated"), details)
+    render_estimate()
+        .unwrap_or_else(|| render_answer("estimated", question, Severity::Neutral, "There is no estimate", html! {}))
 }
 
-fn describe_bounds(GainInterval { lower, upper, .. }: GainInterval) -> String {
-    format!("With 90% confidence, it is {lower:.1}% to {upper:.1}% of the task's cost under today's controller.")
-}
-
-pub fn render_history(history: &[Measurement], unit: &str) -> Markup {
+pub fn render_history(Measurement { months, history, .. }: &Measurement, unit: &str) -> Markup {
     let total_label = format!("Total saving ({unit})");
     let render_intervals = |y_label, get_interval: fn(&MeasuredSavings) -> Interval| {
-        let intervals = history.iter().map(|point| (point.day, get_interval(&point.savings)));
+        let intervals =
+            history.iter().map(|(time, savings)| (time.as_second() as f64 / SECONDS_PER_DAY, get_interval(savings)));
         let means: Vec<_> = intervals.clone().map(|(day, interval)| [day, interval.mean]).collect();
         let layers = vec![
             ("Measured", "policy", Shape::Line(means.clone())),
@@ -118,11 +155,29 @@ pub fn render_history(history: &[Measurement], unit: &str) -> Markup {
         ];
         render_chart(Chart { x_label: "Date", x_scale: Scale::Date, y_label, layers })
     };
+    let rows = months.iter().rev().map(|MonthlySavings { month, savings }| {
+        render_cells![
+            month,
+            format!("{:.1}", savings.trial_days),
+            format_amount_interval(savings.total.into()),
+            format_number(savings.baseline_cost),
+            format_percent_interval(savings.percent.into()),
+            render_optional(savings.violations.map(|change| {
+                format!("{} → {}", format_rate(change.baseline_percent), format_rate(change.policy_percent))
+            })),
+        ]
+    });
+    let [saving_label, cost_label] = ["Saving", "Baseline cost"].map(|label| format!("{label} ({unit})"));
     html! {
         .columns {
             (render_intervals(&total_label, |savings| savings.total))
             (render_intervals("Saving (%)", |savings| savings.percent))
         }
-        p.note { "Each point covers the trial from its start, and includes the cost of its deliberate variation." }
+        (render_table(["Month", "Days", &saving_label, &cost_label, "Share of that cost", "Violations"], rows))
+        p.note {
+            "Each point covers the trial from its start, and includes the cost of its deliberate variation. A negative "
+            "saving is a loss. The baseline cost is what the policy's blocks would have cost under the plant's own "
+            "controller. Violations are shares of the time: own controller → policy."
+        }
     }
 }

@@ -1,29 +1,50 @@
 //! The fleet check: a robust aggregate of the sites' estimated gains under a policy.
 
 use pessimist_learn::{GlobalModel, SiteProfile};
-use pessimist_nn::{Matrix, Policy};
+use pessimist_nn::Policy;
 use rayon::prelude::*;
 
-use super::{Evaluator, FleetPrior, SiteSummary};
+use super::Evaluator;
 use crate::Error;
-use crate::region::{EXTRAPOLATION_DISCOUNT, TrustRegion};
 use crate::statistics::{compute_mean, compute_quantile};
 
-/// Iterations towards the steady state of the policy and the sensors.
-const ITERATION_COUNT: usize = 8;
-const ITERATION_STEP: f32 = 0.7;
 /// A site's value is limited to this distance from the median. A minority then moves a result by under half of it.
 const MAX_DISTANCE: f32 = 0.02;
 
-/// Scores policies by what the sites would run, from their evaluators alone.
+/// Scores policies by what the sites would run under supervision, from their evaluators alone.
 pub struct FleetCheck {
-    evaluators: Vec<Evaluator>,
-    prior: FleetPrior,
+    /// Each judging site's index and evaluator.
+    judges: Vec<(usize, Evaluator)>,
+    /// How many judges a comparison suspects: a quarter of the sites, the abstaining ones included.
+    max_false_count: usize,
 }
 
-/// Each site's estimated gain under one policy, as a fraction of its cost today.
+/// For each action, the sign of its effect at over 60% of the sites that show one, or else 0.
+pub struct EffectDirections(Vec<f32>);
+
+/// Each judging site's estimated gain under one policy, as a fraction of the cost that it can control.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SiteGains(pub Vec<f32>);
+
+impl EffectDirections {
+    /// Takes [`Evaluator::list_mean_effects`] of each site, and whether the site is flagged. A plant that opposes the
+    /// fleet loses its policy, so a flagged site has no vote.
+    pub fn new<'a>(sites: impl IntoIterator<Item = (&'a [f32], bool)>) -> Self {
+        let sites: Vec<_> =
+            sites.into_iter().filter(|&(_, is_flagged)| !is_flagged).map(|(effects, _)| effects).collect();
+        let find_direction = |action: usize| {
+            let [lower_count, higher_count] =
+                [-1.0, 1.0].map(|sign| sites.iter().filter(|effects| sign * effects[action] > 0.0).count());
+            f32::from(2 * higher_count > 3 * lower_count) - f32::from(2 * lower_count > 3 * higher_count)
+        };
+        Self((0..sites.first().map_or(0, |effects| effects.len())).map(find_direction).collect())
+    }
+
+    /// Returns whether the moves that gain at most sites lose at a site with `mean_effects`, as with a reversed meter.
+    pub fn is_opposed(&self, mean_effects: &[f32]) -> bool {
+        self.0.iter().zip(mean_effects).map(|(sign, effect)| sign * effect).sum::<f32>() < 0.0
+    }
+}
 
 impl FleetCheck {
     /// The evaluators must belong to one task.
@@ -31,83 +52,59 @@ impl FleetCheck {
         if evaluators.is_empty() {
             return Err(Error::Invalid("the fleet check needs the evaluator of at least 1 site, and has 0".into()));
         }
-        Ok(Self { prior: FleetPrior::from_evaluators(&evaluators), evaluators })
-    }
-
-    pub fn get_prior(&self) -> &FleetPrior {
-        &self.prior
+        // A site without evidence reports no difference, and enough of those would hide any loss from the median.
+        // Some remain where most lack evidence, so that the suspected sites are a minority of the judges.
+        let max_false_count = evaluators.len() / 4;
+        let min_count = (2 * max_false_count + 1).max(evaluators.len().div_ceil(2)).max(3);
+        let judge_count = evaluators.iter().filter(|site| site.has_evidence()).count().max(min_count);
+        let mut judges: Vec<_> = evaluators.into_iter().enumerate().collect();
+        judges.sort_by_key(|(_, evaluator)| !evaluator.has_evidence());
+        judges.truncate(judge_count);
+        Ok(Self { judges, max_false_count })
     }
 
     /// Evaluates the policy that `model` gives each site.
     pub fn estimate_model_gains(&self, model: &GlobalModel) -> SiteGains {
-        self.evaluate_sites(|_, site| model.get_site_policy(&SiteProfile::from_values(&site.profile)))
+        let estimate_gain = |(_, evaluator): &(usize, Evaluator)| {
+            evaluator.estimate_gain(&model.get_site_policy(&SiteProfile::from_values(evaluator.profile.as_slice())))
+        };
+        SiteGains(self.judges.par_iter().map(estimate_gain).collect())
     }
 
     /// `get_policy(site index)` returns the policy in that site's raw units.
     pub fn estimate_gains(&self, get_policy: impl Fn(usize) -> Policy + Sync) -> SiteGains {
-        self.evaluate_sites(|index, _| get_policy(index))
+        SiteGains(self.judges.par_iter().map(|(index, site)| site.estimate_gain(&get_policy(*index))).collect())
     }
 
-    /// Decodes one site at a time, since a large fleet's summaries would take hundreds of megabytes.
-    fn evaluate_sites(&self, get_policy: impl Fn(usize, &SiteSummary) -> Policy + Sync) -> SiteGains {
-        let evaluate_site = |(index, evaluator): (usize, &Evaluator)| {
-            let site = evaluator.decode_summary();
-            estimate_gain(&site, &TrustRegion::new(&site, &self.prior), &get_policy(index, &site))
-        };
-        SiteGains(self.evaluators.par_iter().enumerate().map(evaluate_site).collect())
+    /// Applies [`SiteGains::compute_paired_score`] to this check's judges.
+    pub fn compute_paired_score(&self, version: &SiteGains, candidate: &SiteGains) -> f64 {
+        version.compute_paired_score(candidate, self.max_false_count)
     }
 }
 
 impl SiteGains {
-    /// Returns the negated cost as a fraction of today's.
+    /// Returns -1 plus the robust mean gain. It is at least the median, since a lower score has a wider tolerance.
     pub fn compute_score(&self) -> f64 {
-        compute_winsorized_mean(&self.0) - 1.0
+        compute_winsorized_mean(&self.0).max(compute_quantile(self.0.iter().copied(), 0.5).into()) - 1.0
     }
 
-    /// Returns the score of `candidate` plus the robust mean of the sites' differences from it. If all honest sites
-    /// agree on the sign of a difference above 1%, no minority can reverse it, which would not hold for two scores.
+    /// Returns the score of `candidate` plus its loss against `self`. The loss is the robust mean of the sites'
+    /// differences, without the `max_false_count` sites that favor the candidate most, so those cannot hide any of it.
     ///
-    /// Where the median site prefers `self`, its difference is a lower limit. Otherwise a minority could pass off each
-    /// slightly worse candidate as the best version, and the losses would add up.
-    pub fn compute_paired_score(&self, candidate: &Self) -> f64 {
-        let differences: Vec<f32> = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
-        let mean = compute_winsorized_mean(&differences);
-        let median = f64::from(compute_quantile(differences, 0.5));
-        candidate.compute_score() + if median > 0.0 { mean.max(median) } else { mean }
+    /// A larger minority could own that mean and refuse an equal candidate. So it exceeds the median by at most the
+    /// shift that any minority can cause, plus the spread on the candidate's side, which that minority cannot widen.
+    pub fn compute_paired_score(&self, candidate: &Self, max_false_count: usize) -> f64 {
+        let mut losses: Vec<f32> = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
+        losses.sort_by(f32::total_cmp);
+        let median = f64::from(compute_quantile(losses.iter().copied(), 0.5));
+        let minority_fraction = ((losses.len() - 1) / 2) as f64 / losses.len() as f64;
+        let spread = median - f64::from(losses[(losses.len() - max_false_count) / 2]);
+        let max_loss = median + spread + f64::from(MAX_DISTANCE) * minority_fraction;
+        candidate.compute_score() + compute_winsorized_mean(&losses[max_false_count..]).clamp(median, max_loss)
     }
 }
 
 fn compute_winsorized_mean(values: &[f32]) -> f64 {
     let median = compute_quantile(values.iter().copied(), 0.5);
     compute_mean(values.iter().map(|value| value.clamp(median - MAX_DISTANCE, median + MAX_DISTANCE))).into()
-}
-
-/// Returns a value between -1 and 1, whatever an untrusted evaluator holds.
-fn estimate_gain(site: &SiteSummary, region: &TrustRegion, policy: &Policy) -> f32 {
-    let (cluster_count, action_count) = (site.clusters.len(), site.actions.len());
-    let mut offsets = Matrix::create_zeros(cluster_count, action_count);
-    for _ in 0..ITERATION_COUNT {
-        let states = Matrix::from_fn(cluster_count, policy.get_observation_count(), |cluster, sensor| {
-            let get_shift = |action| region.responses[cluster][(action, sensor)] * offsets[(cluster, action)];
-            site.clusters[cluster].sensors[sensor].mean + (0..action_count).map(get_shift).sum::<f32>()
-        });
-        let actions = policy.compute_actions(&states);
-        offsets = Matrix::from_fn(cluster_count, action_count, |cluster, action| {
-            let cell = (cluster, action);
-            let offset = actions[cell] - site.clusters[cluster].actions[action].baseline;
-            let bounded = offset.max(region.bounds[0][cell]).min(region.bounds[1][cell]);
-            offsets[cell] + ITERATION_STEP * (bounded - offsets[cell])
-        });
-    }
-    let gain = site.average_clusters(|cluster| {
-        let estimate_term = |action: usize| {
-            let cell = (cluster, action);
-            // The curvature is known only where offsets were logged.
-            let supported = offsets[cell].max(-region.support[0][cell]).min(region.support[1][cell]);
-            let discounted = offsets[cell] - EXTRAPOLATION_DISCOUNT * (offsets[cell] - supported);
-            region.gradients[cell] * discounted - site.actions[action].curvature * supported * offsets[cell]
-        };
-        (0..action_count).map(estimate_term).sum()
-    });
-    if gain.is_nan() { 0.0 } else { gain.clamp(-1.0, 1.0) }
 }

@@ -1,171 +1,175 @@
-//! The summary of a site model that is uploaded.
+//! The summary of a site model that is uploaded, and the gain that it predicts for a supervised policy.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use pessimist_nn::TensorMap;
+use pessimist_learn::SiteProfile;
+use pessimist_nn::{Matrix, Policy, TensorMap};
 use pessimist_task::Task;
 
-use super::record::{Record, implement_record, validate_values};
 use crate::Error;
-use crate::model::CLUSTER_COUNT;
+use crate::affine::CLUSTER_COUNT;
+use crate::statistics::add_scaled;
 
-const FORMAT_VERSION: f32 = 1.0;
+/// Damped iterations towards the steady state of the policy and the sensors.
+const ITERATION_COUNT: usize = 8;
+const ITERATION_STEP: f32 = 0.7;
+/// Returns diminish, so this fraction of the gradient is expected beyond the logged offsets.
+const EXTRAPOLATION_FRACTION: f32 = 0.25;
 
-/// Per-cluster means from which a site's trust region and its gain under any policy can be computed. Each is over at
-/// least 16 rows, and costs are fractions of the site's mean cost.
+/// Means over each cluster of a site's operating conditions. Gains are fractions of the cost that the site can control.
+///
+/// `pessimist_learn::LEARNER_VERSION` is the version of this format.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Evaluator {
-    /// An encoded [`SiteSummary`], which is a quarter of the size of a decoded one.
-    values: Arc<[f32]>,
-    shape: Shape,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Shape {
-    pub sensor_count: usize,
-    pub action_count: usize,
-    profile_length: usize,
-}
-
-impl Shape {
-    pub fn from_task(task: &Task) -> Self {
-        Self {
-            sensor_count: task.observations.len() + task.constraints.len(),
-            action_count: task.actions.len(),
-            profile_length: pessimist_learn::SiteProfile::count_values(task),
-        }
-    }
-}
-
-/// The contents of an [`Evaluator`].
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct SiteSummary {
-    /// False if the site vetoes every policy.
-    pub is_usable: bool,
-    /// [`pessimist_learn::SiteProfile::to_values`].
-    pub profile: Vec<f32>,
-    /// The observations, and then the constraints.
-    pub sensors: Vec<SensorSummary>,
-    pub actions: Vec<ActionSummary>,
-    pub clusters: Vec<Cluster>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct SensorSummary {
-    pub mean: f32,
-    /// The standard deviation.
-    pub scale: f32,
-    /// The range that a guarded sensor has been in.
-    pub range: [f32; 2],
-    pub is_controlled: bool,
-    /// Whether the clusters are defined on it.
-    pub is_context: bool,
-    /// Whether the trust region keeps it within a range.
-    pub is_guarded: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct ActionSummary {
-    pub limits: [f32; 2],
-    /// The task's `max - min`.
-    pub task_range: f32,
+    /// One row of [`SiteProfile::to_values`].
+    pub(crate) profile: Matrix,
+    /// `[clusters, 1]`: the fraction of the rows.
+    pub(crate) weights: Matrix,
+    /// `[clusters, observations]`, under the baseline.
+    pub(crate) states: Matrix,
+    /// `[clusters * actions, observations]`: the steady-state change per unit of offset.
+    pub(crate) responses: Matrix,
+    /// `[clusters * actions, constraint bounds]`: the fraction of the margin that a unit of offset uses.
+    pub(crate) margin_usages: Matrix,
+    /// This and the following are `[clusters, actions]`.
+    pub(crate) baselines: Matrix,
+    pub(crate) gradients: Matrix,
     /// The gain lost per squared unit of offset.
-    pub curvature: f32,
-    /// Whether its offsets change several times within the horizon.
-    pub is_dithered: bool,
-    /// Whether the log shows the action's effect.
-    pub is_usable: bool,
+    pub(crate) curvatures: Matrix,
+    /// The lowest and the highest offset that were logged for long enough.
+    pub(crate) logged_offsets: [Matrix; 2],
+    /// The same for the offsets that a supervisor is expected to grant.
+    pub(crate) reachable_offsets: [Matrix; 2],
 }
-
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Cluster {
-    /// Its fraction of the rows.
-    pub weight: f32,
-    pub sensors: Vec<ClusterSensor>,
-    pub actions: Vec<ClusterAction>,
-}
-
-/// A sensor in one cluster under the baseline.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct ClusterSensor {
-    pub mean: f32,
-    pub range: [f32; 2],
-    /// Its steady-state change per unit of each action.
-    pub responses: Vec<f32>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct ClusterAction {
-    pub baseline: f32,
-    /// The magnitudes of the lowest and the highest offset that were logged for long enough.
-    pub support: [f32; 2],
-    /// The standard deviation of the logged offsets.
-    pub offset_scale: f32,
-    /// The steady-state gain per unit of the action, and its standard error.
-    pub gradient: f32,
-    pub gradient_error: f32,
-}
-
-implement_record!(SiteSummary: is_usable, profile, sensors, actions, clusters);
-implement_record!(SensorSummary: mean, scale, range, is_controlled, is_context, is_guarded);
-implement_record!(ActionSummary: limits, task_range, curvature, is_dithered, is_usable);
-implement_record!(Cluster: weight, sensors, actions);
-implement_record!(ClusterSensor: mean, range, responses);
-implement_record!(ClusterAction: baseline, support, offset_scale, gradient, gradient_error);
 
 impl Evaluator {
-    pub const TENSOR_NAME: &str = "evaluator";
-
-    /// Returns the length of the tensor.
-    pub fn count_values(task: &Task) -> usize {
-        SiteSummary::create_empty(Shape::from_task(task)).to_evaluator().values.len()
+    /// Returns the evaluator of a site that gains nothing under any policy.
+    pub fn create_zeros(task: &Task) -> Self {
+        let table = Matrix::create_zeros(CLUSTER_COUNT, task.actions.len());
+        Self {
+            profile: Matrix::create_zeros(1, SiteProfile::count_values(task)),
+            weights: Matrix::create_zeros(CLUSTER_COUNT, 1),
+            states: Matrix::create_zeros(CLUSTER_COUNT, task.observations.len()),
+            responses: Matrix::create_zeros(CLUSTER_COUNT * task.actions.len(), task.observations.len()),
+            margin_usages: Matrix::create_zeros(
+                CLUSTER_COUNT * task.actions.len(),
+                (2 * task.constraints.len()).max(1),
+            ),
+            baselines: table.clone(),
+            gradients: table.clone(),
+            curvatures: table.clone(),
+            logged_offsets: [table.clone(), table.clone()],
+            reachable_offsets: [table.clone(), table],
+        }
     }
 
-    pub fn insert_tensor(&self, tensors: &mut TensorMap) {
-        tensors.insert_vector(Self::TENSOR_NAME, self.values.to_vec());
+    fn list_tensors(&mut self) -> [(&'static str, &mut Matrix); 12] {
+        let ([min_logged, max_logged], [min_reachable, max_reachable]) =
+            (&mut self.logged_offsets, &mut self.reachable_offsets);
+        [
+            ("evaluator.profile", &mut self.profile),
+            ("evaluator.weight", &mut self.weights),
+            ("evaluator.state", &mut self.states),
+            ("evaluator.response", &mut self.responses),
+            ("evaluator.margin_usage", &mut self.margin_usages),
+            ("evaluator.baseline", &mut self.baselines),
+            ("evaluator.gradient", &mut self.gradients),
+            ("evaluator.curvature", &mut self.curvatures),
+            ("evaluator.min_logged_offset", min_logged),
+            ("evaluator.max_logged_offset", max_logged),
+            ("evaluator.min_reachable_offset", min_reachable),
+            ("evaluator.max_reachable_offset", max_reachable),
+        ]
+    }
+
+    pub fn list_shapes(task: &Task) -> BTreeMap<String, Vec<usize>> {
+        Self::create_zeros(task).list_tensors().map(|(name, matrix)| (name.into(), get_shape(matrix).into())).into()
+    }
+
+    pub fn insert_tensors(&self, tensors: &mut TensorMap) {
+        for (name, matrix) in self.clone().list_tensors() {
+            // A non-finite value would get the whole upload rejected.
+            let values: Vec<f32> =
+                matrix.as_slice().iter().map(|&value| if value.is_finite() { value } else { 0.0 }).collect();
+            tensors.insert_tensor(name, &get_shape(matrix), values);
+        }
     }
 
     /// Reads the evaluator of an untrusted upload.
     pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
-        let values = tensors.get_tensor(Self::TENSOR_NAME)?.get_values();
-        validate_values(Self::TENSOR_NAME, values, Self::count_values(task), FORMAT_VERSION)?;
-        Ok(Self { values: values.into(), shape: Shape::from_task(task) })
+        let mut evaluator = Self::create_zeros(task);
+        for (name, matrix) in evaluator.list_tensors() {
+            let values = tensors.get_values(name, &get_shape(matrix))?;
+            matrix.as_mut_slice().copy_from_slice(values);
+        }
+        Ok(evaluator)
     }
 
-    pub(crate) fn decode_summary(&self) -> SiteSummary {
-        SiteSummary::create_empty(self.shape).decode_values(&self.values)
+    /// Returns, for each action, the gain of raising it across its logged offsets.
+    pub fn list_mean_effects(&self) -> Vec<f32> {
+        (0..self.baselines.get_column_count()).map(|action| self.compute_mean_effect(action)).collect()
+    }
+
+    /// Returns the gain of raising `action` from its lowest to its highest logged offset in all clusters.
+    fn compute_mean_effect(&self, action: usize) -> f32 {
+        let [min, max] = &self.logged_offsets;
+        let cells = (0..CLUSTER_COUNT).map(|cluster| (cluster, action));
+        cells.map(|cell| self.weights[(cell.0, 0)] * self.gradients[cell] * (max[cell] - min[cell])).sum()
+    }
+
+    /// Returns `[clusters, actions]`: the offsets at which the sensors and `compute_offsets(states)` are at rest.
+    pub(crate) fn find_steady_offsets(&self, compute_offsets: impl Fn(&Matrix) -> Matrix) -> Matrix {
+        let action_count = self.baselines.get_column_count();
+        let mut offsets = Matrix::create_zeros(CLUSTER_COUNT, action_count);
+        for _ in 0..ITERATION_COUNT {
+            let mut states = self.states.clone();
+            for (index, &offset) in offsets.as_slice().iter().enumerate() {
+                add_scaled(states.get_row_mut(index / action_count), offset, self.responses.get_row(index));
+            }
+            for (offset, target) in offsets.as_mut_slice().iter_mut().zip(compute_offsets(&states).as_slice()) {
+                *offset += ITERATION_STEP * (target - *offset);
+            }
+        }
+        offsets
+    }
+
+    /// Returns whether the site's log shows the effect of any action.
+    pub(super) fn has_evidence(&self) -> bool {
+        self.gradients.as_slice().iter().any(|&gradient| gradient != 0.0)
+    }
+
+    /// Returns a value between 0 and 1, whatever an untrusted evaluator holds. A supervisor stops a policy that loses.
+    pub(super) fn estimate_gain(&self, policy: &Policy) -> f32 {
+        let action_count = self.baselines.get_column_count();
+        let clip_offset = |offset: f32, [min, max]: &[Matrix; 2], cell| offset.max(min[cell]).min(max[cell]);
+        let offsets = self.find_steady_offsets(|states| {
+            let actions = policy.compute_actions(states);
+            let find_offset = |cell| clip_offset(actions[cell] - self.baselines[cell], &self.reachable_offsets, cell);
+            Matrix::from_fn(CLUSTER_COUNT, action_count, |cluster, action| find_offset((cluster, action)))
+        });
+        let find_usage = |cluster: usize| {
+            let sum_usages = |bound| {
+                let get_usage =
+                    |action| self.margin_usages[(cluster * action_count + action, bound)] * offsets[(cluster, action)];
+                (0..action_count).map(get_usage).sum()
+            };
+            (0..self.margin_usages.get_column_count()).map(sum_usages).fold(1.0, f32::max)
+        };
+        let gains = Matrix::from_fn(CLUSTER_COUNT, action_count, |cluster, action| {
+            let cell = (cluster, action);
+            let (gradient, curvature) = (self.gradients[cell], self.curvatures[cell]);
+            // The curvature is known only where offsets were logged.
+            let logged = clip_offset(offsets[cell], &self.logged_offsets, cell);
+            let extrapolated = EXTRAPOLATION_FRACTION * (offsets[cell] - logged);
+            // Beyond a constraint, the supervisor shrinks the offsets, and also returns control more often.
+            self.weights[(cluster, 0)] / find_usage(cluster).powi(2)
+                * ((gradient - curvature * logged) * logged + (gradient - 2.0 * curvature * logged) * extrapolated)
+        });
+        let gain: f32 = gains.as_slice().iter().sum();
+        if gain > 0.0 { gain.min(1.0) } else { 0.0 }
     }
 }
 
-impl SiteSummary {
-    pub fn create_empty(Shape { sensor_count, action_count, profile_length }: Shape) -> Self {
-        let sensor = ClusterSensor { responses: vec![0.0; action_count], ..Default::default() };
-        let cluster = Cluster {
-            weight: 0.0,
-            sensors: vec![sensor; sensor_count],
-            actions: vec![Default::default(); action_count],
-        };
-        Self {
-            is_usable: false,
-            profile: vec![0.0; profile_length],
-            sensors: vec![Default::default(); sensor_count],
-            actions: vec![Default::default(); action_count],
-            clusters: vec![cluster; CLUSTER_COUNT],
-        }
-    }
-
-    pub fn to_evaluator(&self) -> Evaluator {
-        let shape = Shape {
-            sensor_count: self.sensors.len(),
-            action_count: self.actions.len(),
-            profile_length: self.profile.len(),
-        };
-        Evaluator { values: self.encode_values(FORMAT_VERSION).into(), shape }
-    }
-
-    /// Returns the mean of `get_value(cluster index)` over the site's rows.
-    pub(crate) fn average_clusters(&self, get_value: impl Fn(usize) -> f32) -> f32 {
-        let clusters = self.clusters.iter().enumerate().filter(|(_, cluster)| cluster.weight > 0.0);
-        clusters.map(|(index, cluster)| cluster.weight * get_value(index)).sum()
-    }
+fn get_shape(matrix: &Matrix) -> [usize; 2] {
+    [matrix.get_row_count(), matrix.get_column_count()]
 }

@@ -3,17 +3,16 @@
 use pessimist_nn::Matrix;
 
 use super::sample::Sample;
-use crate::policy::AffineMap;
+use crate::affine::{AffineMap, CLUSTER_COUNT};
 use crate::statistics::{add_scaled, compute_dot_product, compute_mean, select_rows};
 
-pub const CLUSTER_COUNT: usize = 48;
 const ITERATION_COUNT: usize = 12;
 /// A cluster's logit falls by this much at the mean squared distance of a row from its own cluster's center.
 const SHARPNESS: f32 = 1.5;
 
 /// Runs k-means, and returns the map from standardized observations to the clusters' logits.
 pub fn fit_clusters(sample: &Sample) -> AffineMap {
-    let points = select_rows(&sample.copy_contexts(), &sample.spread_rows(8192));
+    let points = select_rows(&sample.copy_contexts(), &sample.spread_rows(4096));
     let point_count = points.get_row_count();
     let mut centers = select_rows(&points, &(0..CLUSTER_COUNT).map(|index| index % point_count).collect::<Vec<_>>());
     let mut distances = vec![0.0; point_count];
@@ -43,16 +42,4 @@ pub fn fit_clusters(sample: &Sample) -> AffineMap {
         }
     }
     map
-}
-
-/// Returns the softmax of the logits, `[rows, clusters]`.
-pub fn compute_memberships(clusters: &AffineMap, states: &Matrix) -> Matrix {
-    let mut memberships = clusters.transform_rows(states);
-    for row in memberships.iterate_rows_mut() {
-        let max = row.iter().copied().fold(f32::MIN, f32::max);
-        row.iter_mut().for_each(|value| *value = if *value < max - 20.0 { 0.0 } else { (*value - max).exp() });
-        let inverse_sum = row.iter().sum::<f32>().recip();
-        row.iter_mut().for_each(|value| *value *= inverse_sum);
-    }
-    memberships
 }

@@ -7,14 +7,16 @@
 use nalgebra::{DMatrix, DVector};
 use pessimist_nn::Matrix;
 
-use super::clusters::{CLUSTER_COUNT, compute_memberships};
-use super::features::{Basis, LAG_COUNT, LagFilter};
+use super::features::{LAG_COUNT, LagFilter};
 use super::network::{Regression, predict_rows};
-use super::sample::{Sample, invert_scale, standardize_rows};
+use super::sample::Sample;
 use super::shrinkage::Shrinkage;
+use crate::affine::{AffineMap, CLUSTER_COUNT};
+use crate::jackknife::Jackknife;
 use crate::statistics::{
-    add_scaled, compute_cross_products, compute_dot_product, compute_jackknife_error, compute_mean, compute_quantile,
-    compute_standard_deviation, copy_column, multiply_matrices, select_columns, select_rows, solve_normal_equations,
+    add_scaled, compute_cross_products, compute_dot_product, compute_mean, compute_quantile, compute_residuals,
+    compute_standard_deviation, copy_column, invert_scale, multiply_matrices, select_columns, select_rows,
+    solve_normal_equations, standardize_columns,
 };
 
 const PERIOD_COUNT: usize = 32;
@@ -29,7 +31,6 @@ const INTERACTION_RIDGE: f64 = 1e-2;
 pub const REWARD: usize = 0;
 
 pub struct Effects {
-    pub basis: Basis,
     pub filters: Vec<LagFilter>,
     /// `[features of all actions, outcomes]`, in raw units.
     pub coefficients: Matrix,
@@ -38,29 +39,35 @@ pub struct Effects {
 }
 
 impl Effects {
-    pub fn from_sample(sample: &Sample, basis: Basis, offsets: &Matrix, is_usable: &[bool]) -> Self {
-        let create_filter = |action| LagFilter::new(sample, &basis, offsets, action, is_usable[action]);
+    /// `functions` are those of `evaluate_basis`, and `outcomes` those of [`collect_outcomes`].
+    pub fn from_sample(
+        sample: &Sample,
+        clusters: &AffineMap,
+        [functions, offsets, outcomes]: [&Matrix; 3],
+        is_usable: &[bool],
+    ) -> Self {
+        let create_filter =
+            |action| LagFilter::new(sample, functions.get_column_count(), offsets, action, is_usable[action]);
         let filters: Vec<LagFilter> = (0..is_usable.len()).map(create_filter).collect();
-        let mut outcomes = collect_outcomes(sample);
         let (filter, outcome_count) = (filters[0], outcomes.get_column_count());
         let feature_count = filters.len() * filter.count_features();
         let coefficients = Matrix::create_zeros(feature_count, outcome_count);
-        let mut effects = Self { basis, filters, coefficients, replicates: Vec::new() };
+        let mut effects = Self { filters, coefficients, replicates: Vec::new() };
         if !is_usable.contains(&true) {
             return effects;
         }
-        effects.subtract_disturbance_effects(sample, offsets, &mut outcomes);
-        let (features, targets) = effects.average_blocks(sample, offsets, &outcomes);
+        let residuals = effects.subtract_disturbance_effects(sample, offsets, outcomes.clone());
+        let (features, targets) = effects.average_blocks(sample, clusters, [functions, offsets, &residuals]);
 
         let block_count = features.get_row_count();
         let compute_moments = |period: usize| {
             let rows: Vec<_> =
                 (period * block_count / PERIOD_COUNT..(period + 1) * block_count / PERIOD_COUNT).collect();
-            let features = select_rows(&features, &rows);
-            (
-                compute_cross_products(&features, &features),
-                compute_cross_products(&features, &select_rows(&targets, &rows)),
-            )
+            // Each period has its own level, or a new boiler during a trial would count as the offsets' effect.
+            let levels = Matrix::from_fn(rows.len(), 1, |index, _| features[(rows[index], feature_count)]);
+            let [features, targets] =
+                [&features, &targets].map(|matrix| compute_residuals(&levels, &select_rows(matrix, &rows)));
+            (compute_cross_products(&features, &features), compute_cross_products(&features, &targets))
         };
         let periods: Vec<_> = (0..PERIOD_COUNT).map(compute_moments).collect();
         let total = periods.iter().cloned().reduce(|sum, period| (sum.0 + period.0, sum.1 + period.1));
@@ -90,9 +97,8 @@ impl Effects {
     }
 
     fn shrink_effect(&mut self, action: usize, outcome: usize) {
-        let (filter, count) = (self.filters[action], self.basis.count_functions());
-        let get_cell =
-            |lag, function| (action * filter.count_features() + filter.get_feature_index(lag, function), outcome);
+        let (filter, count) = (self.filters[action], self.filters[action].function_count);
+        let get_cell = |lag, function| (filter.get_feature_index(action, lag, function), outcome);
         let read_lags = |matrix: &Matrix| {
             DMatrix::from_fn(count, LAG_COUNT, |function, lag| f64::from(matrix[get_cell(lag, function)]))
         };
@@ -110,26 +116,29 @@ impl Effects {
         }
     }
 
-    /// Returns `[rows, outcomes]`: the logged outcomes minus the effects of `offsets`.
-    pub fn estimate_baseline_outcomes(&self, sample: &Sample, offsets: &Matrix) -> Matrix {
-        let (mut outcomes, functions) = (collect_outcomes(sample), self.basis.evaluate_functions(&sample.states));
+    /// Subtracts the effects of `offsets` from the logged `outcomes`, which leaves the outcomes under the baseline.
+    pub fn subtract_offset_effects(
+        &self,
+        sample: &Sample,
+        functions: &Matrix,
+        offsets: &Matrix,
+        mut outcomes: Matrix,
+    ) -> Matrix {
         let mut current = vec![0.0; self.coefficients.get_row_count()];
         for segment in &sample.log.segments {
-            for rows in segment.get_rows().collect::<Vec<_>>().chunks(1024) {
-                let mut features = Matrix::create_zeros(rows.len(), current.len());
-                for (&row, features) in rows.iter().zip(features.iterate_rows_mut()) {
-                    self.update_features(
-                        &mut current,
-                        functions.get_row(row),
-                        offsets.get_row(row),
-                        row == segment.start_row,
-                    );
+            for start_row in segment.get_rows().step_by(1024) {
+                let mut features = Matrix::create_zeros((segment.end_row - start_row).min(1024), current.len());
+                for (row, features) in (start_row..).zip(features.iterate_rows_mut()) {
+                    let is_start = row == segment.start_row;
+                    self.update_features(&mut current, functions.get_row(row), offsets.get_row(row), is_start);
                     features.copy_from_slice(&current);
                 }
-                for (&row, effects) in rows.iter().zip(multiply_matrices(&features, &self.coefficients).iterate_rows())
-                {
-                    add_scaled(outcomes.get_row_mut(row), -1.0, effects);
-                }
+                let effects = multiply_matrices(&features, &self.coefficients);
+                add_scaled(
+                    &mut outcomes.as_mut_slice()[start_row * effects.get_column_count()..],
+                    -1.0,
+                    effects.as_slice(),
+                );
             }
         }
         outcomes
@@ -143,47 +152,45 @@ impl Effects {
         }
     }
 
-    /// Returns the effect of a unit offset through the first `lag_count` lags, and its standard error. With all lags,
+    /// Returns the effect of a unit offset through the first `lag_count` lags. With all lags,
     /// it is the steady-state effect. `functions` may omit trailing basis functions, whose mean is 0.
-    pub fn estimate_effect(&self, functions: &[f32], action: usize, outcome: usize, lag_count: usize) -> (f32, f32) {
+    pub fn estimate_effect(&self, functions: &[f32], action: usize, outcome: usize, lag_count: usize) -> Jackknife {
         let filter = &self.filters[action];
         let sum_lags = |coefficients: &Matrix| {
             let get_term = |index: usize| {
                 let (lag, function) = (index / functions.len(), index % functions.len());
-                let feature = action * filter.count_features() + filter.get_feature_index(lag, function);
-                functions[function] * coefficients[(feature, outcome)]
+                functions[function] * coefficients[(filter.get_feature_index(action, lag, function), outcome)]
             };
             filter.inverse_scale * (0..lag_count * functions.len()).map(get_term).sum::<f32>()
         };
-        (
-            sum_lags(&self.coefficients),
-            compute_jackknife_error(&self.replicates.iter().map(sum_lags).collect::<Vec<_>>()),
-        )
+        self.apply_jackknife(sum_lags)
+    }
+
+    pub fn apply_jackknife(&self, compute_value: impl Fn(&Matrix) -> f32) -> Jackknife {
+        Jackknife {
+            value: compute_value(&self.coefficients),
+            replicates: self.replicates.iter().map(compute_value).collect(),
+        }
     }
 
     /// Returns a lower confidence bound of the reward lost per squared unit of a constant offset.
     pub fn estimate_curvature(&self, action: usize) -> f32 {
         let filter = &self.filters[action];
-        let sum_squares = |coefficients: &Matrix| {
-            let get_coefficient = |feature| coefficients[(action * filter.count_features() + feature, REWARD)];
-            filter.list_level_squares().map(get_coefficient).iter().sum::<f32>() * filter.inverse_scale.powi(2)
-        };
-        let error = compute_jackknife_error(&self.replicates.iter().map(sum_squares).collect::<Vec<_>>());
-        (-sum_squares(&self.coefficients) - error).max(0.0)
+        let square = self.apply_jackknife(|matrix| matrix[(filter.get_feature_index(action, LAG_COUNT, 0), REWARD)]);
+        (-square.value - square.compute_error()).max(0.0) * filter.inverse_scale.powi(2)
     }
 
     /// Returns the largest t-statistic of the action's mean effect on any outcome.
     pub fn measure_significance(&self, action: usize) -> f32 {
         let compute_statistic = |index: usize| {
-            let (effect, error) = self.estimate_effect(&[1.0], action, index / LAG_COUNT, 1 + index % LAG_COUNT);
-            effect.abs() * invert_scale(error)
+            self.estimate_effect(&[1.0], action, index / LAG_COUNT, 1 + index % LAG_COUNT).compute_statistic().abs()
         };
         (0..LAG_COUNT * self.coefficients.get_column_count()).map(compute_statistic).fold(0.0, f32::max)
     }
 
     /// Subtracts each outcome's predicted value without offsets. The network is trained with the offsets as inputs, so
     /// that it does not attribute a long-held offset's effect to the weather of those days.
-    fn subtract_disturbance_effects(&self, sample: &Sample, offsets: &Matrix, outcomes: &mut Matrix) {
+    fn subtract_disturbance_effects(&self, sample: &Sample, offsets: &Matrix, mut outcomes: Matrix) -> Matrix {
         let disturbances = select_columns(&sample.states, &sample.disturbances);
         let [recent, earlier] = [0.1, 0.5].map(|fraction| sample.smooth_rows(&disturbances, fraction * sample.horizon));
         let held_offsets = sample.smooth_rows(offsets, sample.horizon / 8.0);
@@ -201,15 +208,10 @@ impl Effects {
             }
         }
         let mut inputs = Matrix::from_vec(successors.len(), values.len() / successors.len(), values);
-        let measure_column = |column| {
-            let values = copy_column(outcomes, column);
-            (compute_mean(values.iter().copied()), compute_standard_deviation(&values))
-        };
-        let (means, scales): (Vec<f32>, Vec<f32>) = (0..outcomes.get_column_count()).map(measure_column).unzip();
-        standardize_rows(outcomes, &means, &scales);
+        let (_, scales) = standardize_columns(&mut outcomes);
         let rows = &sample.list_linked_rows();
         let network =
-            Regression { inputs: &inputs, targets: outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
+            Regression { inputs: &inputs, targets: &outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
                 .fit_network();
         inputs.iterate_rows_mut().for_each(|row| row[..offset_count].fill(0.0));
         for (row, predictions) in outcomes.iterate_rows_mut().zip(predict_rows(&network, &inputs).iterate_rows()) {
@@ -217,13 +219,19 @@ impl Effects {
                 *value = (*value - prediction) * scale;
             }
         }
+        outcomes
     }
 
-    /// Returns the weighted block means of the features and of `residuals`. The features are followed by the basis functions
-    /// and by each controlled observation's change. Those absorb the cost of filling a store, such as a pipe's heat,
-    /// which has no part in the steady state.
-    fn average_blocks(&self, sample: &Sample, offsets: &Matrix, residuals: &Matrix) -> (Matrix, Matrix) {
-        let (blocks, functions) = (sample.list_blocks(), self.basis.evaluate_functions(&sample.states));
+    /// Returns the weighted block means of the features and of `residuals`. The features are followed by the basis
+    /// functions and by each controlled observation's change. Those absorb the cost of stored energy, such as a pipe's
+    /// heat, which has no part in the steady state.
+    fn average_blocks(
+        &self,
+        sample: &Sample,
+        clusters: &AffineMap,
+        [functions, offsets, residuals]: [&Matrix; 3],
+    ) -> (Matrix, Matrix) {
+        let blocks = sample.list_blocks();
         let feature_count = self.coefficients.get_row_count();
         let mut current = vec![0.0; feature_count + functions.get_column_count()];
         let mut features = Matrix::create_zeros(blocks.len(), current.len() + sample.controlled.len());
@@ -243,15 +251,19 @@ impl Effects {
                 add_scaled(targets.get_row_mut(index), (block.len() as f32).recip(), residuals.get_row(row));
             }
         }
-        let smoothing = SMOOTHING * (1.0 - self.filters.iter().map(|filter| filter.persistence).fold(0.0, f32::max));
-        for matrix in [&mut features, &mut targets] {
-            for index in (0..blocks.len()).filter(|&index| !is_first(index)) {
-                let previous = matrix.get_row(index - 1).to_vec();
-                add_scaled(matrix.get_row_mut(index), smoothing, &previous);
+        if self.filters.iter().any(|filter| filter.is_usable() && filter.is_dithered) {
+            for matrix in [&mut features, &mut targets] {
+                for index in (0..blocks.len()).filter(|&index| !is_first(index)) {
+                    let previous = matrix.get_row(index - 1).to_vec();
+                    add_scaled(matrix.get_row_mut(index), SMOOTHING, &previous);
+                }
             }
         }
         let centers: Vec<usize> = blocks.iter().map(|block| block.start.midpoint(block.end)).collect();
-        let weights = self.compute_weights(&select_rows(&sample.states, &centers), &copy_column(&targets, REWARD));
+        let weights = Self::compute_weights(
+            &clusters.compute_memberships(&select_rows(&sample.states, &centers)),
+            &copy_column(&targets, REWARD),
+        );
         for matrix in [&mut features, &mut targets] {
             for (row, weight) in matrix.iterate_rows_mut().zip(&weights) {
                 row.iter_mut().for_each(|value| *value *= weight);
@@ -260,9 +272,8 @@ impl Effects {
         (features, targets)
     }
 
-    /// Returns weights inversely proportional to the standard deviation of `residuals` in similar `states`.
-    fn compute_weights(&self, states: &Matrix, residuals: &[f32]) -> Vec<f32> {
-        let memberships = compute_memberships(&self.basis.clusters, states);
+    /// Returns weights inversely proportional to the standard deviation of `residuals` in the same clusters.
+    fn compute_weights(memberships: &Matrix, residuals: &[f32]) -> Vec<f32> {
         let inverse_scale = invert_scale(compute_standard_deviation(residuals));
         let (mut variances, mut counts) = ([1.0; CLUSTER_COUNT], [1.0; CLUSTER_COUNT]);
         for (row, residual) in memberships.iterate_rows().zip(residuals) {

@@ -5,13 +5,12 @@
 
 use pessimist_nn::Matrix;
 
-use super::sample::Sample;
+use super::sample::{STATISTIC_ROW_COUNT, Sample};
 use crate::statistics::{
     compute_correlation, compute_residuals, compute_robust_correlation, compute_slope, compute_standard_deviation,
     copy_column,
 };
 
-const MAX_ROW_COUNT: usize = 40_000;
 const MAX_FEEDBACK_COUNT: usize = 4;
 /// The t-statistic that a feedback term needs.
 const FEEDBACK_SIGNIFICANCE: f32 = 6.0;
@@ -36,15 +35,9 @@ pub struct Feedback {
 impl Feedback {
     /// `actions` is one standardized action. `action_fits` and `sensor_fits` predict it and the controlled observations
     /// from the disturbances.
-    pub fn select_terms(
-        sample: &Sample,
-        is_own_row: &[bool],
-        actions: &[f32],
-        action_fits: &[f32],
-        sensor_fits: &Matrix,
-    ) -> Self {
-        let mut rows = sample.list_inner_rows(MAX_ROW_COUNT, 2);
-        rows.retain(|&row| is_own_row[row] && is_own_row[row - 2]);
+    pub fn select_terms(sample: &Sample, actions: &[f32], action_fits: &[f32], sensor_fits: &Matrix) -> Self {
+        let mut rows = sample.list_inner_rows(STATISTIC_ROW_COUNT, 2);
+        rows.retain(|&row| sample.is_own_row[row] && sample.is_own_row[row - 2]);
         let collect_rows =
             |get_value: &dyn Fn(usize) -> f32| rows.iter().map(|&row| get_value(row)).collect::<Vec<_>>();
         let get_sensor = |row: usize, index: usize| sample.states[(row, sample.controlled[index])];
@@ -102,7 +95,8 @@ impl Feedback {
                 candidates.filter_map(test_candidate).max_by(|left, right| left.0.total_cmp(&right.0))
             else {
                 let observations = selected.iter().map(|&index| sample.controlled[index]).collect();
-                let autocorrelation = if selected.is_empty() { 0.0 } else { autocorrelation.min(MAX_AUTOCORRELATION) };
+                let autocorrelation =
+                    if selected.is_empty() { 0.0 } else { autocorrelation.clamp(0.0, MAX_AUTOCORRELATION) };
                 return Self { observations, autocorrelation };
             };
             (0..actions.len()).for_each(|row| offsets[(row, 0)] -= gain * get_residual(row, index));

@@ -3,7 +3,8 @@
 use pessimist_nn::{ActionSpace, Matrix};
 
 use super::sample::Sample;
-use crate::policy::{AffineMap, LimitTests};
+use crate::affine::AffineMap;
+use crate::policy::LimitTests;
 use crate::statistics::{compute_mean, compute_quantile, fit_least_squares, multiply_matrices};
 
 /// The baseline may be outside the limits by a step and this fraction of the task's range, which covers its error.
@@ -16,11 +17,7 @@ pub fn find_action_space(sample: &Sample) -> ActionSpace {
         let logged_max = f64::from(sample.copy_action(action).into_iter().fold(f32::MIN, f32::max));
         let is_stated = limits.range.max < f64::from(sample.task.actions[action].max)
             || limits.absolute.is_some_and(|bounds| bounds.max.is_finite());
-        let max = if is_stated {
-            limits.range.max
-        } else {
-            logged_max.max(limits.range.min + limits.step.unwrap_or(0.0)).min(limits.range.max)
-        };
+        let max = if is_stated { limits.range.max } else { logged_max.max(limits.range.min).min(limits.range.max) };
         limits.shrink_to_steps((limits.range.min, max))
     });
     let (min, max) = ranges.map(|(min, max)| (min.min(max) as f32, max as f32)).unzip();

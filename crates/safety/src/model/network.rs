@@ -17,7 +17,8 @@ pub struct Regression<'a> {
     pub rows: &'a [usize],
     pub width: usize,
     pub step_count: usize,
-    /// If positive, the loss is on `error[row + 1] - autocorrelation * error[row]` (Cochrane and Orcutt, 1949).
+    /// If positive, the loss of the single target is on
+    /// `error[row + 1] - autocorrelation * error[row]` (Cochrane and Orcutt, 1949).
     pub autocorrelation: f32,
 }
 
@@ -33,7 +34,7 @@ impl Regression<'_> {
         network.scale_output_layer(0.0);
         let mut gradient = vec![0.0; network.get_parameters().len()];
         let (mut optimizer, mut tape) = (Adam::new(gradient.len(), LEARNING_RATE), Tape::default());
-        let mut batch = Matrix::create_zeros(BATCH_SIZE, input_count);
+        let (mut batch, mut errors) = (Matrix::default(), Matrix::default());
         let mut rows = [0; BATCH_SIZE];
         let is_paired = self.autocorrelation > 0.0;
         for step in 0..self.step_count.min(self.rows.len()) {
@@ -43,15 +44,18 @@ impl Regression<'_> {
             }
             batch.gather_rows(self.inputs, &rows, input_count);
             let outputs = network.run_forward(&batch, &mut tape);
-            let get_error = |index: usize, column| outputs[(index, column)] - self.targets[(rows[index], column)];
-            let output_gradient = Matrix::from_fn(BATCH_SIZE, output_count, |index, column| {
-                if !is_paired {
-                    return get_error(index, column).clamp(-HUBER_LIMIT, HUBER_LIMIT);
-                }
-                let innovation = get_error(index | 1, column) - self.autocorrelation * get_error(index & !1, column);
-                innovation.clamp(-HUBER_LIMIT, HUBER_LIMIT) * if index % 2 == 1 { 1.0 } else { -self.autocorrelation }
-            });
-            network.run_backward(&mut tape, &output_gradient, Some(&mut gradient), None);
+            errors.gather_rows(self.targets, &rows, output_count);
+            errors
+                .as_mut_slice()
+                .iter_mut()
+                .zip(outputs.as_slice())
+                .for_each(|(value, output)| *value = output - *value);
+            let limit_error = |error: f32| error.clamp(-HUBER_LIMIT, HUBER_LIMIT);
+            for [first, second] in errors.as_mut_slice().as_chunks_mut().0 {
+                *second = limit_error(*second - self.autocorrelation * *first);
+                *first = if is_paired { -self.autocorrelation * *second } else { limit_error(*first) };
+            }
+            network.run_backward(&mut tape, &errors, Some(&mut gradient), None);
             let progress = step as f32 / self.step_count.min(self.rows.len()) as f32;
             optimizer.learning_rate = LEARNING_RATE * (1.0 - progress).min((step + 1) as f32 / 30.0);
             optimizer.apply_gradient(network.get_parameters_mut(), &gradient);

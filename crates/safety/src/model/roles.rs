@@ -19,7 +19,7 @@ const MIN_RESIDUAL_FRACTION: f32 = 0.05;
 /// Moves each of `candidates` that responds to an action from the sample's disturbances to its controlled observations.
 pub fn assign_roles(sample: &mut Sample, candidates: &[usize]) {
     // The long stride finds slow responses to rare steps.
-    for stride in [1, (sample.horizon / 12.0).round() as usize] {
+    for stride in [1, sample.count_block_steps()] {
         let responses = find_responses(sample, stride);
         let is_controlled = |index: &mut usize| candidates.contains(index) && responses.contains(index);
         sample.controlled.extend(sample.disturbances.extract_if(.., is_controlled));

@@ -7,15 +7,19 @@ use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;
 use super::windows::select_windows;
-use crate::statistics::{compute_correlation, compute_mean, compute_standard_deviation, copy_column, select_columns};
+use crate::statistics::{compute_correlation, compute_mean, select_columns, standardize_columns};
 use crate::{Error, check_shape};
 
-const MIN_STORE_CORRELATION: f32 = 0.4;
+const MIN_INTEGRATOR_CORRELATION: f32 = 0.4;
+/// The most rows from which a quantile or a correlation is computed.
+pub const STATISTIC_ROW_COUNT: usize = 20_000;
 
 pub struct Sample {
     pub task: Task,
     /// Its segments are sorted by start time.
     pub log: Log,
+    /// For each row, whether the plant's own controller is known to have acted.
+    pub is_own_row: Vec<bool>,
     pub means: Vec<f32>,
     /// Standard deviations. That of a constant observation is 0.
     pub scales: Vec<f32>,
@@ -25,6 +29,8 @@ pub struct Sample {
     pub disturbances: Vec<usize>,
     /// Indices of the other varying observations.
     pub controlled: Vec<usize>,
+    /// Each observation that integrates an action, as a tank's level does, with that action.
+    pub integrators: Vec<(usize, usize)>,
     /// The number of steps within which an action has most of its effect.
     pub horizon: f32,
 }
@@ -39,23 +45,30 @@ impl Sample {
             return Err(Error::Invalid("the log has no transition, or a non-finite value".into()));
         }
         let mut states = Matrix::from_slice(log.count_rows(), shape.0, &log.observations);
-        let measure_column = |index| {
-            let values = copy_column(&states, index);
-            let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
-            (mean, if scale > 1e-6 * mean.abs() + 1e-20 { scale } else { 0.0 })
-        };
-        let (means, scales): (Vec<f32>, Vec<f32>) = (0..shape.0).map(measure_column).unzip();
-        standardize_rows(&mut states, &means, &scales);
+        let (means, scales) = standardize_columns(&mut states);
         let varying = (0..shape.0).filter(|&index| scales[index] > 0.0);
         let (disturbances, controlled) =
             varying.partition(|&index| task.observations[index].role != Some(Role::Controlled));
         let horizon = (1.0 / (1.0 - task.discount)).clamp(12.0, 200.0) as f32;
-        let mut sample = Self { task: task.clone(), log, means, scales, states, disturbances, controlled, horizon };
+        let (is_own_row, integrators) = (vec![true; log.count_rows()], Vec::new());
+        let mut sample = Self {
+            task: task.clone(),
+            log,
+            is_own_row,
+            means,
+            scales,
+            states,
+            disturbances,
+            controlled,
+            integrators,
+            horizon,
+        };
         let is_inferred = |&index: &usize| task.observations[index].role.is_none();
         let inferred: Vec<usize> = sample.disturbances.iter().copied().filter(is_inferred).collect();
         if !inferred.is_empty() {
             assign_roles(&mut sample, &inferred);
         }
+        sample.integrators = sample.find_integrators();
         Ok(sample)
     }
 
@@ -72,31 +85,57 @@ impl Sample {
         self.log.actions.iter().skip(action).step_by(self.log.action_count).copied().collect()
     }
 
+    /// Returns the task's `max - min`.
+    pub fn get_action_range(&self, action: usize) -> f32 {
+        self.task.actions[action].max - self.task.actions[action].min
+    }
+
+    pub fn has_unmeasured_constraint(&self) -> bool {
+        self.log.constraints.len() < self.task.constraints.len()
+    }
+
+    /// Only measured constraints show how far a limit lies beyond the log.
+    pub fn may_extrapolate(&self) -> bool {
+        !self.log.constraints.is_empty() && !self.has_unmeasured_constraint()
+    }
+
+    pub fn count_block_steps(&self) -> usize {
+        (self.horizon / 12.0).round() as usize
+    }
+
     /// Returns today's cost per step, of which gains are given as fractions.
     pub fn compute_reward_scale(&self) -> f32 {
         compute_mean(self.log.rewards.iter().map(|reward| reward.abs()))
     }
 
-    /// Returns whether an observation integrates an action, as a tank's level does.
-    pub fn is_store(&self, observation: usize, action: usize) -> bool {
-        let rows: Vec<usize> = self.list_linked_rows().into_iter().step_by(7).collect();
-        let actions: Vec<f32> = rows.iter().map(|&row| self.log.get_action(row)[action]).collect();
-        // A lagged response correlates with the action in its level too.
-        let [level, change] = [0.0, 1.0].map(|factor| {
-            let get_value =
-                |&row: &usize| self.states[(row + 1, observation)] - factor * self.states[(row, observation)];
-            compute_correlation(&rows.iter().map(get_value).collect::<Vec<_>>(), &actions)
-        });
-        self.controlled.contains(&observation) && change.abs() > MIN_STORE_CORRELATION && level / change < 0.5
+    pub fn is_integrator(&self, observation: usize) -> bool {
+        self.integrators.iter().any(|integrator| integrator.0 == observation)
     }
 
-    pub fn fills_store(&self, action: usize) -> bool {
-        self.controlled.iter().any(|&observation| self.is_store(observation, action))
+    fn find_integrators(&self) -> Vec<(usize, usize)> {
+        let rows = self.list_inner_rows(STATISTIC_ROW_COUNT, 1);
+        let is_integrator = |&(observation, action): &(usize, usize)| {
+            let actions: Vec<f32> = rows.iter().map(|&row| self.log.get_action(row)[action]).collect();
+            // A lagged response correlates with the action in its level too.
+            let [level, change] = [0.0, 1.0].map(|factor| {
+                let get_value =
+                    |&row: &usize| self.states[(row + 1, observation)] - factor * self.states[(row, observation)];
+                compute_correlation(&rows.iter().map(get_value).collect::<Vec<_>>(), &actions)
+            });
+            change.abs() > MIN_INTEGRATOR_CORRELATION && level / change < 0.5
+        };
+        let list_pairs = |&observation: &usize| (0..self.log.action_count).map(move |action| (observation, action));
+        self.controlled.iter().flat_map(list_pairs).filter(is_integrator).collect()
     }
 
     /// Returns the rows that have a successor.
     pub fn list_linked_rows(&self) -> Vec<usize> {
         self.log.segments.iter().flat_map(|segment| segment.start_row..segment.end_row - 1).collect()
+    }
+
+    /// Returns the rows in which, and after which, the own controller acted.
+    pub fn list_own_rows(&self) -> Vec<usize> {
+        self.list_linked_rows().into_iter().filter(|&row| self.is_own_row[row] && self.is_own_row[row + 1]).collect()
     }
 
     /// Returns at most `count` rows. A multiplicative sequence, because a fixed stride can alias with the daily cycle.
@@ -125,7 +164,7 @@ impl Sample {
 
     /// Returns runs of consecutive transitions, each about a twelfth of the horizon long, in order.
     pub fn list_blocks(&self) -> Vec<Range<usize>> {
-        let length = (self.horizon / 12.0).round() as usize;
+        let length = self.count_block_steps();
         let split_rows = |rows: Range<usize>| {
             (0..rows.len() / length).map(move |index| rows.start + index * length..rows.start + (index + 1) * length)
         };
@@ -135,25 +174,14 @@ impl Sample {
     /// Returns the exponential moving average of each column, which restarts with each segment.
     pub fn smooth_rows(&self, values: &Matrix, time_constant: f32) -> Matrix {
         let mut averages = values.clone();
+        let (width, rate) = (values.get_column_count(), (1.0 + time_constant).recip());
         for row in self.list_linked_rows() {
-            for column in 0..values.get_column_count() {
-                let previous = averages[(row, column)];
-                averages[(row + 1, column)] = previous + (values[(row + 1, column)] - previous) / (1.0 + time_constant);
-            }
+            let (previous, current) = averages.as_mut_slice()[row * width..][..2 * width].split_at_mut(width);
+            current
+                .iter_mut()
+                .zip(previous)
+                .for_each(|(value, previous)| *value = *previous + rate * (*value - *previous));
         }
         averages
-    }
-}
-
-/// Returns 0 for a `scale` of 0, which hides a constant observation.
-pub fn invert_scale(scale: f32) -> f32 {
-    if scale > 0.0 { scale.recip() } else { 0.0 }
-}
-
-pub fn standardize_rows(observations: &mut Matrix, means: &[f32], scales: &[f32]) {
-    for row in observations.iterate_rows_mut() {
-        for ((value, mean), &scale) in row.iter_mut().zip(means).zip(scales) {
-            *value = (*value - mean) * invert_scale(scale);
-        }
     }
 }

@@ -48,3 +48,27 @@ impl Shrinkage {
         Some(Self { mean_map, error_map })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mean effect is exactly 10, so the least prior variance is 1. The interaction's error variance is 2.
+    fn fit_shrinkage(interaction: f64) -> Shrinkage {
+        let replicates = DMatrix::from_row_slice(2, 2, &[10.0, 10.0, interaction - 1.0, interaction + 1.0]);
+        Shrinkage::from_replicates(&DVector::from_vec(vec![10.0, interaction]), &replicates).unwrap()
+    }
+
+    #[test]
+    fn interaction_shrinks_by_the_prior_fraction_of_the_variance() {
+        let Shrinkage { mean_map, error_map } = fit_shrinkage(1.0);
+        assert!((mean_map - DMatrix::from_row_slice(2, 2, &[1.0, 0.0, 0.0, 1.0 / 3.0])).norm() < 1e-9);
+        assert!((error_map[(1, 1)].powi(2) - 1.0 / 3.0).abs() < 1e-9);
+    }
+
+    #[test]
+    fn clear_interaction_raises_the_prior() {
+        // The likelihood is largest near a prior variance of 16 * 16 / 2.
+        assert!((fit_shrinkage(16.0).mean_map[(1, 1)] - 128.0 / 130.0).abs() < 1e-9);
+    }
+}

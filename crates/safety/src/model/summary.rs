@@ -1,139 +1,56 @@
-//! Reduces a site's fitted models to the per-cluster tables of its [`SiteSummary`].
+//! Reduces a site's model to the evaluator that it uploads.
 
-use pessimist_nn::Matrix;
+use pessimist_nn::ActionSpace;
 
-use super::baseline::Baseline;
-use super::clusters::compute_memberships;
-use super::effects::{Effects, REWARD, collect_outcomes};
-use super::features::LAG_COUNT;
-use super::limits::find_action_space;
-use super::sample::{Sample, invert_scale};
-use super::variation::Variation;
-use crate::fleet::{ActionSummary, SensorSummary, Shape, SiteSummary};
-use crate::region::SIGNS;
-use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviation, copy_column, select_rows};
+use super::conditions::{Condition, SIGNS};
+use super::sample::Sample;
+use crate::fleet::Evaluator;
+use crate::statistics::invert_scale;
 
-/// A cluster with fewer rows is left empty, so that no uploaded mean is close to a logged row.
-const MIN_CLUSTER_ROW_COUNT: usize = 16;
-/// A row belongs to every cluster with at least this membership, since each of them shapes its trust region.
-pub const MIN_MEMBERSHIP: f32 = 0.3;
-const MAX_ROW_COUNT: usize = 60_000;
-/// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
-const SUPPORT_HORIZON_COUNT: f32 = 0.5;
-const MIN_RESPONSE_STATISTIC: f32 = 2.0;
-const LIMIT_LEVEL_COUNT: f32 = 128.0;
-const RANGE_TAIL: f32 = 0.005;
-const CLUSTER_TAIL: f32 = 0.01;
+/// A supervisor is expected to go beyond the logged offsets by this fraction of the action's range.
+const SUPERVISED_EXTENSION_FRACTION: f32 = 0.1;
+/// The cost that a site can control is the effect of this fraction of each action's range.
+const CONTROLLABLE_FRACTION: f32 = 0.2;
+/// A constraint fluctuates, so violations begin at this fraction of its median distance.
+const USABLE_MARGIN_FRACTION: f32 = 0.4;
 
-pub fn summarize_site(
-    sample: &Sample,
-    baseline: &Baseline,
-    effects: &Effects,
-    baseline_outcomes: &Matrix,
-    variations: &[Variation],
-) -> SiteSummary {
-    let Sample { task, log, .. } = sample;
-    let mut site = SiteSummary::create_empty(Shape::from_task(task));
-    let rows = sample.spread_rows(MAX_ROW_COUNT);
-    let outcomes = select_rows(&collect_outcomes(sample), &rows);
-    site.sensors = (0..site.sensors.len()).map(|index| summarize_sensor(sample, &outcomes, index)).collect();
-    let inverse_reward_scale = invert_scale(sample.compute_reward_scale());
-    let space = find_action_space(sample);
-    for (index, (summary, variable)) in site.actions.iter_mut().zip(&task.actions).enumerate() {
-        // The upper limit may be a logged value, which must not be uploaded.
-        let unit = (variable.max - variable.min) / LIMIT_LEVEL_COUNT;
-        *summary = ActionSummary {
-            limits: [space.min[index], space.min[index] + unit * ((space.max[index] - space.min[index]) / unit).ceil()],
-            task_range: variable.max - variable.min,
-            curvature: effects.estimate_curvature(index) * inverse_reward_scale,
-            is_dithered: effects.filters[index].is_dithered(),
-            is_usable: variations[index].is_usable,
-        };
-    }
-
-    let states = select_rows(&sample.states, &rows);
-    let memberships = compute_memberships(&effects.basis.clusters, &states);
-    let functions = effects.basis.evaluate_functions(&states);
-    let offsets = select_rows(&sample.smooth_rows(&baseline.offsets, sample.horizon / 64.0), &rows);
-    let largest: Vec<f32> = memberships.iterate_rows().map(|row| row.iter().copied().fold(0.0, f32::max)).collect();
-    let support_row_count = SUPPORT_HORIZON_COUNT * sample.horizon * rows.len() as f32 / log.count_rows() as f32;
-    for (index, cluster) in site.clusters.iter_mut().enumerate() {
-        let is_member = |&row: &usize| memberships[(row, index)] >= MIN_MEMBERSHIP * largest[row];
-        let members: Vec<usize> = (0..rows.len()).filter(is_member).collect();
-        if members.len() < MIN_CLUSTER_ROW_COUNT {
-            continue;
-        }
-        let average_members =
-            |get_value: &dyn Fn(usize) -> f32| compute_mean(members.iter().map(|&row| get_value(row)));
-        cluster.weight = compute_mean(copy_column(&memberships, index));
-        let mean_functions: Vec<f32> =
-            (0..functions.get_column_count()).map(|column| average_members(&|row| functions[(row, column)])).collect();
-        for (action, local) in cluster.actions.iter_mut().enumerate() {
-            let values: Vec<f32> = members.iter().map(|&row| offsets[(row, action)]).collect();
-            let level = 1.0 - (support_row_count / members.len() as f32).clamp(0.01, 0.5);
-            local.support = SIGNS.map(|sign| compute_quantile(values.iter().map(|value| sign * value), level).max(0.0));
-            local.offset_scale = compute_standard_deviation(&values);
-            local.baseline =
-                average_members(&|row| log.get_action(rows[row])[action] - baseline.offsets[(rows[row], action)]);
-            let mut functions = mean_functions.clone();
-            functions[0] = f32::from(!effects.filters[action].fills_store);
-            let (gradient, error) = effects.estimate_effect(&functions, action, REWARD, LAG_COUNT);
-            (local.gradient, local.gradient_error) = (gradient * inverse_reward_scale, error * inverse_reward_scale);
-        }
-        for (sensor, local) in cluster.sensors.iter_mut().enumerate() {
-            for (action, response) in local.responses.iter_mut().enumerate() {
-                let (effect, error) = effects.estimate_effect(&mean_functions, action, 1 + sensor, LAG_COUNT);
-                *response = if effect.abs() > MIN_RESPONSE_STATISTIC * error { effect } else { 0.0 };
+/// Leaves the profile at 0.
+pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &ActionSpace) -> Evaluator {
+    let measure_effect = |condition: &Condition| {
+        let effects = (0..)
+            .zip(&condition.actions)
+            .map(|(index, local)| local.gradient.value.abs() * sample.get_action_range(index));
+        condition.weight * effects.sum::<f32>()
+    };
+    // An offset in the reward, such as unavoidable fuel, must not widen the gate's 2%.
+    let controllable_cost = CONTROLLABLE_FRACTION * conditions.iter().map(measure_effect).sum::<f32>();
+    let inverse_cost = invert_scale(controllable_cost.min(sample.compute_reward_scale()));
+    let mut evaluator = Evaluator::create_zeros(&sample.task);
+    for Condition { cluster, weight, state, actions, margins } in conditions {
+        evaluator.weights[(*cluster, 0)] = *weight;
+        evaluator.states.get_row_mut(*cluster).copy_from_slice(state);
+        for (action, local) in actions.iter().enumerate() {
+            let cell = (*cluster, action);
+            let responses = evaluator.responses.get_row_mut(cluster * actions.len() + action);
+            responses.copy_from_slice(&local.responses[..state.len()]);
+            evaluator.baselines[cell] = local.baseline;
+            evaluator.gradients[cell] = inverse_cost * local.gradient.value;
+            evaluator.curvatures[cell] = inverse_cost * local.curvature;
+            let usages = evaluator.margin_usages.get_row_mut(cluster * actions.len() + action).iter_mut();
+            for (usage, margin) in usages.zip(margins.iter().filter(|margin| margin.constraint_distance.is_finite())) {
+                *usage = margin.sign
+                    * local.responses[margin.sensor]
+                    * invert_scale(USABLE_MARGIN_FRACTION * margin.constraint_distance);
             }
-            let values: Vec<f32> = members.iter().map(|&row| baseline_outcomes[(rows[row], 1 + sensor)]).collect();
-            local.mean = match sensor < log.observation_count && !sample.controlled.contains(&sensor) {
-                true => average_members(&|row| log.get_observation(rows[row])[sensor]),
-                false => compute_mean(values.iter().copied()),
-            };
-            local.range = find_range(&values, CLUSTER_TAIL);
+            let extension = SUPERVISED_EXTENSION_FRACTION * sample.get_action_range(action);
+            for (side, sign) in SIGNS.into_iter().enumerate() {
+                // The limit is rounded, because it may be a logged value.
+                let (room, step) = (sign * ([&space.min, &space.max][side][action] - local.baseline), extension / 16.0);
+                let reach = local.support[side] + f32::from(!sample.has_unmeasured_constraint()) * extension;
+                evaluator.reachable_offsets[side][cell] = sign * reach.min(step * (room / step).ceil()).max(0.0);
+                evaluator.logged_offsets[side][cell] = sign * local.support[side];
+            }
         }
     }
-    site
-}
-
-fn summarize_sensor(sample: &Sample, outcomes: &Matrix, index: usize) -> SensorSummary {
-    let values = copy_column(outcomes, 1 + index);
-    let mut range = find_range(&values, RANGE_TAIL);
-    if index < sample.means.len() {
-        // A store, such as a tank, is meant to be filled and emptied, so its range is no margin of safety.
-        let is_store = (0..sample.log.action_count).any(|action| sample.is_store(index, action));
-        return SensorSummary {
-            mean: sample.means[index],
-            scale: sample.scales[index],
-            range,
-            is_controlled: sample.controlled.contains(&index),
-            is_context: sample.get_context_indices().contains(&index),
-            is_guarded: sample.controlled.contains(&index) && !is_store,
-        };
-    }
-    let name = &sample.task.constraints[index - sample.means.len()].name;
-    let logged = sample.log.constraints.iter().find(|logged| logged.name == *name);
-    if let Some(logged) = logged {
-        range = [range[0].max(logged.min), range[1].min(logged.max)];
-    }
-    let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
-    SensorSummary {
-        mean,
-        scale,
-        range,
-        is_controlled: logged.is_some(),
-        is_context: false,
-        is_guarded: logged.is_some(),
-    }
-}
-
-/// Returns the means of the lowest and highest `2 * tail` of `values`, which are near those quantiles but not logged.
-fn find_range(values: &[f32], tail: f32) -> [f32; 2] {
-    let mut values = values.to_vec();
-    values.sort_unstable_by(f32::total_cmp);
-    if values.len() < MIN_CLUSTER_ROW_COUNT {
-        return [0.0; 2];
-    }
-    let count = ((2.0 * tail * values.len() as f32) as usize).max(MIN_CLUSTER_ROW_COUNT).min(values.len());
-    [&values[..count], &values[values.len() - count..]].map(|part| compute_mean(part.iter().copied()))
+    evaluator
 }

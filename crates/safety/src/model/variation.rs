@@ -3,11 +3,12 @@
 use std::fmt;
 
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, Task};
+use pessimist_task::{Log, Task, check_available_memory};
 use serde::Serialize;
 
 use super::baseline::Baseline;
 use super::sample::Sample;
+use super::windows::select_windows;
 use crate::Error;
 use crate::statistics::{
     compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns,
@@ -18,6 +19,9 @@ const MIN_OFFSET_DEVIATIONS: f32 = 0.05;
 /// It must also exceed this fraction of the action's range.
 const MIN_OFFSET_FRACTION: f32 = 0.006;
 const MIN_CHANGE_COUNT: usize = 8;
+/// The regressions hold up to 34 `f32` for each value of the sample, and fewer for each pair of its columns. The rest is
+/// for heap fragmentation.
+const PEAK_BYTES_PER_VALUE: usize = 48 * size_of::<f32>();
 
 /// The variation of one action that its usual dependence on the state does not explain.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -46,8 +50,15 @@ impl fmt::Display for Variation {
 
 /// Returns the usable variation of each action that the site has.
 pub fn measure_variation(task: &Task, log: &Log) -> Result<Vec<Variation>, Error> {
+    // The allocations below abort on failure.
+    let row_count: usize = select_windows(log, task.step_seconds).iter().map(|window| window.get_rows().len()).sum();
+    let column_count = log.observation_count + log.action_count + task.constraints.len() + 1;
+    let byte_count = PEAK_BYTES_PER_VALUE * (row_count + column_count) * column_count;
+    check_available_memory(byte_count).map_err(|_| {
+        Error::Invalid(format!("the memory is full: another {} MiB must be free", byte_count.div_ceil(1 << 20)))
+    })?;
     let sample = Sample::from_log(task, log)?;
-    let baseline = Baseline::from_sample(&sample, &vec![true; sample.log.count_rows()])?;
+    let baseline = Baseline::from_sample(&sample)?;
     let variations = summarize_offsets(&sample, &baseline.offsets).into_iter().zip(&log.is_action_absent);
     Ok(variations.filter(|(_, is_absent)| !**is_absent).map(|(variation, _)| variation).collect())
 }

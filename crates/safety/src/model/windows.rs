@@ -16,7 +16,9 @@ pub fn select_windows(log: &Log, step_seconds: f64) -> Vec<Segment> {
     let (mut running, mut shutdowns) = (Vec::new(), Vec::new());
     for segment in &log.segments {
         for (rows, is_shutdown) in split_at_shutdowns(log, segment.get_rows()) {
-            for start_row in (rows.start..rows.end - 1).step_by(length) {
+            // Consecutive windows share a row, but an episode of one row is a transition by itself.
+            let is_single_step = segment.is_terminal && segment.get_rows().len() == 1;
+            for start_row in (rows.start..rows.end - usize::from(!is_single_step)).step_by(length) {
                 let elapsed_microseconds = ((start_row - segment.start_row) as f64 * step_seconds * 1e6) as i64;
                 let start_microseconds = segment.start_microseconds + elapsed_microseconds;
                 let end_row = rows.end.min(start_row + length + 1);

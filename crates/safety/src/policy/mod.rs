@@ -1,38 +1,19 @@
 //! The policy that a plant runs: the shared policy, bounded to a trust region around the plant's baseline.
 
 mod onnx;
+mod verdict;
 
 use std::collections::BTreeMap;
 
 use pessimist_nn::{ActionSpace, Matrix, Policy};
 use serde::{Deserialize, Serialize};
 
-use crate::model::{compute_memberships, standardize_rows};
-use crate::statistics::{add_scaled, compute_dot_product, multiply_matrices};
+pub use self::verdict::{GainEstimate, Verdict, VerdictKind};
+use crate::affine::AffineMap;
+use crate::statistics::{add_scaled, compute_dot_product, multiply_by_table, standardize_rows};
 
 /// An observation this many standard deviations from its mean is treated like a non-finite one, so nothing overflows.
 const MAX_DEVIATIONS: f32 = 1e3;
-
-/// A gain over the plant's own controller and its 90% interval, in reward units per step.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GainEstimate {
-    pub mean: f64,
-    pub lower: f64,
-    pub upper: f64,
-}
-
-/// Whether a plant adopts its site policy, and why.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Verdict {
-    pub is_adopted: bool,
-    pub reason: String,
-    /// `None` if the logs hold no evidence.
-    pub estimated_gain: Option<GainEstimate>,
-    /// The mean absolute logged reward per step.
-    pub reward_scale: f64,
-    /// Whether the reward responds to an action in the opposite way to the other plants'.
-    pub is_reward_suspect: bool,
-}
 
 /// The contents of a site's `policy.onnx`.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,7 +35,6 @@ pub(crate) struct Parameters {
     pub offset_bounds: [Vec<f32>; 2],
     /// Row-major `[clusters, actions]`.
     pub gradients: Vec<f32>,
-    pub gradient_errors: Vec<f32>,
     /// The policy's estimated gain as a fraction of what the gradients alone predict.
     pub realized_fraction: f32,
     pub action_space: ActionSpace,
@@ -84,26 +64,6 @@ pub(crate) struct StateTests {
     pub upper: Vec<f32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct AffineMap {
-    /// Row-major `[inputs, outputs]`.
-    pub weights: Vec<f32>,
-    pub bias: Vec<f32>,
-}
-
-impl AffineMap {
-    pub fn create_zeros(input_count: usize, output_count: usize) -> Self {
-        Self { weights: vec![0.0; input_count * output_count], bias: vec![0.0; output_count] }
-    }
-
-    pub fn transform_rows(&self, inputs: &Matrix) -> Matrix {
-        let weights = Matrix::from_slice(inputs.get_column_count(), self.bias.len(), &self.weights);
-        let mut outputs = multiply_matrices(inputs, &weights);
-        outputs.iterate_rows_mut().for_each(|row| add_scaled(row, 1.0, &self.bias));
-        outputs
-    }
-}
-
 /// What a site policy computes for a batch of states, whether or not it is adopted. Matrices are `[rows, actions]`.
 #[derive(Clone, Debug)]
 pub struct Assessment {
@@ -118,8 +78,6 @@ pub struct Assessment {
     pub action: Matrix,
     /// The steady-state change of the reward per step, per unit of the action.
     pub gradient: Matrix,
-    /// The standard error of `gradient`.
-    pub gradient_error: Matrix,
     /// For each row, whether `action` obeys absolute limits and is not forced far from the baseline by other limits.
     pub is_feasible: Vec<bool>,
     /// For each row, the index of an observation that is non-finite, out of range, or unusual given the others.
@@ -130,6 +88,10 @@ pub struct Assessment {
 }
 
 impl Assessment {
+    pub(crate) fn is_supported(&self, row: usize) -> bool {
+        self.is_feasible[row] && self.unfamiliar_observations[row].is_none()
+    }
+
     /// Returns the expected gain of taking `action` in `row` instead of the baseline's, in reward units per step.
     pub fn estimate_gain(&self, row: usize, action: &[f32]) -> f32 {
         let offsets: Vec<f32> = action.iter().zip(self.baseline.get_row(row)).map(|(new, old)| new - old).collect();
@@ -164,13 +126,10 @@ impl SitePolicy {
 
     /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
     pub fn compute_actions(&self, observations: &Matrix) -> (Matrix, Vec<bool>) {
-        let Assessment { baseline, mut action, unfamiliar_observations, is_feasible, .. } =
-            self.assess_states(observations);
-        let is_valid: Vec<bool> = unfamiliar_observations
-            .iter()
-            .zip(is_feasible)
-            .map(|(index, is_feasible)| self.verdict.is_adopted && is_feasible && index.is_none())
-            .collect();
+        let assessment = self.assess_states(observations);
+        let is_row_valid = |row| self.verdict.is_adopted() && assessment.is_supported(row);
+        let is_valid: Vec<bool> = (0..observations.get_row_count()).map(is_row_valid).collect();
+        let Assessment { baseline, mut action, .. } = assessment;
         for row in (0..is_valid.len()).filter(|&row| !is_valid[row]) {
             action.get_row_mut(row).copy_from_slice(baseline.get_row(row));
             self.parameters.action_space.limit_actions(action.get_row_mut(row));
@@ -180,10 +139,6 @@ impl SitePolicy {
 
     /// A non-finite or absent observation is replaced by its logged mean.
     pub fn assess_states(&self, observations: &Matrix) -> Assessment {
-        self.assess_with_memberships(observations).0
-    }
-
-    pub(crate) fn assess_with_memberships(&self, observations: &Matrix) -> (Assessment, Matrix) {
         let Parameters { state_tests: tests, clusters, offset_bounds, gradients, action_space, .. } = &self.parameters;
         let (row_count, count, action_count) = (observations.get_row_count(), tests.means.len(), self.baselines.len());
         assert_eq!(observations.get_column_count(), count, "observation count");
@@ -196,12 +151,9 @@ impl SitePolicy {
         let mut states = inputs.clone();
         standardize_rows(&mut states, &tests.means, &tests.scales);
 
-        let memberships = compute_memberships(clusters, &states);
-        let interpolate_table = |table: &[f32]| {
-            multiply_matrices(&memberships, &Matrix::from_slice(clusters.bias.len(), action_count, table))
-        };
-        let columns: Vec<Matrix> = self.baselines.iter().map(|baseline| baseline.compute_actions(&inputs)).collect();
-        let baseline = Matrix::from_fn(row_count, action_count, |row, action| columns[action][(row, 0)]);
+        let memberships = clusters.compute_memberships(&states);
+        let interpolate_table = |table: &[f32]| multiply_by_table(&memberships, table, action_count);
+        let baseline = compute_baseline(&self.baselines, &inputs);
         let [lower, upper] = offset_bounds.each_ref().map(|table| {
             let mut bounds = interpolate_table(table);
             add_scaled(bounds.as_mut_slice(), 1.0, baseline.as_slice());
@@ -226,7 +178,7 @@ impl SitePolicy {
                 && (absolute_bounds[0][index]..=absolute_bounds[1][index])
                     .contains(&(bases[(row, index)] + action[(row, index)]))
         };
-        let assessment = Assessment {
+        Assessment {
             realized_fraction: self.parameters.realized_fraction,
             is_feasible: (0..row_count).map(|row| (0..action_count).all(|index| passes_limits(row, index))).collect(),
             baseline,
@@ -235,12 +187,15 @@ impl SitePolicy {
             shared,
             action,
             gradient: interpolate_table(gradients),
-            gradient_error: interpolate_table(&self.parameters.gradient_errors),
             unfamiliar_observations: (0..row_count).map(|row| find_unfamiliar(row, &|_| true)).collect(),
             unfamiliar_disturbances: (0..row_count)
                 .map(|row| find_unfamiliar(row, &|column| self.is_disturbance(column)))
                 .collect(),
-        };
-        (assessment, memberships)
+        }
     }
+}
+
+pub(crate) fn compute_baseline(baselines: &[Policy], observations: &Matrix) -> Matrix {
+    let columns: Vec<Matrix> = baselines.iter().map(|baseline| baseline.compute_actions(observations)).collect();
+    Matrix::from_fn(observations.get_row_count(), columns.len(), |row, action| columns[action][(row, 0)])
 }

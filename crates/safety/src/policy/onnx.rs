@@ -1,21 +1,27 @@
 //! ONNX export and import of a [`SitePolicy`]. The graph mirrors [`SitePolicy::compute_actions`].
 
 use pessimist_nn::{Architecture, OnnxFile, OnnxGraph, Policy};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{LimitTests, MAX_DEVIATIONS, Parameters, SitePolicy, Verdict};
+use super::verdict::Version1Verdict;
+use super::{LimitTests, MAX_DEVIATIONS, Parameters, SitePolicy, Verdict, VerdictKind};
 use crate::Error;
-use crate::model::invert_scale;
+use crate::statistics::invert_scale;
 
-const FORMAT_VERSION: i64 = 1;
+const FORMAT_VERSION: i64 = 2;
 const HEADER_KEY: &str = "pessimist.site_policy";
 
 #[derive(Serialize, Deserialize)]
-struct Header {
-    verdict: Verdict,
+struct Header<V> {
+    verdict: V,
     /// Of the shared policy, and then of each baseline.
     architectures: Vec<Architecture>,
     parameters: Parameters,
+}
+
+fn parse_header<V: DeserializeOwned>(file: &OnnxFile) -> Result<Header<V>, Error> {
+    serde_json::from_str(&file.header).map_err(|error| Error::Invalid(format!("{HEADER_KEY}: {error}")))
 }
 
 impl SitePolicy {
@@ -41,8 +47,24 @@ impl SitePolicy {
     /// Parses untrusted bytes. Only the graphs that [`Self::to_onnx`] writes are accepted.
     pub fn from_onnx(bytes: &[u8]) -> Result<Self, Error> {
         let file = OnnxFile::decode_model(bytes, HEADER_KEY, FORMAT_VERSION)?;
-        let Header { verdict, architectures, parameters } =
-            serde_json::from_str(&file.header).map_err(|error| Error::Invalid(format!("{HEADER_KEY}: {error}")))?;
+        if file.format_version == FORMAT_VERSION {
+            let header = parse_header(&file)?;
+            return Self::from_file(file, header);
+        }
+        let Header::<Version1Verdict> { verdict, architectures, parameters } = parse_header(&file)?;
+        // The graph is checked against the stored adoption, which the conversion may withdraw.
+        let graph_kind = if verdict.is_adopted { VerdictKind::Adopted } else { VerdictKind::Vetoed };
+        let verdict = Verdict::from(verdict);
+        let header = Header { verdict: Verdict { kind: graph_kind, ..verdict.clone() }, architectures, parameters };
+        let mut policy = Self { verdict, ..Self::from_file(file, header)? };
+        if !policy.verdict.is_adopted() {
+            policy.parameters.offset_bounds.iter_mut().for_each(|bounds| bounds.fill(0.0));
+        }
+        Ok(policy)
+    }
+
+    fn from_file(file: OnnxFile, header: Header<Verdict>) -> Result<Self, Error> {
+        let Header { verdict, architectures, parameters } = header;
         let read_policy = |(index, architecture)| file.graph.read_policy(&format!("network{index}."), architecture);
         let mut policies = architectures.iter().enumerate().map(read_policy);
         let shared = policies.next().ok_or_else(|| Error::Invalid(format!("{HEADER_KEY} lists no network")))??;
@@ -78,7 +100,6 @@ impl SitePolicy {
             && have_length(2 * count * count, &[&tests.map.weights])
             && have_length(count * clusters.bias.len(), &[&clusters.weights])
             && have_length(clusters.bias.len() * action_count, &[&offset_bounds[0], &offset_bounds[1], gradients])
-            && have_length(gradients.len(), &[&self.parameters.gradient_errors])
             && have_length(action_count, &[&space.min, &space.max, &space.steps])
             && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
             && !clusters.bias.is_empty()
@@ -122,7 +143,7 @@ impl SitePolicy {
         let is_present: Vec<f32> = tests.scales.iter().map(|&scale| f32::from(scale > 0.0)).collect();
         let flags = graph.apply_operator("Where", &[&is_usable, &zero, &one]);
         let mut failure_count =
-            graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.verdict.is_adopted)]);
+            graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.verdict.is_adopted())]);
         let values = graph.apply_affine_map(&state, "tests", &tests.map.weights, &tests.map.bias);
         let LimitTests { baseline_bounds, bases, absolute_bounds } = &self.parameters.limit_tests;
         let action = graph.limit_actions("bounded.", action_space, &action);

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use pessimist_nn::{Architecture, Matrix, Mlp, Policy};
-use pessimist_safety::{Evaluator, FleetPrior, SiteModel, SitePolicy};
-use pessimist_task::{Log, LogBuilder, Task};
+use pessimist_safety::{Evaluator, SiteModel, SitePolicy};
+use pessimist_task::{Log, LogBuilder, LoggedConstraint, Task};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -79,6 +79,15 @@ impl Plant {
     }
 }
 
+/// Adds a constraint on the observations of 10 steps earlier.
+pub fn add_constraint(mut log: Log, compute_value: fn(&[f32]) -> f32, min: f32) -> (Task, Log) {
+    let mut task = TASK.clone();
+    task.constraints.push(serde_json::from_str(r#"{"name": "comfort", "expression": "delivered", "min": 0}"#).unwrap());
+    let values = (0..ROW_COUNT).map(|row| compute_value(log.get_observation(row.saturating_sub(10)))).collect();
+    log.constraints.push(LoggedConstraint { name: "comfort".into(), min, max: f32::INFINITY, values });
+    (task, log)
+}
+
 /// Returns the policy `80 - outdoor + margin`.
 pub fn create_policy(margin: f32) -> Policy {
     let parameters = vec![-0.02, 0.0, 0.0, 0.0, 0.0, (margin - 10.0) / 50.0];
@@ -91,7 +100,7 @@ pub fn list_evaluators() -> Vec<Evaluator> {
 }
 
 pub fn derive_policy(model: &SiteModel, margin: f32) -> SitePolicy {
-    model.derive_site_policy(&create_policy(margin), &FleetPrior::from_evaluators(&list_evaluators())).unwrap()
+    model.derive_site_policy(&create_policy(margin)).unwrap()
 }
 
 /// Returns the steady state at `outdoor` with the supply `margin` above the curve.

@@ -1,7 +1,7 @@
 //! The fleet check's scores, with honest and with lying sites.
 
 use pessimist_nn::TensorMap;
-use pessimist_safety::{Evaluator, FleetCheck, FleetPrior, SiteGains};
+use pessimist_safety::{EffectDirections, Evaluator, FleetCheck, SiteGains, SiteModel};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -9,10 +9,10 @@ use rand::seq::IndexedRandom;
 use crate::fixture::*;
 
 #[test]
-fn score_is_the_negated_cost_as_a_fraction_of_todays() {
+fn score_is_the_negated_cost_as_a_fraction_of_the_controllable_cost() {
     let score = FleetCheck::new(list_evaluators()).unwrap().estimate_gains(|_| create_policy(-2.0)).compute_score();
-    // 2 K save 0.2 of a cost of 10.
-    assert!((score + 0.98).abs() < 0.003, "{score}");
+    // 2 K save 0.2, and the controllable cost is that of 20 K.
+    assert!((score + 0.9).abs() < 0.01, "{score}");
 }
 
 #[test]
@@ -21,32 +21,28 @@ fn minority_can_neither_pass_a_bad_candidate_nor_refuse_an_equal_one() {
         let previous = SiteGains(vec![0.05, 0.1, 0.3, 0.0, 0.0]);
         let losses = [honest_loss, honest_loss, honest_loss, claimed_loss, claimed_loss];
         let candidate = SiteGains(previous.0.iter().zip(losses).map(|(gain, loss)| gain - loss).collect());
-        previous.compute_paired_score(&candidate) - candidate.compute_score()
+        previous.compute_paired_score(&candidate, 1) - candidate.compute_score()
     };
     assert!(compute_loss(0.05, -1.0) > 0.04);
     assert!(compute_loss(0.0, 1.0) < 0.01);
 }
 
 #[test]
-fn arbitrary_evaluators_leave_the_score_and_the_honest_sites_intact() {
+fn arbitrary_evaluators_leave_the_score_intact() {
     let generator = &mut ChaCha8Rng::seed_from_u64(0);
-    for choices in [&[1e15][..], &[-1e15, 1e15], &[0.0, 1.0], &[1e-38, -1.0, 1e15, 1.0]] {
+    for choices in [&[1e15][..], &[-1e15, 1e15], &[0.0, 1.0], &[f32::MAX, f32::NAN], &[1e-38, -1.0, 1e15, 1.0]] {
         let mut evaluators = list_evaluators();
-        let mut values: Vec<f32> =
-            (0..Evaluator::count_values(&TASK)).map(|_| *choices.choose(generator).unwrap()).collect();
-        values[..2].fill(1.0);
         let mut tensors = TensorMap::default();
-        tensors.insert_vector(Evaluator::TENSOR_NAME, values);
+        for (name, shape) in Evaluator::list_shapes(&TASK) {
+            let values: Vec<f32> =
+                (0..shape.iter().product()).map(|_: usize| *choices.choose(generator).unwrap()).collect();
+            tensors.insert_tensor(&name, &shape, values);
+        }
         evaluators.extend(vec![Evaluator::from_tensors(&tensors, &TASK).unwrap(); 4]);
-        let check = FleetCheck::new(evaluators).unwrap();
-        let score = check.estimate_gains(|_| create_policy(-2.0)).compute_score();
-        assert!((score + 0.98).abs() < 0.012, "{choices:?} give {score}");
-
-        check.get_prior().insert_tensor(&mut tensors);
-        let prior = FleetPrior::from_tensors(&tensors, &TASK).unwrap();
-        let policy = MODELS[0].derive_site_policy(&create_policy(-30.0), &prior).unwrap();
-        let action = compute_action(&policy, create_state(0.0, 0.0));
-        assert!(action.is_some_and(|action| (74.0..80.0).contains(&action)), "{choices:?} give {action:?}");
+        let [score, expected] = [evaluators, list_evaluators()].map(|evaluators| {
+            FleetCheck::new(evaluators).unwrap().estimate_gains(|_| create_policy(-2.0)).compute_score()
+        });
+        assert!((score - expected).abs() < 0.012, "{choices:?} give {score}");
     }
 }
 
@@ -54,5 +50,64 @@ fn arbitrary_evaluators_leave_the_score_and_the_honest_sites_intact() {
 fn minority_cannot_hide_a_small_loss_of_the_honest_sites() {
     let best = SiteGains(vec![0.05; 12]);
     let candidate = SiteGains([vec![0.045; 7], vec![1.0; 5]].concat());
-    assert!((best.compute_paired_score(&candidate) - candidate.compute_score() - 0.005).abs() < 1e-6);
+    assert!((best.compute_paired_score(&candidate, 3) - candidate.compute_score() - 0.005).abs() < 1e-6);
+}
+
+#[test]
+fn score_keeps_rising_beyond_the_logged_offsets() {
+    let check = FleetCheck::new(list_evaluators()).unwrap();
+    let scores = [4.0, -2.0, -5.0, -8.0].map(|margin| check.estimate_gains(|_| create_policy(margin)).compute_score());
+    assert!(scores[0] == -1.0 && scores.is_sorted_by(|lower, higher| lower + 0.01 < *higher), "{scores:?}");
+}
+
+#[test]
+fn unavoidable_cost_does_not_widen_the_gate() {
+    let gains = [100.0, 1000.0].map(|unavoidable_cost| {
+        let mut log = Plant::default().simulate_log();
+        log.rewards.iter_mut().for_each(|reward| *reward -= unavoidable_cost);
+        let evaluator = SiteModel::from_log(&TASK, &log).unwrap().get_evaluator().clone();
+        FleetCheck::new(vec![evaluator]).unwrap().estimate_gains(|_| create_policy(-2.0)).0[0]
+    });
+    assert!(gains[0] > 0.09 && (gains[0] - gains[1]).abs() < 1e-3, "{gains:?}");
+}
+
+#[test]
+fn policy_beyond_a_constraint_scores_below_one_within_it() {
+    let (task, log) = add_constraint(Plant::default().simulate_log(), |row| row[0] + row[1], 74.0);
+    let check = FleetCheck::new(vec![SiteModel::from_log(&task, &log).unwrap().get_evaluator().clone()]).unwrap();
+    let [within, beyond] = [-3.5, -12.0].map(|margin| check.estimate_gains(|_| create_policy(margin)).compute_score());
+    assert!(within > beyond + 0.02, "{within}, {beyond}");
+}
+
+#[test]
+fn sites_without_evidence_hide_no_loss_and_leave_no_single_site_in_control() {
+    for (silent_count, expected) in [(8, 0.08..0.11), (40, 0.0..0.01)] {
+        let check = FleetCheck::new([vec![Evaluator::create_zeros(&TASK); silent_count], list_evaluators()].concat());
+        let [previous, candidate] =
+            [-2.0, 2.0].map(|margin| check.as_ref().unwrap().estimate_gains(|_| create_policy(margin)));
+        let loss = check.unwrap().compute_paired_score(&previous, &candidate) - candidate.compute_score();
+        assert!(expected.contains(&loss), "{loss} with {silent_count} silent sites");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loss is hidden")]
+fn false_quarter_cannot_hide_a_large_loss_of_most_honest_sites() {
+    let previous = SiteGains(vec![0.2; 120]);
+    let compute_loss = |gains: Vec<f32>, false_count| {
+        let candidate = SiteGains(gains);
+        previous.compute_paired_score(&candidate, false_count) - candidate.compute_score()
+    };
+    let honest_gains = [vec![0.1; 59], vec![0.2; 31]].concat();
+    assert!(compute_loss(honest_gains.clone(), 0) > 0.02);
+    let loss = compute_loss([honest_gains, vec![1.0; 30]].concat(), 30);
+    assert!(loss > 0.02, "the loss is hidden: {loss}");
+}
+
+#[test]
+fn flagged_sites_cannot_make_an_honest_one_oppose_the_fleet() {
+    let (honest, reversed) = (&[-1.0][..], &[1.0][..]);
+    let directions = EffectDirections::new([(honest, false), (reversed, true), (reversed, true)]);
+    assert!(!directions.is_opposed(honest) && directions.is_opposed(reversed));
+    assert!(!EffectDirections::new([(reversed, true)]).is_opposed(honest));
 }

@@ -1,35 +1,18 @@
 //! Round trips and damaged input. `tests/test_onnx.py` runs the graph in other runtimes.
 
-use pessimist_nn::TensorMap;
-use pessimist_safety::{Evaluator, FleetPrior, SitePolicy};
+use pessimist_nn::{OnnxFile, TensorMap};
+use pessimist_safety::{Evaluator, SitePolicy, VerdictKind};
 
 use crate::fixture::*;
 
 #[test]
-fn tensors_round_trip() {
-    let (evaluators, mut tensors) = (list_evaluators(), TensorMap::default());
-    assert_eq!(FleetPrior::from_tensors(&tensors, &TASK).unwrap(), FleetPrior::default());
-    for prior in [FleetPrior::default(), FleetPrior::from_evaluators(&evaluators)] {
-        prior.insert_tensor(&mut tensors);
-        assert_eq!(FleetPrior::from_tensors(&tensors, &TASK).unwrap(), prior);
-    }
-    evaluators[0].insert_tensor(&mut tensors);
-    assert_eq!(Evaluator::from_tensors(&tensors, &TASK).unwrap(), evaluators[0]);
-}
-
-#[test]
-fn invalid_evaluators_are_refused() {
-    let count = Evaluator::count_values(&TASK);
-    for (values, expected) in [
-        (vec![], "has 0 values"),
-        (vec![2.0; count], "format version 2,"),
-        ([vec![1.0; count - 1], vec![f32::NAN]].concat(), "holds NaN"),
-    ] {
-        let mut tensors = TensorMap::default();
-        tensors.insert_vector(Evaluator::TENSOR_NAME, values);
-        let message = Evaluator::from_tensors(&tensors, &TASK).unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
-    }
+fn evaluator_round_trips_and_a_wrong_shape_is_refused() {
+    let (evaluator, mut tensors) = (MODELS[0].get_evaluator(), TensorMap::default());
+    evaluator.insert_tensors(&mut tensors);
+    assert_eq!(&Evaluator::from_tensors(&tensors, &TASK).unwrap(), evaluator);
+    tensors.insert_vector("evaluator.gradient", vec![0.0]);
+    let message = Evaluator::from_tensors(&tensors, &TASK).unwrap_err().to_string();
+    assert!(message.contains("evaluator.gradient"), "{message}");
 }
 
 #[test]
@@ -46,5 +29,28 @@ fn onnx_round_trips_and_damage_is_refused_or_harmless() {
         if let Ok(policy) = SitePolicy::from_onnx(&damaged) {
             assert_eq!(compute_action(&policy, [f32::NAN; 5]), None);
         }
+    }
+}
+
+#[test]
+fn version_1_file_is_adopted_only_on_its_estimate() {
+    const KEY: &str = "pessimist.site_policy";
+    let stored_reason = "the lower bound of the estimated gain is positive";
+    for (is_adopted, reason, expected) in [
+        (true, stored_reason, VerdictKind::Adopted),
+        (true, "the plant's trial measured a saving with these offsets", VerdictKind::InsufficientEvidence),
+        (false, "the estimated gain is too small or too uncertain", VerdictKind::InsufficientEvidence),
+        (false, "neither the reward nor a sensor responds to the logged supply", VerdictKind::Vetoed),
+    ] {
+        let bytes = include_bytes!("../version-1/policy.onnx");
+        let (mut file, mut policy) =
+            (OnnxFile::decode_model(bytes, KEY, 1).unwrap(), SitePolicy::from_onnx(bytes).unwrap());
+        file.header = file.header.replace(stored_reason, reason);
+        if !is_adopted {
+            policy.verdict.kind = VerdictKind::Vetoed;
+            file.graph = OnnxFile::decode_model(&policy.to_onnx(), KEY, i64::MAX).unwrap().graph;
+            file.header = file.header.replace(r#""is_adopted":true"#, r#""is_adopted":false"#);
+        }
+        assert_eq!(SitePolicy::from_onnx(&file.encode_model(KEY)).unwrap().verdict.kind, expected, "{reason}");
     }
 }

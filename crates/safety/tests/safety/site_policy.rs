@@ -1,7 +1,7 @@
 //! The gain estimate, the veto, the trust region and the familiar states.
 
 use pessimist_nn::Matrix;
-use pessimist_safety::{FleetPrior, SiteModel, measure_variation};
+use pessimist_safety::{EffectDirections, SiteModel, Verdict, VerdictKind, measure_variation};
 use pessimist_task::{Bounds, Log, LoggedConstraint, Segment};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
@@ -13,17 +13,16 @@ use crate::fixture::*;
 fn interval_contains_the_true_gain() {
     let policy = derive_policy(&MODELS[0], -2.0);
     let (gain, expected) = (policy.verdict.estimated_gain.unwrap(), f64::from(2.0 * COST_PER_KELVIN));
-    assert!(policy.verdict.is_adopted);
+    assert!(policy.verdict.is_adopted());
     assert!((compute_action(&policy, create_state(0.0, -2.0)).unwrap() - 78.0).abs() < 0.1);
     assert!(0.5 * expected < gain.lower && gain.lower < expected && expected < gain.upper, "{gain:?}");
 }
 
 #[test]
 fn trust_region_bounds_a_bad_policy_on_both_sides() {
-    for (margin, expected) in [(-30.0, 77.0..78.5), (30.0, 77.0..80.0)] {
-        let action = compute_action(&derive_policy(&MODELS[0], margin), create_state(0.0, 0.0)).unwrap();
-        assert!(expected.contains(&action), "margin {margin} gives {action}");
-    }
+    let [low, high] =
+        [-30.0, 30.0].map(|margin| compute_action(&derive_policy(&MODELS[0], margin), create_state(0.0, 0.0)));
+    assert!(low.is_some_and(|action| (77.8..78.5).contains(&action)) && high.is_none(), "{low:?}, {high:?}");
 }
 
 #[test]
@@ -34,15 +33,12 @@ fn sensor_stays_within_its_logged_range() {
 }
 
 #[test]
-fn plant_without_variation_adopts_only_on_its_peers_evidence() {
-    let model = Plant { step: 0.0, margin: 15.0, ..Plant::default() }.fit_model();
-    let alone = model.derive_site_policy(&create_policy(5.0), &FleetPrior::default()).unwrap();
-    assert_eq!((alone.verdict.estimated_gain, compute_action(&alone, create_state(0.0, 15.0))), (None, None));
-
-    let policy = derive_policy(&model, 5.0);
-    assert!((compute_action(&policy, create_state(0.0, 5.0)).unwrap() - 85.0).abs() < 0.01);
-    let gain = policy.verdict.estimated_gain.unwrap();
-    assert!((gain.lower..gain.upper).contains(&f64::from(10.0 * COST_PER_KELVIN)), "{gain:?}");
+fn plant_without_variation_may_only_run_a_trial() {
+    let policy = derive_policy(&Plant { step: 0.0, margin: 15.0, ..Plant::default() }.fit_model(), 5.0);
+    assert_eq!((policy.verdict.kind, policy.verdict.estimated_gain), (VerdictKind::InsufficientEvidence, None));
+    assert_eq!(compute_action(&policy, create_state(0.0, 15.0)), None);
+    let assessment = policy.assess_states(&Matrix::from_slice(1, 5, &create_state(0.0, 15.0)));
+    assert!((assessment.baseline[(0, 0)] - 95.0).abs() < 0.1 && (assessment.shared[(0, 0)] - 85.0).abs() < 0.01);
 }
 
 #[test]
@@ -50,14 +46,28 @@ fn shuffled_setpoints_claim_no_gain() {
     let mut log = Plant::default().simulate_log();
     log.actions.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
     let verdict = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.0).verdict;
-    assert_eq!((verdict.is_adopted, verdict.estimated_gain), (false, None));
+    assert_eq!((verdict.kind, verdict.estimated_gain), (VerdictKind::Vetoed, None));
     assert!(verdict.reason.contains("responds to the logged supply"), "{}", verdict.reason);
 }
 
 #[test]
-fn reversed_meter_vetoes() {
-    let verdict = derive_policy(&Plant { meter_gain: -1.0, ..Plant::default() }.fit_model(), 2.0).verdict;
-    assert_eq!((verdict.is_adopted, verdict.is_reward_suspect, verdict.estimated_gain), (false, true, None));
+fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
+    let model = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
+    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
+    let directions = EffectDirections::new(sites.iter().map(|effects| (&effects[..], false)));
+    assert!(directions.is_opposed(&model.get_evaluator().list_mean_effects()) && !directions.is_opposed(&sites[0]));
+    let policy = derive_policy(&model, 2.0);
+    for (diagnosis, expected) in [
+        (None, VerdictKind::Adopted),
+        (Some("step_change"), VerdictKind::Adopted),
+        (Some(Verdict::OPPOSITE_EFFECT), VerdictKind::InsufficientEvidence),
+        (Some("reversed_effect"), VerdictKind::Vetoed),
+        (Some("wrong_unit"), VerdictKind::Vetoed),
+    ] {
+        let mut verdict = policy.verdict.clone();
+        verdict.apply_diagnosis(diagnosis);
+        assert_eq!(verdict.kind, expected, "{diagnosis:?}");
+    }
 }
 
 #[test]
@@ -67,7 +77,22 @@ fn short_logs_veto() {
     for end_row in [2, 5, 40, 400] {
         let log = log.copy_segments(&[Segment { end_row, ..log.segments[0] }]);
         let verdict = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0).verdict;
-        assert!(!verdict.is_adopted && verdict.reason.contains("are needed"), "{verdict:?}");
+        assert!(!verdict.is_adopted() && verdict.reason.contains("are needed"), "{verdict:?}");
+    }
+}
+
+fn split_into_episodes(log: &Log) -> Log {
+    let create_episode = |row| Segment { start_row: row, end_row: row + 1, is_terminal: true, ..log.segments[0] };
+    log.copy_segments(&(0..log.count_rows()).map(create_episode).collect::<Vec<_>>())
+}
+
+#[test]
+fn one_step_episodes_give_a_model_that_vetoes() {
+    let (log, mut task) = (split_into_episodes(&Plant::default().simulate_log()), TASK.clone());
+    for role in [task.observations[1].role, None] {
+        task.observations[1].role = role;
+        let verdict = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0).verdict;
+        assert!(!verdict.is_adopted() && verdict.reason.contains("in the same episode"), "{verdict:?}");
     }
 }
 
@@ -99,7 +124,7 @@ fn limits_steps_and_constraints_bind() {
     let values = (0..ROW_COUNT).map(|row| 2.0 * log.get_observation(row)[2]).collect();
     log.constraints.push(LoggedConstraint { name: "flow".into(), min: f32::NEG_INFINITY, max: 50.0, values });
     let mut policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.4);
-    policy.verdict.is_adopted = true;
+    policy.verdict.kind = VerdictKind::Adopted;
     let actions = [10.0, 4.0, 0.0, -9.9, -10.1].map(|outdoor| compute_action(&policy, create_state(outdoor, 0.0)));
     // At 10 C, the plant's own 70 is far below the limit.
     assert_eq!(actions, [None, Some(76.0), Some(78.0), Some(88.0), None]);
@@ -111,28 +136,12 @@ fn absolute_limit_of_an_offset_action_binds() {
     log.action_bases[0] = (0..ROW_COUNT).map(|row| 2.0 * log.get_observation(row)[0]).collect();
     log.action_limits[0].absolute = Some(Bounds { min: 75.0, max: f64::INFINITY, max_change_per_step: None });
     let mut policy = derive_policy(&SiteModel::from_log(&TASK, &log).unwrap(), -2.0);
-    policy.verdict.is_adopted = true;
+    policy.verdict.kind = VerdictKind::Adopted;
     // The absolute setpoint is 78 plus the outdoor temperature.
     assert_eq!(
         [-2.0, -4.0].map(|outdoor| compute_action(&policy, create_state(outdoor, 0.0)).is_some()),
         [true, false]
     );
-}
-
-#[test]
-fn trial_widens_the_region_and_keeps_the_baseline() {
-    fn is_reserved(row: usize) -> bool {
-        (row / 50).is_multiple_of(6)
-    }
-    let get_trial_offset =
-        |row| if is_reserved(row) || row < ROW_COUNT / 2 { 0.0 } else { -9.0 + (row / 7 % 3) as f32 };
-    let log = Plant { step: 0.0, get_trial_offset, ..Plant::default() }.simulate_log();
-    let model = SiteModel::from_trial_log(&TASK, &log, &|_, time| is_reserved(time as usize / 300_000_000)).unwrap();
-    let policy = model.derive_site_policy(&create_policy(-8.0), &FleetPrior::default()).unwrap();
-    let assessment = policy.assess_states(&Matrix::from_slice(1, 5, &create_state(-6.0, -8.0)));
-    assert!(policy.verdict.is_adopted);
-    assert!((assessment.baseline[(0, 0)] - 86.0).abs() < 0.2, "{assessment:?}");
-    assert!((assessment.action[(0, 0)] - 78.0).abs() < 1.1, "{assessment:?}");
 }
 
 #[test]
@@ -154,12 +163,14 @@ fn seasonal_switch_is_not_usable_variation() {
 }
 
 #[test]
-fn echo_is_found_without_declared_roles() {
+fn roles_inferred_from_rare_steps_find_the_echo_but_allow_only_a_trial() {
     let mut task = TASK.clone();
     task.observations.iter_mut().for_each(|variable| variable.role = None);
     let model = SiteModel::from_log(&task, &Plant::default().simulate_log()).unwrap();
-    let policy = model.derive_site_policy(&create_policy(0.0), &FleetPrior::default()).unwrap();
+    let policy = model.derive_site_policy(&create_policy(0.0)).unwrap();
     assert_eq!([0, 1].map(|index| policy.is_disturbance(index)), [true, false]);
+    assert_eq!(policy.verdict.kind, VerdictKind::InsufficientEvidence);
+    assert!(policy.verdict.reason.contains("role of outdoor"), "{}", policy.verdict.reason);
 }
 
 #[test]
@@ -169,5 +180,74 @@ fn heating_curve_is_not_usable_variation() {
         let variation = &measure_variation(&TASK, &Plant { step, ..Plant::default() }.simulate_log()).unwrap()[0];
         assert!((variation.standard_deviation - expected).abs() < 0.15, "{variation}");
         assert_eq!(variation.is_usable, step > 0.0);
+    }
+}
+
+#[test]
+fn control_returns_where_a_sensor_saturates_unless_constraints_guard_the_plant() {
+    let mut log = Plant::default().simulate_log();
+    log.observations.chunks_exact_mut(5).for_each(|state| state[2] = state[2].min(22.0));
+    for ((task, log), expected) in
+        [((TASK.clone(), log.clone()), false), (add_constraint(log, |row| row[1], 0.0), true)]
+    {
+        let policy = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0);
+        let is_valid = |outdoor| compute_action(&policy, create_state(outdoor, 0.0)).is_some();
+        assert_eq!([-3.0, -7.0].map(is_valid), [true, expected]);
+    }
+}
+
+/// See `journal/bug-one-step-episodes.md`.
+#[test]
+#[should_panic(expected = "in the same episode")]
+fn one_step_episodes_with_a_clear_gain_are_not_vetoed() {
+    let mut log = Plant::default().simulate_log();
+    log.actions.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
+    log.rewards = log.actions.iter().map(|supply| -COST_PER_KELVIN * supply).collect();
+    let verdict = derive_policy(&SiteModel::from_log(&TASK, &split_into_episodes(&log)).unwrap(), -2.0).verdict;
+    assert_ne!(verdict.kind, VerdictKind::Vetoed, "{}", verdict.reason);
+}
+
+/// See `journal/bug-policy-file-overrides-operator.md`.
+#[test]
+#[should_panic(expected = "the file added violations with heat_loss 3")]
+fn policy_file_keeps_an_operators_compensation_for_a_fault() {
+    const MIN_TEMPERATURE: f32 = 76.0;
+    let policy = derive_policy(&MODELS[0], -2.0);
+    // No sensor shows the fault, which cools the customers by `heat_loss`. The operator raises the supply by as much.
+    for heat_loss in [0.0, 3.0] {
+        let (mut delivered, mut violation_count) = (80.0 + heat_loss, 0);
+        for _ in 0..100 {
+            let supply = compute_action(&policy, create_state(0.0, delivered - 80.0)).unwrap_or(80.0 + heat_loss);
+            delivered += 0.3 * (supply - delivered);
+            violation_count += usize::from(delivered - heat_loss < MIN_TEMPERATURE);
+        }
+        assert_eq!(violation_count, 0, "the file added violations with heat_loss {heat_loss}");
+    }
+}
+
+/// See `journal/bug-honest-plant-counts-as-opposed.md`.
+#[test]
+#[should_panic(expected = "the plant with margin -10 counts as opposed")]
+fn honest_plant_beyond_its_optimum_is_not_opposed() {
+    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
+    let directions = EffectDirections::new(sites.iter().map(|effects| (&effects[..], false)));
+    for margin in [0.0, -10.0] {
+        let mut log = Plant { margin, ..Plant::default() }.simulate_log();
+        // Unmet demand has a cost from 5 K below the curve, which the other plants never reach.
+        for row in 0..ROW_COUNT {
+            let shortfall = (75.0 - log.get_observation(row)[0] - log.actions[row]).max(0.0);
+            log.rewards[row] -= 2.0 * COST_PER_KELVIN * shortfall;
+        }
+        let effects = SiteModel::from_log(&TASK, &log).unwrap().get_evaluator().list_mean_effects();
+        assert!(!directions.is_opposed(&effects), "the plant with margin {margin} counts as opposed");
+    }
+}
+
+#[test]
+fn estimated_gain_does_not_overstate_the_true_gain() {
+    for model in MODELS.iter() {
+        let gain = derive_policy(model, -2.0).verdict.estimated_gain.unwrap();
+        let ratio = gain.mean / f64::from(2.0 * COST_PER_KELVIN);
+        assert!((0.5..1.25).contains(&ratio), "{gain:?}");
     }
 }

@@ -5,11 +5,15 @@
 use pessimist_consensus::rules::ExclusionStage::{Blocking, Ending, Inactive, Stored};
 use pessimist_consensus::rules::{self, Fence};
 
-use super::state::{Ballot, LogId, Partner, Recovery, State};
+use super::state::{Ballot, LogId, Node, Partner, Recovery, State};
 use super::{Flaw, RecoveryModel, Step};
 
 /// Stands for any report that already lets the node leave its stage.
 const CONFIRMED: Option<(Ballot, LogId)> = Some((0, (0, 0)));
+
+fn count_confirmations(partner: Partner) -> usize {
+    partner.reports.iter().filter(|report| **report == CONFIRMED).count()
+}
 
 impl RecoveryModel {
     pub(super) fn add_exclusion_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
@@ -24,7 +28,7 @@ impl RecoveryModel {
         }
         match partner.stage {
             Inactive => add_stage(Blocking),
-            Blocking if self.has_all_confirmations(partner) && own.recovery.is_none() => {
+            Blocking if count_confirmations(partner) + 1 == self.get_partner_count() && own.recovery.is_none() => {
                 [Stored, Ending].into_iter().for_each(add_stage)
             }
             Blocking | Stored => add_stage(Ending),
@@ -35,8 +39,17 @@ impl RecoveryModel {
         }
     }
 
-    fn has_all_confirmations(&self, partner: Partner) -> bool {
-        partner.reports.iter().filter(|report| **report == CONFIRMED).count() == self.node_count as usize / 2
+    /// The excluded nodes release every node.
+    pub(super) fn may_accept_barrier(&self, node: &Node) -> bool {
+        let Some(partner) = node.partner else { return true };
+        let release_count = count_confirmations(partner) + usize::from(self.excluded_count);
+        (partner.stage != Stored || self.has_flaw(Flaw::KeptExclusion))
+            && (!self.has_spare_partner() || rules::may_accept_barrier(self.node_count.into(), release_count))
+    }
+
+    /// Without one, the model accepts every barrier, which allows more and needs fewer states.
+    fn has_spare_partner(&self) -> bool {
+        self.is_majority(self.get_partner_count() - 1)
     }
 
     /// Reads the partners' reports in every state and keeps the lowest, which allows more than any single read.
@@ -46,7 +59,14 @@ impl RecoveryModel {
         let convert_position = |(vote, last_log_id): (Ballot, LogId)| Fence { vote, last_log_id };
         for (node, own) in state.nodes.iter_mut().enumerate() {
             let Some(partner) = &mut own.partner else { continue };
-            for (peer, other) in nodes.iter().enumerate().filter(|(peer, _)| *peer != node) {
+            let recovery = own.recovery.and_then(|index| state.recoveries[index as usize]);
+            let awaits_barrier = partner.stage == Inactive
+                && matches!(recovery, Some(Recovery::Restarted { .. }))
+                && self.has_spare_partner();
+            if partner.stage == Inactive && !awaits_barrier {
+                partner.reports = Default::default();
+            }
+            for (peer, other) in nodes.iter().enumerate().filter(|(peer, other)| *peer != node && !other.is_stopped) {
                 let Some(Partner { index, stage, .. }) = other.partner else { continue };
                 let report = &mut partner.reports[index as usize];
                 if partner.stage == Blocking && stage.binds_partners() && other.recovery.is_none() {
@@ -58,12 +78,13 @@ impl RecoveryModel {
                         || self.has_flaw(Flaw::UncoveredExclusion)
                 };
                 if report.is_some_and(is_covered)
-                    || partner.stage == Ending && (!stage.binds_partners() || self.has_flaw(Flaw::EarlyReadmission))
+                    || (partner.stage == Ending || awaits_barrier)
+                        && (!stage.binds_partners() || self.has_flaw(Flaw::EarlyReadmission))
                 {
                     *report = CONFIRMED;
                 }
             }
-            if partner.stage == Ending && self.has_all_confirmations(*partner) {
+            if partner.stage == Ending && rules::may_readmit(self.node_count.into(), count_confirmations(*partner)) {
                 own.set_stage(Inactive);
             }
         }

@@ -4,12 +4,18 @@
 //! minority has not caught up. Messages may be lost, repeated, reordered or delayed without limit. A reply is counted
 //! when it is sent, so it outlives the rollback of its sender. The numbers of campaigns and entries are bounded.
 //!
-//! Not modelled: membership changes and snapshots. A node that would rejoin under a new ID resumes under its old one
-//! here, which gives it more influence. Outside an exclusion, a restart without a rollback only restricts a node, so it
-//! is left out too.
+//! Snapshots are not modelled, and [`membership`] has its own model. A node that would rejoin under a new ID resumes under
+//! its old one here, which gives it more influence. Outside an exclusion, a power loss without a rollback only restricts
+//! a node, so it is left out too.
 
 mod exclusion;
+mod liveness;
+pub mod membership;
+pub mod stages;
 mod state;
+
+use std::fmt::Debug;
+use std::hash::Hash;
 
 use pessimist_consensus::rules::{self, Barrier, BarrierDecision, ExclusionStage, Fence, Report};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -47,6 +53,20 @@ pub enum Flaw {
     ForgottenExclusion,
     /// A stored exclusion survives a fence from a barrier.
     KeptExclusion,
+    /// A node trusts a disk that holds all that a running leader has, although the other voters are silent.
+    LeaderVouching,
+    /// The runtime record is updated after the acknowledgement, and so matches a disk without the last entry.
+    LateRecord,
+    /// The runtime record lacks the fence.
+    RecordWithoutFence,
+    /// The runtime record lacks the stages of an exclusion that are not on the disk.
+    RecordWithoutExclusion,
+    /// A crash of the process needs a recovery. This and the following flaws violate only liveness.
+    NoRecord,
+    /// An excluded node is ready as soon as one voter has readmitted it.
+    EarlyReadiness,
+    /// A fenced node does not poll again.
+    NoFenceRefresh,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -58,9 +78,15 @@ pub struct RecoveryModel {
     pub campaign_limit: u8,
     #[arg(long = "entries", value_parser = clap::value_parser!(u8).range(1..=MAX_ENTRIES as i64))]
     pub log_limit: u8,
-    /// Also model the exclusion of a silent minority.
-    #[arg(long = "exclusion")]
-    pub has_exclusions: bool,
+    /// The size of a minority that the others may exclude.
+    #[arg(long = "excluded", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=MAX_NODES as i64 / 2))]
+    pub excluded_count: u8,
+    /// Also model crashes of a process, which keep its runtime record.
+    #[arg(long = "crashes")]
+    pub has_crashes: bool,
+    /// Also check that the running nodes can elect a leader.
+    #[arg(long = "liveness")]
+    pub checks_liveness: bool,
     /// How many nodes may recover at once, including those with intact disks.
     #[arg(long = "recoveries", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=MAX_RECOVERIES as i64))]
     pub recovery_limit: u8,
@@ -82,6 +108,8 @@ pub enum Step {
     ReceiveBarrier { node: usize, campaign: usize, length: u8 },
     EndFence { node: usize },
     RestartIntact { node: usize },
+    CrashProcess { node: usize },
+    TrustDisk { node: usize },
     SetStage { node: usize, stage: ExclusionStage },
 }
 
@@ -89,15 +117,24 @@ pub enum Step {
 pub struct Verdict {
     pub state_count: usize,
     /// The violated property and a shortest path to it. Nodes are renumbered after each step.
-    pub violation: Option<(&'static str, Vec<Step>)>,
+    pub violation: Option<(&'static str, Vec<String>)>,
+}
+
+/// Explores every state, or stops at the first violation.
+pub fn check_model<M>(model: M, thread_count: usize) -> Verdict
+where
+    M: Model<State: Clone + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq> + Send + Sync + 'static,
+{
+    let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let format_steps = |steps: Vec<M::Action>| steps.iter().map(|step| format!("{step:?}")).collect();
+    let violation =
+        checker.discoveries().into_iter().next().map(|(name, path)| (name, format_steps(path.into_actions())));
+    Verdict { state_count: checker.unique_state_count(), violation }
 }
 
 impl RecoveryModel {
-    /// Explores every state, or stops at the first violation.
-    pub fn check_safety(self, thread_count: usize) -> Verdict {
-        let checker = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        let violation = checker.discoveries().into_iter().next().map(|(name, path)| (name, path.into_actions()));
-        Verdict { state_count: checker.unique_state_count(), violation }
+    fn get_partner_count(&self) -> usize {
+        if self.excluded_count == 0 { 0 } else { usize::from(self.node_count - self.excluded_count) }
     }
 
     fn has_flaw(&self, flaw: Flaw) -> bool {
@@ -154,6 +191,9 @@ impl RecoveryModel {
 
     fn add_restart_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
         let own = &state.nodes[node];
+        if self.has_crashes && state.get_fence_log_id(node).is_some() && self.may_start_recovery(state) {
+            steps.push(Step::CrashProcess { node });
+        }
         let is_behind = |other: &&state::Node| other.recovery.is_some() && !other.is_intact;
         let behind_count = state.nodes.iter().filter(is_behind).count() + usize::from(!is_behind(&own));
         if self.is_majority(behind_count - usize::from(self.has_flaw(Flaw::MajorityRollback)))
@@ -181,7 +221,14 @@ impl RecoveryModel {
         match state.get_recovery(node) {
             Some(Recovery::Restarted { log_lengths }) => {
                 steps.push(Step::FinishFirstPoll { node });
-                if state.nodes[node].get_stage() == ExclusionStage::Stored && !self.has_flaw(Flaw::KeptExclusion) {
+                let own = &state.nodes[node];
+                if self.has_flaw(Flaw::LeaderVouching)
+                    && iterate_leaders()
+                        .any(|(_, leader)| leader.is_running && (leader.ballot, leader.log) == (own.vote, own.log))
+                {
+                    steps.push(Step::TrustDisk { node });
+                }
+                if !self.may_accept_barrier(own) {
                     return;
                 }
                 for (campaign, leader) in iterate_leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
@@ -215,6 +262,7 @@ impl RecoveryModel {
                 });
                 steps.extend(has_read_index.then_some(Step::EndFence { node }));
             }
+            Some(Recovery::Fenced { .. }) if self.has_flaw(Flaw::NoFenceRefresh) => {}
             Some(Recovery::Fenced { .. }) => steps.push(Step::FinishFirstPoll { node }),
             None => {}
         }
@@ -239,22 +287,41 @@ impl RecoveryModel {
     fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log, stage: ExclusionStage) {
         state.stop_campaigns(node);
         state.nodes[node].set_stage(stage);
-        state.nodes[node].is_intact = false;
+        (state.nodes[node].is_intact, state.nodes[node].has_only_crashed) = (false, false);
         (state.nodes[node].vote, state.nodes[node].log) = (vote, log);
-        let restarted = Some(Recovery::Restarted { log_lengths: state.campaigns.map(|campaign| campaign.log.length) });
-        state.set_recovery(node, restarted);
+        state.set_recovery(node, Some(state.create_restarted_recovery()));
         if self.has_flaw(Flaw::SinglePoll) || self.has_flaw(Flaw::MajorityPoll) {
             return;
         }
         // A poller that has yet to hear this node's second answer will see another incarnation, and start again.
         for poller in 0..self.node_count as usize {
             if let Some(index) = state.nodes[poller].recovery
-                && let Some(Recovery::Polling { fence_log_id, .. }) = state.get_recovery(poller)
                 && !state.nodes[node].has_reported[index as usize]
             {
-                let fenced = fence_log_id.map(|last_log_id| Recovery::Fenced { last_log_id });
-                state.set_recovery(poller, fenced.or(restarted));
+                state.abandon_poll(poller);
             }
+        }
+    }
+
+    fn restart_intact_node(&self, state: &mut State, node: usize) {
+        let own = state.nodes[node];
+        self.restart_node(state, node, own.vote, own.log, own.get_stored_stage());
+        state.nodes[node].is_intact = true;
+    }
+
+    /// A poll that the crash interrupts continues here, which allows more than starting it again.
+    fn crash_process(&self, state: &mut State, node: usize) {
+        state.stop_campaigns(node);
+        let own = state.nodes[node];
+        match self.flaw {
+            Some(Flaw::LateRecord) => state.nodes[node].log = own.log.get_prefix(own.log.length.saturating_sub(1)),
+            Some(Flaw::RecordWithoutFence) if own.recovery.is_some() => state.set_recovery(node, None),
+            Some(Flaw::RecordWithoutExclusion) => state.nodes[node].set_stage(own.get_stored_stage()),
+            Some(Flaw::NoRecord) if own.recovery.is_none() => {
+                self.restart_intact_node(state, node);
+                state.nodes[node].has_only_crashed = true;
+            }
+            _ => {}
         }
     }
 
@@ -263,6 +330,7 @@ impl RecoveryModel {
         let omits_minority =
             matches!(state.recoveries[recovery_index], Some(Recovery::Polling { omits_minority: true, .. }));
         !state.nodes[peer].has_reported[recovery_index]
+            && !state.nodes[peer].is_stopped
             && (state.nodes[peer].recovery.is_none() || !self.has_flaw(Flaw::MajorityPoll))
             && self.has_countable_stage(state, poller.expect("a recovery has a node"), peer, omits_minority)
     }
@@ -319,7 +387,7 @@ impl RecoveryModel {
                 && state.get_last_log_id(state.nodes[node].log) >= last_log_id
             {
                 state.set_recovery(node, None);
-                state.nodes[node].is_intact = false;
+                (state.nodes[node].is_intact, state.nodes[node].has_only_crashed) = (false, false);
             }
         }
         for (index, recovery) in state.recoveries.into_iter().enumerate() {
@@ -332,6 +400,9 @@ impl RecoveryModel {
             }
         }
         state.sort_recoveries();
+        if self.get_partner_count() > 2 {
+            state.sort_partners();
+        }
         state.nodes[..self.node_count as usize].sort_unstable();
     }
 }
@@ -342,7 +413,7 @@ impl Model for RecoveryModel {
 
     /// One node leads under ballot 1. Entries that every node holds are left out of the logs.
     fn init_states(&self) -> Vec<State> {
-        let partner_count = if self.has_exclusions { self.node_count / 2 + 1 } else { 0 };
+        let partner_count = self.get_partner_count() as u8;
         let create_state = |leader| {
             let mut state = State::default();
             for (index, node) in (0..self.node_count).zip(&mut state.nodes) {
@@ -400,12 +471,8 @@ impl Model for RecoveryModel {
                 own.acknowledged_length[campaign] = own.acknowledged_length[campaign].max(length);
             }
             Step::Restart { node, vote, log, stage } => self.restart_node(&mut state, node, vote, log, stage),
-            Step::RestartIntact { node } => {
-                let own = previous.nodes[node];
-                let stage = Some(own.get_stage()).filter(|stage| *stage == ExclusionStage::Stored).unwrap_or_default();
-                self.restart_node(&mut state, node, own.vote, own.log, stage);
-                state.nodes[node].is_intact = true;
-            }
+            Step::RestartIntact { node } => self.restart_intact_node(&mut state, node),
+            Step::CrashProcess { node } => self.crash_process(&mut state, node),
             Step::SetStage { node, stage } => state.nodes[node].set_stage(stage),
             Step::FinishFirstPoll { node } => state.set_recovery(
                 node,
@@ -444,19 +511,23 @@ impl Model for RecoveryModel {
                 };
                 self.install_fence(&mut state, node, fence);
             }
-            Step::EndFence { node } => state.set_recovery(node, None),
+            Step::EndFence { node } | Step::TrustDisk { node } => state.set_recovery(node, None),
         }
         self.settle_state(&mut state);
         (state != *previous).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always("every later leader holds every committed entry", |_, state: &State| {
                 state.has_complete_leaders()
             }),
             Property::always("a log ID names one entry", |_, state: &State| state.has_unique_log_ids()),
             Property::always("every committed entry is on a disk", |_, state: &State| state.has_durable_commits()),
-        ]
+        ];
+        if self.checks_liveness {
+            properties.extend(Self::list_liveness_properties());
+        }
+        properties
     }
 }

@@ -8,7 +8,7 @@ pub const MAX_NODES: usize = 5;
 pub const MAX_CAMPAIGNS: usize = 4;
 pub const MAX_ENTRIES: usize = 4;
 pub const MAX_RECOVERIES: usize = 3;
-pub const MAX_PARTNERS: usize = 3;
+pub const MAX_PARTNERS: usize = 4;
 
 /// Stands for openraft's totally ordered (term, candidate).
 pub type Ballot = u8;
@@ -70,6 +70,10 @@ pub struct Node {
     pub has_reported: [bool; MAX_RECOVERIES],
     /// The node is recovering from a restart without a rollback.
     pub is_intact: bool,
+    /// The node is recovering from a crash of its process, as only `Flaw::NoRecord` requires.
+    pub has_only_crashed: bool,
+    /// The node takes no step and answers nobody. Only the liveness check sets this.
+    pub is_stopped: bool,
     /// `None` for a node of the minority, and for all nodes if exclusions are not modelled.
     pub partner: Option<Partner>,
 }
@@ -86,6 +90,10 @@ pub struct Partner {
 impl Node {
     pub fn get_stage(&self) -> ExclusionStage {
         self.partner.unwrap_or_default().stage
+    }
+
+    pub fn get_stored_stage(&self) -> ExclusionStage {
+        Some(self.get_stage()).filter(|stage| *stage == ExclusionStage::Stored).unwrap_or_default()
     }
 
     pub fn set_stage(&mut self, stage: ExclusionStage) {
@@ -153,6 +161,17 @@ impl State {
         self.nodes.iter_mut().for_each(|node| node.has_reported[index] = false);
     }
 
+    pub fn create_restarted_recovery(&self) -> Recovery {
+        Recovery::Restarted { log_lengths: self.campaigns.map(|campaign| campaign.log.length) }
+    }
+
+    pub fn abandon_poll(&mut self, node: usize) {
+        if let Some(Recovery::Polling { fence_log_id, .. }) = self.get_recovery(node) {
+            let fenced = fence_log_id.map(|last_log_id| Recovery::Fenced { last_log_id });
+            self.set_recovery(node, Some(fenced.unwrap_or(self.create_restarted_recovery())));
+        }
+    }
+
     /// Orders the recoveries by their nodes, so that the order of the restarts does not distinguish states.
     pub fn sort_recoveries(&mut self) {
         let mut order: [usize; MAX_RECOVERIES] = std::array::from_fn(|index| index);
@@ -164,6 +183,28 @@ impl State {
         for node in &mut self.nodes {
             node.has_reported = order.map(|index| node.has_reported[index]);
             node.recovery = order.iter().position(|&index| node.recovery == Some(index as u8)).map(|index| index as u8);
+        }
+    }
+
+    /// Numbers the partners by their states, so that their identities do not distinguish states.
+    pub fn sort_partners(&mut self) {
+        let mut nodes = self.nodes;
+        nodes.sort_by_cached_key(|node| {
+            let partner = node.partner.map(|mut partner| {
+                partner.reports.sort_unstable();
+                Partner { index: 0, ..partner }
+            });
+            let index = node.partner.map_or(0, |partner| partner.index as usize);
+            let mut readers =
+                self.nodes.map(|reader| reader.partner.map(|reader| (reader.stage, reader.reports[index])));
+            readers.sort_unstable();
+            (Node { partner, ..*node }, readers)
+        });
+        let order: Vec<_> = nodes.iter().filter_map(|node| Some(node.partner?.index)).collect();
+        for partner in self.nodes.iter_mut().filter_map(|node| node.partner.as_mut()) {
+            partner.index =
+                order.iter().position(|index| *index == partner.index).expect("order has every partner") as u8;
+            partner.reports = std::array::from_fn(|index| partner.reports[*order.get(index)? as usize]);
         }
     }
 

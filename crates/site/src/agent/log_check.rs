@@ -9,12 +9,15 @@ use pessimist_protocol::wire::SiteView;
 use pessimist_task::Task;
 use tokio::sync::watch;
 
-use crate::background::{Problem, run_in_background};
+use crate::background::{Problem, run_log_job};
+use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::report::Report;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const TASK_INTERVAL: Duration = Duration::from_secs(60);
+/// A failure can end without a change of the log's files, as after an I/O error or an edit of the recorded consent.
+pub(super) const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// A log that grows all the time is imported for at most 1% of the time.
 const IDLE_TIME_FACTOR: u32 = 100;
 
@@ -31,6 +34,7 @@ pub(super) async fn run_log_checks(
 ) -> anyhow::Result<()> {
     let (mut task_text, mut task_due_at) = (None, Instant::now());
     let (mut checked_inputs, mut previous_inputs, mut import_due_at) = (None, None, Instant::now());
+    let mut failed_at: Option<Instant> = None;
     let mut interval = tokio::time::interval(MIN_CHECK_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -48,14 +52,16 @@ pub(super) async fn run_log_checks(
         let fingerprint = tokio::task::spawn_blocking(move || fingerprint_source.compute_fingerprint()).await?;
         let inputs = Some((task_text.clone(), fingerprint));
         let has_settled = std::mem::replace(&mut previous_inputs, inputs.clone()) == inputs;
+        let is_retry_due = is_import_due && failed_at.is_some_and(|time| time.elapsed() >= FAILURE_RETRY_INTERVAL);
         // A correction is confirmed as soon as the files stop changing.
-        if inputs == checked_inputs || !(is_import_due || has_settled) {
+        if !is_retry_due && (inputs == checked_inputs || !(is_import_due || has_settled)) {
             continue;
         }
         let (source, start) = (source.clone(), Instant::now());
-        let result = run_in_background(move || {
+        let result = run_log_job(move || {
             let task = Task::parse_toml(&task_text)
                 .map_err(|error| Problem::new("the agent cannot read the next run's task; upgrade it", error))?;
+            record_task(&source.config.data_directory, &task_text, None);
             let analysis = source.analyze_log(&task)?;
             analysis.check_upload_size().map(|()| analysis.transition_count)
         })
@@ -64,6 +70,7 @@ pub(super) async fn run_log_checks(
             tracing::error!("the log cannot be used in the next run: {}: {:#}", problem.summary, problem.cause);
         }
         report.borrow_mut().record_import(result.as_ref().copied());
+        failed_at = result.is_err().then(Instant::now);
         (checked_inputs, import_due_at) = (inputs, compute_next_import_time(start));
     }
 }

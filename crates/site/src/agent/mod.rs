@@ -1,9 +1,13 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
-mod hand_back;
+mod cluster_recovery;
+mod data_loss;
 mod log_check;
+mod model_download;
 mod policy_updates;
+mod preparation;
 mod release;
+mod restart;
 mod training;
 mod upload;
 
@@ -14,40 +18,56 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus, Version};
+use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus};
 use pessimist_protocol::pki::{Credentials, Role};
 use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
+pub use self::cluster_recovery::announce_history;
 use self::log_check::run_log_checks;
+use self::model_download::Prefetch;
 use self::policy_updates::PolicyUpdater;
-use crate::SiteConfig;
+use self::preparation::Preparation;
+pub use self::restart::{RestartRequired, lock_credentials};
+use crate::directory_id::DirectoryIdentity;
 use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
 use crate::history::HistoryWriter;
+use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::policy_store::PolicyStore;
 use crate::report::Report;
+use crate::sharing::is_consent_narrowed;
 use crate::site_policy::ReleaseContents;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
 use crate::trainer::BusyTrainer;
+use crate::{SiteConfig, SiteRevoked};
 
 /// After this long a failing call returns to the main loop, which logs the cause and decides again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Runs until the process is killed or the cluster refuses the site. It needs only a single-threaded runtime.
+/// Runs until the process is killed, or returns [`SiteRevoked`] or [`RestartRequired`]. It needs only a single-threaded
+/// runtime.
 pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
+    crate::allocator::retain_freed_memory();
     let client = create_client(&config)?;
     let credentials = client.get_credentials();
     let storage = Storage::open_directory(&config.data_directory)?;
     let mut state = AgentState::default();
     let history =
         HistoryWriter::open_file(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
-    if let Some((round, _)) = storage.read_slot(Slot::Outbox)? {
+    // Without consent the file still stays, because the cluster may already have this upload.
+    if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
     }
     let store = PolicyStore::new(&config);
+    data_loss::hold_in_replaced_directory(&config, &store)?;
+    let directory_identity =
+        DirectoryIdentity::read_directory(&config.data_directory)?.with_history_length(history.share_length());
+    let store = store.with_directory_identity(directory_identity.clone());
+    // A directory of release 0.2.0 has only these copies.
+    storage.list_task_texts()?.iter().for_each(|text| record_task(&config.data_directory, text, None));
     let policy = store.read_status().ok();
     // A power loss can drop the history's record of a withdrawal or rollback, whose predecessor must not return.
     let latest_release = policy.as_ref().and_then(|policy| policy.latest.as_ref()).map(|record| record.release.release);
@@ -66,9 +86,8 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     });
     let (view_sender, views) = watch::channel(None);
     let (release_sender, releases) = watch::channel(release);
-    let follows_addresses = config.replica_addresses.is_none();
     let source = Arc::new(LogSource::new(credentials.get_identity().name.parse()?, config));
-    let updater = PolicyUpdater { source: source.clone(), store, report: &report };
+    let updater = PolicyUpdater { source: source.clone(), store: store.clone(), report: &report };
     let agent = Agent {
         source: source.clone(),
         client: &client,
@@ -76,23 +95,40 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         views: views.clone(),
         releases: release_sender.clone(),
         storage: storage.clone(),
+        store: store.clone(),
+        directory_identity: &directory_identity,
         history,
         state,
         trainer: None,
+        preparation: None,
+        is_slow: false,
         latest_model: None,
+        prefetch: None,
         trained_round: None,
-        has_gone_stale: false,
     };
     tracing::info!(site = %source.site, replicas = ?credentials.get_replica_addresses(), "starting");
-    tokio::select! {
+    let result = tokio::select! {
         biased;
-        result = run_heartbeat(&client, &report, &storage, view_sender, follows_addresses) => result,
-        result = release::forward_withdrawals(views.clone(), release_sender) => result,
+        cause = restart::watch_directory(&directory_identity, credentials) => {
+            // The next process may not reach the cluster. The call always reports the replaced directory as an error.
+            release::apply_reversals(&store, true).ok();
+            Err(cause.into())
+        }
+        cause = restart::watch_credentials(credentials) => Err(cause.into()),
+        result = run_heartbeat(&client, &report, &storage, view_sender) => result,
+        result = release::enforce_release_state(views.clone(), release_sender, store.clone()) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,
+        result = updater.report_live_problem() => result,
         result = run_log_checks(&client, &source, &report, views) => result,
-        result = run_renewal(&client) => result,
+        result = run_renewal(&client, &report) => result,
+    };
+    match result {
+        Err(error) if error.is::<SiteRevoked>() && restart::is_key_replaced(credentials).await => {
+            Err(RestartRequired::KeyReplaced.into())
+        }
+        result => result,
     }
 }
 
@@ -103,7 +139,7 @@ pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
     let identity = credentials.get_identity();
     ensure!(identity.role == Role::Site, "credentials_directory holds the certificate of {identity}, not of a site");
     if let Some(addresses) = &config.replica_addresses {
-        credentials.set_replica_addresses(addresses)?;
+        credentials.override_replica_addresses(addresses);
     }
     Ok(Client::new(credentials, ClientOptions { proxy: config.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?)
 }
@@ -115,15 +151,19 @@ struct Agent<'a> {
     views: watch::Receiver<Option<SiteView>>,
     releases: watch::Sender<Option<ReleaseContents>>,
     storage: Storage,
+    store: PolicyStore,
+    directory_identity: &'a DirectoryIdentity,
     history: HistoryWriter,
     state: AgentState,
     trainer: Option<BusyTrainer>,
+    preparation: Option<Preparation>,
+    /// The first cycle of some run took far longer than the fleet's.
+    is_slow: bool,
     /// With the hash of its manifest.
     latest_model: Option<(Hash, Bytes)>,
+    prefetch: Option<Prefetch>,
     /// The round of the last upload that this process trained.
     trained_round: Option<Round>,
-    /// The last round's work went stale before it was finished.
-    has_gone_stale: bool,
 }
 
 impl Agent<'_> {
@@ -159,6 +199,8 @@ impl Agent<'_> {
     }
 
     async fn run_step(&mut self, view: &SiteView) -> anyhow::Result<Step> {
+        self.directory_identity.ensure_current()?;
+        self.recover_from_data_loss(view).await?;
         if let Some(record) = self.state.observe_view(view).map_err(anyhow::Error::msg)? {
             self.append_records(&[record]).await?;
         }
@@ -172,14 +214,25 @@ impl Agent<'_> {
             None if step == Step::Wait => self.report.borrow_mut().progress.abandon_cycle(),
             None => {}
         }
-        match &step {
-            Step::HandBack => self.hand_back_history(view).await?,
+        tokio::select! {
+            biased;
+            error = self.forward_rollbacks(), if matches!(step, Step::Train(_)) => Err(error),
+            result = self.execute_step(&step, view) => result.map(|()| step),
+        }
+    }
+
+    async fn execute_step(&mut self, step: &Step, view: &SiteView) -> anyhow::Result<()> {
+        match step {
+            Step::ReturnHistory => self.return_history(view).await?,
             Step::SendOutbox { round } => match self.storage.read_slot(Slot::Outbox)? {
                 Some((_, upload)) => self.send_upload(*round, upload, true).await?,
                 None => self.state.discard_outbox(),
             },
             Step::FetchManifests { from } => {
-                let manifests = self.client.list_manifests(PageQuery { from: Some(*from), limit: None }).await?;
+                let manifests = match view.latest_manifest.clone().filter(|_| view.latest_version == Some(*from)) {
+                    Some(manifest) => vec![manifest],
+                    None => self.client.list_manifests(PageQuery { from: Some(*from), limit: None }).await?,
+                };
                 let records = self.state.verify_manifests(manifests, view).map_err(anyhow::Error::msg)?;
                 self.append_records(&records).await?;
             }
@@ -214,10 +267,13 @@ impl Agent<'_> {
                         result => _ = result?,
                     }
                 }
+                if self.is_slow {
+                    self.prepare_next_run().await?;
+                }
             }
-            Step::Wait => {}
+            Step::Wait => self.prefetch_next_model(view),
         }
-        Ok(step)
+        Ok(())
     }
 
     async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
@@ -238,21 +294,10 @@ impl Agent<'_> {
         }
         Ok(())
     }
-
-    async fn fetch_latest_model(&mut self, version: &Version) -> anyhow::Result<Bytes> {
-        if let Some((_, model)) = self.latest_model.as_ref().filter(|(hash, _)| *hash == version.hash) {
-            return Ok(model.clone());
-        }
-        let model = Bytes::from(self.client.download_model(&version.manifest).await?);
-        self.storage.write_slot(Slot::LatestModel, version.manifest.version, &model)?;
-        self.latest_model = Some((version.hash, model.clone()));
-        Ok(model)
-    }
 }
 
 fn find_version_mismatch(view: &SiteView) -> Option<String> {
-    // Replicas with learner version 1 do not report it.
-    let expected = view.learner_version.or(view.active_run.map(|_| 1)).filter(|version| *version != LEARNER_VERSION)?;
+    let expected = view.learner_version.filter(|version| *version != LEARNER_VERSION)?;
     let remedy = if expected > LEARNER_VERSION { "must upgrade" } else { "waits for the cluster's upgrade" };
     Some(format!("{remedy}: the agent has learner version {LEARNER_VERSION}, the cluster {expected}"))
 }

@@ -4,25 +4,30 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pessimist_advice::read_live_problem;
 use pessimist_ledger::Release;
 use pessimist_protocol::files::PUBLIC_MODE;
-use pessimist_protocol::runtime::run_blocking;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::SiteView;
 use tokio::sync::watch;
 
-use super::log_check::compute_next_import_time;
-use crate::background::run_in_background;
+use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
+use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
+use crate::policy_directory::{POLICY_FILE, TASK_FILE, compute_task_hash};
 use crate::policy_store::PolicyStore;
-use crate::records::{SENT_HEALTH_FILE, write_record};
+use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
 use crate::site_policy::{Derivation, ReleaseContents};
 use crate::state::get_current_release;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LIVE_PROBLEM_INTERVAL: Duration = Duration::from_secs(5);
 /// Applies between runs. Each derivation is another chance for noise to pass the veto, so they are rare.
 const REFRESH_INTERVAL: Duration = Duration::from_hours(24);
+/// A site that loses the cluster never hears that a run or a download has ended, so they delay a daily refresh only this long.
+const MAX_POSTPONEMENT: Duration = Duration::from_hours(2);
 /// The time for which a starting agent waits to hear of a run or a newer release.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -30,20 +35,45 @@ const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 struct Schedule {
     /// The current release has no stored result yet.
     is_release_new: bool,
+    /// The last diagnosis of a finished run.
+    diagnosis: Option<String>,
     refresh_at: Instant,
+    derived_at: Instant,
+    postponed_since: Option<Instant>,
     /// The log's fingerprint when the last derivation failed.
     failed_fingerprint: Option<u64>,
 }
 
 impl Schedule {
+    /// Takes the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
+    fn update_diagnosis(&mut self, view: &SiteView, is_same_task: impl FnOnce() -> bool) {
+        let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
+        // A restored cluster may report a fault that the site has not heard of, but cannot end one.
+        let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.is_some();
+        if is_final && !is_outdated && view.diagnosis != self.diagnosis && is_same_task() {
+            self.diagnosis.clone_from(&view.diagnosis);
+            (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
+        }
+    }
+
+    fn is_retry_due(&self, fingerprint: Option<u64>, now: Instant) -> bool {
+        self.is_release_new || fingerprint != self.failed_fingerprint || now >= self.derived_at + FAILURE_RETRY_INTERVAL
+    }
+
     /// An active run postpones a refresh to its end, and a newer release that is being downloaded replaces it.
     fn is_due(&mut self, view: Option<&SiteView>, release: Release) -> bool {
         let is_run_active = view.is_some_and(|view| view.active_run.is_some());
-        if is_run_active {
-            (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
-        }
         let is_superseded = view.and_then(get_current_release).is_some_and(|newest| newest.release > release.release);
-        self.is_release_new || (!is_run_active && !is_superseded && Instant::now() >= self.refresh_at)
+        self.is_due_at(Instant::now(), is_run_active, is_superseded)
+    }
+
+    fn is_due_at(&mut self, now: Instant, is_run_active: bool, is_superseded: bool) -> bool {
+        if is_run_active {
+            (self.refresh_at, self.failed_fingerprint) = (now, None);
+        }
+        self.postponed_since = (is_run_active || is_superseded).then(|| self.postponed_since.unwrap_or(now));
+        let is_overdue = |since: Instant| now >= (since + MAX_POSTPONEMENT).max(self.derived_at + REFRESH_INTERVAL);
+        self.is_release_new || (now >= self.refresh_at && self.postponed_since.is_none_or(is_overdue))
     }
 }
 
@@ -64,14 +94,21 @@ impl PolicyUpdater<'_> {
         let latest = self.store.read_status().ok().and_then(|status| status.latest);
         let stored_release = releases.borrow().as_ref().map(|contents| contents.release);
         let mut schedule = Schedule {
-            is_release_new: latest.map(|record| record.release) != stored_release,
+            is_release_new: latest.as_ref().map(|record| record.release) != stored_release,
+            diagnosis: latest.and_then(|record| record.diagnosis),
             refresh_at: Instant::now(),
+            derived_at: Instant::now(),
+            postponed_since: None,
             failed_fingerprint: None,
         };
         tokio::time::timeout(FIRST_VIEW_TIMEOUT, views.changed()).await.ok();
         loop {
             schedule.is_release_new |= releases.has_changed()?;
             let (contents, view) = (releases.borrow_and_update().clone(), views.borrow_and_update().clone());
+            let contents = contents.filter(|contents| !self.store.is_release_undone(&contents.release));
+            if let Some((view, contents)) = view.as_ref().zip(contents.as_ref()) {
+                schedule.update_diagnosis(view, || self.is_task_of_last_run(contents));
+            }
             if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
                 let release = contents.release.release;
                 let error = self.update_policy(contents, &mut schedule, &mut releases).await.err();
@@ -87,39 +124,78 @@ impl PolicyUpdater<'_> {
         }
     }
 
+    /// A fault under another task may be in a column that the release does not use, and the reverse.
+    fn is_task_of_last_run(&self, contents: &ReleaseContents) -> bool {
+        let last_text = std::fs::read(self.source.config.data_directory.join(TASK_FILE)).ok();
+        last_text
+            .zip(contents.task_text.as_ref())
+            .is_none_or(|(last, text)| compute_task_hash(&last) == compute_task_hash(text))
+    }
+
     async fn update_policy(
         &self,
         contents: ReleaseContents,
         schedule: &mut Schedule,
         releases: &mut watch::Receiver<Option<ReleaseContents>>,
     ) -> anyhow::Result<()> {
-        let (release, start, source) = (contents.release, Instant::now(), self.source.clone());
-        let fingerprint = Some(tokio::task::spawn_blocking(move || source.compute_fingerprint()).await?);
-        if !schedule.is_release_new && fingerprint == schedule.failed_fingerprint {
-            schedule.refresh_at = compute_next_import_time(start);
-            return Ok(());
-        }
-        let source = self.source.clone();
+        let (release, start) = (contents.release, Instant::now());
         let derivation = tokio::select! {
             biased;
-            // A withdrawal does not wait for the derivation of the policy that it ends.
+            // A later release waits neither for this derivation nor for a log that does not respond.
             _ = releases.changed() => {
                 releases.mark_changed();
                 return Ok(());
             }
-            result = run_in_background(move || Ok(contents.derive_policy(&source))) => {
-                result.unwrap_or_else(Derivation::UnusableLog)
-            }
+            result = self.derive_policy(contents, schedule) => result?,
+        };
+        let Some((derivation, fingerprint)) = derivation else {
+            schedule.refresh_at = compute_next_import_time(start);
+            return Ok(());
         };
         let has_failed = matches!(derivation, Derivation::UnusableLog(_));
-        let store = self.store.clone();
-        let result = run_blocking(move || derivation.store_result(release, &store)).await;
+        let (store, diagnosis) = (self.store.clone(), schedule.diagnosis.clone());
+        let result = run_blocking(move || derivation.store_result(release, diagnosis, &store)).await;
         *schedule = Schedule {
             is_release_new: result.is_err(),
+            diagnosis: schedule.diagnosis.take(),
             refresh_at: if has_failed { compute_next_import_time(start) } else { start + REFRESH_INTERVAL },
+            derived_at: start,
+            postponed_since: None,
             failed_fingerprint: fingerprint.filter(|_| has_failed),
         };
         result
+    }
+
+    /// Also returns the log's fingerprint, if the log was needed. Returns `None` if it has just failed on the same files.
+    async fn derive_policy(
+        &self,
+        contents: ReleaseContents,
+        schedule: &Schedule,
+    ) -> anyhow::Result<Option<(Derivation, Option<u64>)>> {
+        let (source, mut fingerprint) = (self.source.clone(), None);
+        if contents.model.is_some() {
+            fingerprint = Some(tokio::task::spawn_blocking(move || source.compute_fingerprint()).await?);
+            if !schedule.is_retry_due(fingerprint, Instant::now()) {
+                return Ok(None);
+            }
+        }
+        let (source, diagnosis) = (self.source.clone(), schedule.diagnosis.clone());
+        let result = run_log_job(move || Ok(contents.derive_policy(&source, diagnosis.as_deref()))).await;
+        Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint)))
+    }
+
+    /// Reports what keeps the plant from getting advice, according to the supervisor or else to the last import.
+    pub(super) async fn report_live_problem(&self) -> anyhow::Result<()> {
+        let mut warnings = WarningLimiter::default();
+        loop {
+            let path = self.source.config.get_released_directory().join(POLICY_FILE);
+            let problem = run_blocking(move || read_live_problem(&path)).await.unwrap_or_else(|error| {
+                warnings.log_warning(error);
+                Some("the supervisor's state is unreadable".into())
+            });
+            self.report.borrow_mut().live_problem = problem.or_else(|| self.source.describe_frozen_sensors());
+            tokio::time::sleep(LIVE_PROBLEM_INTERVAL).await;
+        }
     }
 
     /// Reports the policy files, which the engineer's commands also change, and records what heartbeats carry.
@@ -132,10 +208,70 @@ impl PolicyUpdater<'_> {
             let health = self.report.borrow().create_health();
             if recorded_health.replace(health.clone()).as_ref() != Some(&health) {
                 let path = self.source.config.data_directory.join(SENT_HEALTH_FILE);
-                let result = run_blocking(move || write_record(&path, &health, PUBLIC_MODE)).await;
+                let record = HealthRecord { recorded_at_ms: Some(get_now_ms()), health };
+                let result = run_blocking(move || write_record(&path, &record, PUBLIC_MODE)).await;
                 result.unwrap_or_else(|error| warnings.log_warning(error));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_cluster_ends_a_fault_only_after_another_merge() {
+        let diagnosis = Some("reversed_effect".to_owned());
+        let mut schedule = Schedule {
+            is_release_new: false,
+            diagnosis: None,
+            refresh_at: Instant::now(),
+            derived_at: Instant::now(),
+            postponed_since: None,
+            failed_fingerprint: None,
+        };
+        for (reported, is_diagnosis_outdated, expected) in
+            [(&diagnosis, true, &diagnosis), (&None, true, &diagnosis), (&None, false, &None)]
+        {
+            let view = SiteView { diagnosis: reported.clone(), is_diagnosis_outdated, ..SiteView::default() };
+            schedule.update_diagnosis(&view, || true);
+            assert_eq!(&schedule.diagnosis, expected);
+        }
+    }
+
+    #[test]
+    fn failed_derivation_is_repeated_on_an_unchanged_log() {
+        let start = Instant::now();
+        let schedule = Schedule {
+            is_release_new: false,
+            diagnosis: None,
+            refresh_at: start,
+            derived_at: start,
+            postponed_since: None,
+            failed_fingerprint: Some(1),
+        };
+        let is_due =
+            |(fingerprint, seconds)| schedule.is_retry_due(Some(fingerprint), start + Duration::from_secs(seconds));
+        assert_eq!([(1, 5), (2, 5), (1, 60)].map(is_due), [false, true, true]);
+    }
+
+    #[test]
+    fn a_run_or_a_download_that_never_ends_does_not_stop_the_daily_refresh() {
+        let start = Instant::now();
+        for (is_run_active, first_hour, expected_hour) in [(true, 1, 24), (true, 23, 25), (false, 1, 24)] {
+            let mut schedule = Schedule {
+                is_release_new: false,
+                diagnosis: None,
+                refresh_at: start + REFRESH_INTERVAL,
+                derived_at: start,
+                postponed_since: None,
+                failed_fingerprint: None,
+            };
+            let is_due =
+                |&hour: &u64| schedule.is_due_at(start + Duration::from_hours(hour), is_run_active, !is_run_active);
+            assert_eq!((first_hour..100).find(is_due), Some(expected_hour));
         }
     }
 }

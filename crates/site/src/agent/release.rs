@@ -1,72 +1,147 @@
-//! Stores a release, and passes it to the task that derives the site's policy.
+//! Ends the policies that the alliance took back, and passes each release to the task that derives the site's policy.
+
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_ledger::{Release, Version};
+use pessimist_protocol::Client;
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteView};
+use pessimist_task::Task;
 use tokio::sync::watch;
 
 use super::Agent;
+use crate::heartbeat::WarningLimiter;
+use crate::policy_store::PolicyStore;
+use crate::release_state::ReleaseState;
 use crate::site_policy::ReleaseContents;
-use crate::state::{Record, get_current_release};
+use crate::state::Record;
+use crate::storage::Storage;
 
-/// Passes on a withdrawal at once. The main loop records it only after its current step, which can take minutes.
-pub(super) async fn forward_withdrawals(
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Applies withdrawals and rollbacks as soon as a view shows them. Unlike the main loop, it needs neither the log,
+/// nor a download, nor free space. It applies them again, and the plant's own withdrawal, if earlier files return.
+pub(super) async fn enforce_release_state(
     mut views: watch::Receiver<Option<SiteView>>,
     releases: watch::Sender<Option<ReleaseContents>>,
+    store: PolicyStore,
 ) -> anyhow::Result<()> {
+    let (mut warnings, mut is_applied) = (WarningLimiter::default(), false);
     loop {
-        views.changed().await?;
-        let current = views.borrow_and_update().as_ref().and_then(get_current_release);
-        let known_number = releases.borrow().as_ref().map(|known| known.release.release);
-        if let Some(release) = current.filter(|release| release.is_withdrawal && Some(release.release) > known_number) {
-            releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
+        let state = views.borrow_and_update().as_ref().and_then(ReleaseState::from_view);
+        if let Some(state) = state {
+            let release = state.current;
+            is_applied &= !store.update_release_state(state);
+            if release.is_withdrawal && is_newer_than_published(&releases, &release) {
+                releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
+            }
+        }
+        let store = store.clone();
+        let result = run_blocking(move || apply_reversals(&store, is_applied)).await;
+        is_applied = result.map_err(|error| warnings.log_warning(error)) == Ok(true);
+        tokio::select! {
+            result = views.changed() => result?,
+            () = tokio::time::sleep(RETRY_DELAY) => {}
         }
     }
 }
 
-impl Agent<'_> {
+/// Returns the value of `is_applied` for the next call.
+pub(super) fn apply_reversals(store: &PolicyStore, is_applied: bool) -> anyhow::Result<bool> {
+    let result = store.remove_withdrawn_policy();
+    result.and(if is_applied && !store.has_reverted_files() { Ok(true) } else { store.remove_undone_policies() })
+}
+
+fn is_newer_than_published(releases: &watch::Sender<Option<ReleaseContents>>, release: &Release) -> bool {
+    releases.borrow().as_ref().is_none_or(|published| release.release > published.release.release)
+}
+
+/// Returns the model and the task's text.
+async fn download_release(client: &Client, storage: &Storage, release: Release) -> anyhow::Result<(Bytes, Bytes)> {
+    let manifests = client.list_manifests(PageQuery { from: Some(release.version), limit: Some(1) }).await?;
+    let version = Version::parse_manifest(manifests.first().context("the cluster returned no manifest")?.as_bytes())?;
+    ensure!(version.hash == release.hash, "the manifest of version {} has another hash", release.version);
+    let model = client.download_model(&version.manifest).await?;
+    let task_text = fetch_task_text(client, storage, &version).await?.with_context(|| {
+        let hash = version.manifest.task_hash;
+        format!("its policy needs the task with hash {hash}, which a restore lost; schedule that task again")
+    })?;
+    Ok((model.into(), task_text.into()))
+}
+
+/// If a restore lost the version's run, looks for its task among the site's copies and in the schedule.
+pub(super) async fn fetch_task_text(
+    client: &Client,
+    storage: &Storage,
+    version: &Version,
+) -> anyhow::Result<Option<String>> {
+    let hash = version.manifest.task_hash;
+    let has_hash = |text: &String| Task::parse_toml(text).is_ok_and(|task| task.compute_hash() == hash.to_string());
+    match client.get_run_description(version.manifest.run).await {
+        Ok(RunDescription { spec, .. }) if spec.task_hash == hash => Ok(Some(spec.task_text)),
+        Err(error) if error.get_code() != Some(ErrorCode::NotFound) => Err(error.into()),
+        _ => match storage.list_task_texts()?.into_iter().find(has_hash) {
+            Some(text) => Ok(Some(text)),
+            None => Ok(Some(client.get_next_task().await?).filter(has_hash)),
+        },
+    }
+}
+
+impl<'a> Agent<'a> {
     pub(super) async fn install_release(&mut self, release: Release, epoch: u64) -> anyhow::Result<()> {
         let mut contents = ReleaseContents { release, model: None, task_text: None };
         if !release.is_withdrawal {
-            match self.download_release(release).await {
-                Ok((model, task_text)) => (contents.model, contents.task_text) = (Some(model), Some(task_text)),
-                Err(error) => {
-                    // The policy that a rollback replaces must not run while the download is retried.
-                    let is_known = self.releases.borrow().as_ref().is_some_and(|known| known.release == release);
-                    if release.restored_release.is_some() && !is_known {
-                        self.releases.send_replace(Some(contents));
-                    }
-                    return Err(error);
-                }
-            }
+            let (model, task_text) = download_release(self.client, &self.storage, release).await?;
+            (contents.model, contents.task_text) = (Some(model.clone()), Some(task_text.clone()));
+            let storage = self.storage.clone();
+            run_blocking(move || storage.write_release(release.version, &model, &task_text)).await?;
         }
-        self.releases.send_replace(Some(contents));
+        // A download can outlast the withdrawal of its release. A lower number with a later time follows a restore.
+        let is_redundant = self.releases.borrow().as_ref().is_some_and(|published| {
+            let later = &published.release;
+            *published == contents
+                || (later.release > release.release && later.released_at_ms >= release.released_at_ms)
+        });
+        if !is_redundant {
+            self.releases.send_replace(Some(contents));
+        }
         self.append_records(&[Record::Release { release, epoch }]).await
     }
 
-    /// Returns the model and the task's text once they are durable.
-    async fn download_release(&self, release: Release) -> anyhow::Result<(Bytes, Bytes)> {
-        let manifests = self.client.list_manifests(PageQuery { from: Some(release.version), limit: Some(1) }).await?;
-        let version =
-            Version::parse_manifest(manifests.first().context("the cluster returned no manifest")?.as_bytes())?;
-        ensure!(version.hash == release.hash, "the manifest of version {} has another hash", release.version);
-        let model = Bytes::from(self.client.download_model(&version.manifest).await?);
-        let task_text = Bytes::from(self.fetch_task_text(&version).await?);
-        let storage = self.storage.clone();
-        tokio::task::spawn_blocking(move || {
-            storage.write_release(release.version, &model, &task_text)?;
-            Ok((model, task_text))
-        })
-        .await?
-    }
-
-    /// If a restore lost the version's run, returns the current task. The derivation compares its hash.
-    async fn fetch_task_text(&self, version: &Version) -> anyhow::Result<String> {
-        match self.client.get_run_description(version.manifest.run).await {
-            Ok(RunDescription { spec, .. }) if spec.task_hash == version.manifest.task_hash => Ok(spec.task_text),
-            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => Err(error.into()),
-            _ => Ok(self.client.get_next_task().await?),
+    /// Returns a future that publishes rollbacks to verified versions, for use beside a step that can take minutes.
+    pub(super) fn forward_rollbacks(&self) -> impl Future<Output = anyhow::Error> + use<'a> {
+        let (client, mut views, releases) = (self.client, self.views.clone(), self.releases.clone());
+        let (store, storage, head) = (self.store.clone(), self.storage.clone(), self.state.get_highest_seen());
+        let is_due = move |state: &ReleaseState, releases: &watch::Sender<_>| {
+            let release = &state.current;
+            release.restored_release.is_some()
+                && !release.is_withdrawal
+                && head.is_some_and(|head| release.version <= head.version)
+                && is_newer_than_published(releases, release)
+                && !store.is_release_undone(release)
+        };
+        async move {
+            loop {
+                let state = (views.borrow_and_update().as_ref())
+                    .filter(|view| !view.is_restoring && !view.is_release_withheld)
+                    .and_then(ReleaseState::from_view);
+                let Some(state) = state.filter(|state| is_due(state, &releases)) else {
+                    match views.changed().await {
+                        Ok(()) => continue,
+                        Err(error) => return error.into(),
+                    }
+                };
+                match download_release(client, &storage, state.current).await {
+                    Ok((model, task_text)) if is_due(&state, &releases) => {
+                        let (model, task_text) = (Some(model), Some(task_text));
+                        releases.send_replace(Some(ReleaseContents { release: state.current, model, task_text }));
+                    }
+                    // The main loop repeats the download after its step, and reports a failure.
+                    _ => tokio::time::sleep(RETRY_DELAY).await,
+                }
+            }
         }
     }
 }

@@ -6,6 +6,9 @@ use pessimist_ledger::Round;
 
 use super::{Agent, get_first_round};
 use crate::background::{Problem, run_in_background};
+use crate::known_tasks::record_task;
+use crate::progress::{TrainingTimer, compute_training_budget};
+use crate::sharing::{record_columns_of_last_upload, record_outbox_consent};
 use crate::state::is_work_obsolete;
 use crate::storage::Slot;
 use crate::trainer::Trainer;
@@ -15,8 +18,8 @@ impl Agent<'_> {
     pub(super) async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
         let head = self.state.get_head().expect("training needs a head").clone();
         let model = self.fetch_latest_model(&head).await?;
-        // A first cycle also prepares the run, so it says nothing about the later ones.
-        let is_first_cycle = self.trainer.is_none();
+        self.report.borrow_mut().progress.start_local_work(Instant::now());
+        let first_cycle_start = self.trainer.is_none().then(Instant::now);
         let trainer = match self.trainer.take() {
             Some(trainer) => trainer.wait_until_idle().await,
             None => self.create_trainer(round).await?,
@@ -28,31 +31,33 @@ impl Agent<'_> {
         self.report.borrow_mut().progress.finish_phase(Instant::now());
 
         let (views, checked_round) = (self.views.clone(), round.clone());
-        let is_obsolete = move |margin| is_work_obsolete(views.borrow().as_ref(), &checked_round, margin);
-        let (storage, job_round, is_job_obsolete) = (self.storage.clone(), round.clone(), is_obsolete.clone());
-        // A site that was too slow last time stops in the last round that can still merge its work.
-        let version_margin = u64::from(self.has_gone_stale);
+        let is_obsolete = move || is_work_obsolete(views.borrow().as_ref(), &checked_round);
+        let (source, storage, job_round) = (self.source.clone(), self.storage.clone(), round.clone());
+        let (views, timing) = (self.views.clone(), self.report.borrow().timing);
         let result = run_in_background(move || {
-            let upload = trainer.train_round(&job_round, &model, || is_job_obsolete(version_margin))?;
-            if is_job_obsolete(0) {
+            let timer = TrainingTimer::new(job_round.clone(), timing, first_cycle_start.is_some());
+            let should_stop = || timer.should_stop(views.borrow().as_ref(), Instant::now());
+            let upload = trainer.train_round(&job_round, &model, should_stop)?;
+            if timer.should_discard(views.borrow().as_ref()) {
                 return Ok((trainer, None));
             }
             storage.write_slot(Slot::Outbox, job_round.round, &upload).map_err(Problem::from_storage_error)?;
+            record_outbox_consent(&source.config).map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))
         });
         let (trainer, upload) = match result.await {
             Ok(output) => output,
             Err(problem) => return Ok(Err(problem)),
         };
-        let is_job_obsolete = is_obsolete.clone();
-        self.trainer = Some(trainer.finish_round(move || is_job_obsolete(version_margin)));
+        let budget = compute_training_budget(self.views.borrow().as_ref(), round, &timing);
+        self.is_slow |= first_cycle_start.zip(budget).is_some_and(|(start, budget)| start.elapsed() > budget);
+        self.trainer = Some(trainer.finish_round(is_obsolete));
         self.report.borrow_mut().training_problem = None;
-        self.has_gone_stale = !is_first_cycle && is_obsolete(version_margin);
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         let Some(upload) = upload else {
             tracing::info!(
                 round = round.round,
-                "abandoned the round, since its run ended or its base version is stale"
+                "abandoned the round, since its run ended or a later round has replaced it"
             );
             self.state.skip_round(round.round);
             return Ok(Ok(()));
@@ -65,10 +70,19 @@ impl Agent<'_> {
     async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {
         let (run, first_round) = (round.run, get_first_round(round));
         let spec = self.client.get_run_description(run).await?.spec;
+        // The task file is the evidence for that record, so it is replaced afterwards.
+        record_columns_of_last_upload(&self.source.config)?;
         self.storage.write_task(&spec.task_text)?;
+        record_task(&self.source.config.data_directory, &spec.task_text, Some(round.base_version));
         self.report.borrow_mut().timing = spec.timing;
         let (source, storage) = (self.source.clone(), self.storage.clone());
-        let result = run_in_background(move || Trainer::new(source, storage, first_round, spec)).await;
+        let result = match self.take_prepared_trainer(&spec).await? {
+            Some(trainer) => {
+                tracing::info!("using the models that were fitted before the run");
+                Ok(trainer.assign_run(first_round, spec))
+            }
+            None => run_in_background(move || Trainer::new(source, storage, first_round, spec)).await,
+        };
         let transition_count = result.as_ref().map(|trainer| trainer.analysis.transition_count);
         self.report.borrow_mut().record_import(transition_count);
         if let Ok(transition_count) = transition_count {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use pessimist_ledger::Hash;
 use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
 
@@ -15,7 +16,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Agent<'_> {
     pub(super) async fn send_upload(&mut self, round: u64, contents: Bytes, is_retry: bool) -> anyhow::Result<()> {
-        let unsent_bytes = Arc::new(AtomicUsize::new(contents.len()));
+        let (unsent_bytes, start) = (Arc::new(AtomicUsize::new(contents.len())), Instant::now());
         let result = tokio::select! {
             result = self.client.send_upload_with_progress(&self.source.site, round, contents.clone(), is_retry, &unsent_bytes) => result,
             is_obsolete = self.watch_transfer(round, contents.len(), &unsent_bytes) => {
@@ -28,7 +29,13 @@ impl Agent<'_> {
             }
         };
         match result {
-            Ok(upload) => self.append_records(&[Record::Upload(upload)]).await?,
+            Ok(upload) => {
+                tracing::debug!(round, duration_ms = start.elapsed().as_millis(), "upload sent");
+                if upload.receipt.hash != Hash::digest_bytes(&contents) {
+                    self.hold_after_foreign_upload(&upload.receipt).await?;
+                }
+                self.append_records(&[Record::Upload(upload)]).await?;
+            }
             Err(ClientError::Refused(error)) => {
                 tracing::warn!(round, %error, "the cluster refused the upload");
                 self.state.discard_outbox();
@@ -53,7 +60,7 @@ impl Agent<'_> {
                 continue;
             }
             self.report.borrow_mut().progress.record_upload_progress(sent_fraction, Instant::now());
-            if trained_round.is_some_and(|round| is_work_obsolete(self.views.borrow().as_ref(), round, 0)) {
+            if trained_round.is_some_and(|round| is_work_obsolete(self.views.borrow().as_ref(), round)) {
                 return true;
             }
             if get_release() != initial_release {

@@ -2,8 +2,9 @@
 
 use crate::read::csv::MAX_HEADER_LINE;
 use crate::read::layout::{
-    TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, normalize_name, select_neighbor,
+    TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, find_unit_row_above, normalize_name,
 };
+use crate::read::neighbors::{Neighbors, add_renamed_copies};
 use crate::read::number::is_number;
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
 use crate::rows::normalize_column_name;
@@ -14,7 +15,14 @@ const TIME_NAMES: &str = "timestamp time datetime timestring timems tstamp ts da
 const TAG_NAMES: &str = "tag tagname varname tagpath pipoint point pointname name path variable item signal entityid";
 const VALUE_NAMES: &str = "value varvalue floatvalue val wert værdi reading state";
 const SERIES_NAMES: &str = "series episode loop";
-const QUALITY_NAMES: &str = "quality validity qualitycode dataintegrity good isgood status questionable";
+const QUALITY_NAMES: &str =
+    "quality dataquality opcquality validity qualitycode dataintegrity good isgood status questionable";
+
+/// A wide layout can name a tag's quality column by the tag and one of these.
+const QUALITY_SUFFIXES: [&str; 2] = ["quality", "dataquality"];
+
+/// These tell such a column from a sensor such as "air quality".
+const QUALITY_PREFIXES: [&str; 5] = ["good", "bad", "uncertain", "ok", "192"];
 
 /// The columns of one tag, or of all tags in a long layout.
 pub(super) struct TagColumns {
@@ -36,11 +44,13 @@ pub(super) struct ExportHeader {
     pub series: Option<usize>,
     pub tag: Option<usize>,
     pub unit: Option<usize>,
+    /// The value for `format.quality_column`.
+    pub quality_name: Option<String>,
     pub values: Vec<TagColumns>,
 }
 
 fn is_data_row(row: &[String]) -> bool {
-    row.iter().any(|cell| is_number(cell) || has_clock_time(cell) && !cell.contains("UTC+"))
+    row.iter().any(|cell| is_number(cell) || has_clock_time(cell))
 }
 
 pub(super) fn get_cell(row: &[String], column: usize) -> &str {
@@ -59,10 +69,15 @@ impl ExportHeader {
         };
         let row_index = candidates.rev().max_by_key(rank_row)?;
         let data_index = (row_index..rows.len()).find(|&index| is_data_row(&rows[index]))?;
-        let is_unit_row = |&index: &usize| index != row_index && rows[index].iter().any(|cell| is_unit_cell(cell));
-        let unit_index = (row_index.saturating_sub(1)..data_index).rfind(is_unit_row);
+        let is_unit_row = |&index: &usize| rows[index].iter().any(|cell| is_unit_cell(cell));
+        let unit_index = (row_index + 1..data_index)
+            .rfind(is_unit_row)
+            .or_else(|| find_unit_row_above(&rows[..row_index], rows[row_index].len(), true));
         let units = unit_index.map(|index| rows[index].clone()).unwrap_or_default();
-        Self { row_index, names: rows[row_index].clone(), units, ..Self::default() }.assign_roles(&rows[data_index])
+        // Some exports omit the time at midnight.
+        let data = rows[data_index..].iter().find(|row| row.iter().any(|cell| has_clock_time(cell)));
+        Self { row_index, names: rows[row_index].clone(), units, ..Self::default() }
+            .assign_roles(data.unwrap_or(&rows[data_index]))
     }
 
     fn assign_roles(mut self, data: &[String]) -> Option<Self> {
@@ -73,7 +88,8 @@ impl ExportHeader {
             known.split_whitespace().flat_map(move |known| columns().filter(move |&column| names[column] == known))
         };
         let list_namesakes = |first: Option<usize>| -> Vec<usize> {
-            columns().filter(|&column| first.is_some_and(|first| self.names[column] == self.names[first])).collect()
+            let is_namesake = |&column: &usize| first.is_some_and(|first| self.names[column] == self.names[first]);
+            add_renamed_copies(&self.names, columns().filter(is_namesake).collect())
         };
         self.series = list_named(SERIES_NAMES).next();
         let long_columns = list_named(TAG_NAMES).next().zip(list_named(VALUE_NAMES).next());
@@ -81,11 +97,25 @@ impl ExportHeader {
         let is_quality =
             |&column: &usize| long_columns.is_some() || names[column] != "status" || list_named("status").count() > 1;
         let qualities = list_namesakes(list_named(QUALITY_NAMES).find(is_quality));
+        let key_columns: Vec<_> = list_named(TIME_NAMES).chain(qualities.iter().copied()).collect();
+        let quality_neighbors = Neighbors::new(&self.names, &qualities, (&[], &key_columns), true);
+        let find_own_quality = |tag: &str| {
+            let tag = normalize_column_name(tag);
+            let find_column =
+                |suffix| Some((names.iter().position(|name| name.strip_prefix(&tag) == Some(suffix))?, suffix));
+            let has_quality = |&(column, _): &(usize, &str)| {
+                QUALITY_PREFIXES.iter().any(|prefix| get_cell(data, column).to_lowercase().starts_with(prefix))
+            };
+            QUALITY_SUFFIXES.into_iter().find_map(find_column).filter(|_| !tag.is_empty()).filter(has_quality)
+        };
+        let own_qualities: Vec<_> = self.names.iter().filter_map(|name| find_own_quality(name)).collect();
+        self.quality_name = qualities.first().map(|&column| self.names[column].clone());
+        self.quality_name = self.quality_name.or(own_qualities.first().map(|(_, suffix)| suffix.to_string()));
         let create_columns = |name: &str, value, timestamp| TagColumns {
             name: name.into(),
             value,
             timestamp,
-            quality: select_neighbor(&self.names, &qualities, value),
+            quality: quality_neighbors.find_column(value).or(find_own_quality(name).map(|(column, _)| column)),
         };
 
         let find_trend_columns = |value: usize| {
@@ -102,13 +132,18 @@ impl ExportHeader {
         }
 
         let has_time = |&column: &usize| has_clock_time(get_cell(data, column));
-        let timestamp = list_named(TIME_NAMES).chain(columns()).find(has_time).or(list_named(TIME_NAMES).next())?;
+        let is_date =
+            |&column: &usize| resembles_timestamp(get_cell(data, column)) && !is_number(get_cell(data, column));
+        let list_dates = || list_named(TIME_NAMES).chain(columns().filter(is_date));
+        let timestamp = list_named(TIME_NAMES).chain(columns()).find(has_time).or(list_dates().next())?;
         self.timestamp = Some(timestamp);
-        if get_cell(data, timestamp).find(':').is_some_and(|index| index <= 2) {
-            let is_date = |&column: &usize| {
-                column != timestamp && resembles_timestamp(get_cell(data, column)) && !is_number(get_cell(data, column))
-            };
-            self.date = list_named(TIME_NAMES).find(|&column| column != timestamp).or(columns().find(is_date));
+        // Databases give a time of day the date of their epoch.
+        let time = get_cell(data, timestamp);
+        if time
+            .find(':')
+            .is_some_and(|index| index <= 2 || ["1899", "1900"].iter().any(|year| time[..index].contains(year)))
+        {
+            self.date = list_dates().find(|&column| column != timestamp);
         }
         if let Some((tag, value)) = long_columns {
             let unit = columns().find(|&column| UNIT_COLUMN_NAMES.contains(&names[column].as_str()));
@@ -119,10 +154,12 @@ impl ExportHeader {
             .chain(self.date)
             .chain(self.series)
             .chain([&timestamps[..], &qualities].concat())
+            .chain(own_qualities.iter().map(|&(column, _)| column))
             .collect();
+        let timestamp_neighbors = Neighbors::new(&self.names, &timestamps, (&[], &keys), false);
         let values =
             columns().filter(|column| !keys.contains(column) && !self.names[*column].is_empty()).filter_map(|value| {
-                Some(create_columns(&self.names[value], value, select_neighbor(&self.names, &timestamps, value)?))
+                Some(create_columns(&self.names[value], value, timestamp_neighbors.find_column(value)?))
             });
         Some(Self { values: values.collect(), ..self })
     }

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::profile::{ExportProfile, TagProfile};
-use super::site_file::USUAL_UNITS;
 use crate::Task;
 use crate::rows::normalize_column_name;
 use crate::schema::{Field, Schema, Slot};
-use crate::units::{find_conversion, find_quantity, is_known_unit};
+use crate::units::{find_conversion, find_quantity, is_known_unit, list_conversions};
 
 /// Each concept with its English, German and Scandinavian words. One of four or more letters may be part of a compound.
 const CONCEPTS: [(&str, &str); 15] = [
@@ -110,9 +109,8 @@ pub(super) fn match_columns<'a>(task: &Task, export: &'a ExportProfile) -> Resul
     let match_field = |(field, namesakes): &(&Field, Vec<&'a TagProfile>)| {
         let is_plausible = |tag: &&TagProfile| {
             let median = tag.values[tag.values.len() / 2];
-            let conversions =
-                USUAL_UNITS.split(' ').filter_map(|unit| find_conversion(unit, field.unit.as_ref()?).ok());
-            let mut medians = conversions.map(|conversion| conversion.convert_value(median)).chain([median]);
+            let conversions = field.unit.iter().flat_map(|unit| list_conversions(unit));
+            let mut medians = conversions.map(|(_, conversion)| conversion.convert_value(median)).chain([median]);
             let is_in_range = medians.any(|median| (field.min..=field.max).contains(&median));
             count_claims(tag) == 0 && !has_other_quantity(field, tag) && (is_in_range || tag.unit.is_some())
         };

@@ -10,6 +10,7 @@ mod site_file;
 mod survey;
 mod task_file;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use profile::ExportProfile;
@@ -61,6 +62,17 @@ pub fn draft_files(task: Option<&Task>, options: &DraftOptions) -> Result<Draft,
     };
     let site = site_file::draft_site(task, &columns, &export, options);
     Ok(Draft { task: task_file, site, skipped_files: survey.skipped_files.clone() })
+}
+
+/// Returns the text of a site's config with `constants` set under `[constants]`. Comments and other keys are kept.
+pub fn insert_constants(config_text: &str, constants: &BTreeMap<String, f64>) -> Result<String, toml_edit::TomlError> {
+    let mut document: toml_edit::DocumentMut = config_text.parse()?;
+    for (name, &value) in constants {
+        let table = document["constants"].or_insert(toml_edit::table());
+        let comment = if table.is_table() { "  # estimated from the log" } else { "" };
+        table[name] = toml_edit::Item::Value(toml_edit::Value::from(value).decorated(" ", comment));
+    }
+    Ok(document.to_string())
 }
 
 impl DraftFile {

@@ -1,19 +1,25 @@
 //! What a survey shows about an export's syntax, and about each tag's unit, values and sampling.
 
+use std::collections::{HashMap, HashSet};
+
 use jiff::tz::TimeZone;
 
 use super::survey::{Reading, Survey, TagSample};
 use crate::error::quote_cell;
 use crate::format::{DateOrder, DecimalMark};
+use crate::read::layout::normalize_name;
 use crate::read::number::{Readings, parse_boolean};
 use crate::read::numeric_time::{detect_unit, parse_numeric_timestamp};
 use crate::read::timestamp::{Instant, SLASHED_DATE, TimestampParser, find_date_order};
 use crate::settings::DEFAULT_TOLERANCE_FRACTION;
-use crate::units::{StatedUnit, is_known_unit, strip_unit};
+use crate::units::{StatedUnit, is_known_unit, is_unit_suffix, strip_unit};
 use crate::{ImportError, ImportErrorKind};
 
 /// The steps that are proposed for values that are stored on change.
 const USUAL_STEP_SECONDS: [f64; 8] = [1.0, 10.0, 60.0, 300.0, 600.0, 900.0, 1800.0, 3600.0];
+
+/// Twice this stays below half of the interval between two rows, so no row can be taken for its neighbor.
+const MAX_JITTER_FRACTION: f64 = 0.2;
 
 pub(super) struct TagProfile {
     /// The name without a unit in brackets, so that it still matches if the unit changes.
@@ -83,7 +89,18 @@ impl<'a> ExportProfile<'a> {
         let numeric_times = times.clone().take(2048).filter_map(parse_numeric_timestamp).collect();
         parser.unit = detect_unit(numeric_times, assumed_step, DEFAULT_TOLERANCE_FRACTION * assumed_step);
         let good_qualities = list_good_qualities(survey);
-        let profile_tag = |tag| TagProfile::from_sample(tag, &mut parser, decimal_mark, &good_qualities);
+        let mut name_counts = HashMap::new();
+        for name in survey.tags.iter().map(|tag| &tag.name).chain(&survey.column_names).collect::<HashSet<_>>() {
+            *name_counts.entry(normalize_name(strip_unit(name).unwrap_or(name))).or_insert(0) += 1;
+        }
+        let profile_tag = |tag: &TagSample| {
+            let mut profile = TagProfile::from_sample(tag, &mut parser, decimal_mark, &good_qualities)?;
+            // Only the unit tells "Heat [MW]" from "Heat [MWh]".
+            if name_counts.get(&normalize_name(&profile.name)).is_some_and(|&count| count > 1) {
+                profile.name.clone_from(&tag.name);
+            }
+            Some(profile)
+        };
         let tags: Vec<_> = survey.tags.iter().filter_map(profile_tag).collect();
         let Some(usual_step) = propose_step(&tags) else {
             let example = times.clone().next().map(|time| format!("; its first timestamp is {}", quote_cell(time)));
@@ -127,17 +144,17 @@ impl TagProfile {
                 return None;
             };
             let value = parse_boolean(value).or_else(|| {
-                let number = Readings::parse_cell(value)
-                    .filter(|number| number.suffix.is_empty() || is_known_unit(number.suffix))?;
+                let number = Readings::parse_cell(value).filter(|number| is_unit_suffix(number.suffix))?;
                 unit = unit.take().or_else(|| Some(StatedUnit::from_cell(number.suffix)?.symbol.into()));
                 number.select_value(value, mark, false).ok().or(number.with_point)
             });
             Some((time as f64 / 1e6, value.filter(|value| value.abs() < 1e30)?))
         };
         let (mut values, mut intervals, mut seconds, mut rates) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for sample in
-            tag.samples.iter().filter(|sample| good_qualities.is_empty() || good_qualities.contains(&&*sample.quality))
-        {
+        for sample in tag.samples.iter().filter(|sample| {
+            good_qualities.is_empty()
+                || sample.quality.as_deref().is_none_or(|quality| good_qualities.contains(&quality))
+        }) {
             let Some((time, value)) = parse_reading(&sample.reading) else { continue };
             values.push(value);
             seconds.push(time);
@@ -185,6 +202,21 @@ impl TagProfile {
             .filter(|&seconds| is_multiple(seconds - reference.seconds[0]) || reference.seconds.contains(seconds))
             .count();
         (period - interval).abs() <= 0.01 * period && 10 * aligned_count >= 9 * self.seconds.len()
+    }
+
+    /// Returns by how many seconds its intervals vary, if it has a reading at every step and the times of `reference`.
+    pub fn measure_jitter(&self, reference: &Self, step_seconds: f64) -> Option<f64> {
+        let period = step_seconds / (step_seconds / self.get_interval(0.5)?).round().max(1.0);
+        let jitter = (period - self.get_interval(0.05)?).abs().max((self.get_interval(0.95)? - period).abs());
+        // Jitter cancels over many rows, whereas another rate does not.
+        let usual_intervals = self.intervals.iter().filter(|&interval| (interval - period).abs() < 0.5 * period);
+        let mean_error =
+            usual_intervals.clone().map(|interval| interval - period).sum::<f64>() / usual_intervals.count() as f64;
+        let shared_count = self.seconds.iter().filter(|seconds| reference.seconds.contains(seconds)).count();
+        (jitter <= MAX_JITTER_FRACTION * period
+            && mean_error.abs() <= DEFAULT_TOLERANCE_FRACTION * period
+            && 10 * shared_count >= 9 * self.seconds.len())
+        .then_some(jitter)
     }
 
     pub fn describe_values(&self) -> String {

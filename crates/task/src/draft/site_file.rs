@@ -4,15 +4,14 @@ use super::matching::ColumnMatch;
 use super::profile::{ExportProfile, TagProfile};
 use super::{DraftFile, DraftOptions, quote_key, quote_list, quote_text};
 use crate::error::quote_cell;
+use crate::limits::get_column_name;
 use crate::schema::Schema;
-use crate::settings::{MAX_HOLD_STEP_COUNT, UNANSWERED};
-use crate::units::{find_conversion, find_quantity};
-use crate::{Columns, Task};
+use crate::settings::{DEFAULT_TOLERANCE_FRACTION, MAX_HOLD_STEP_COUNT, UNANSWERED};
+use crate::units::{Conversion, find_conversion, find_quantity, list_conversions};
+use crate::{Columns, Constraint, Task, Variable};
 
 /// A setpoint that is stored on change can rest for a season.
 const SETPOINT_HOLD_SECONDS: f64 = 180.0 * 86_400.0;
-/// The units that a tag may have if it states none.
-pub(super) const USUAL_UNITS: &str = "degC degF K bar kPa psi kW MW kWh MWh GJ m3/h l/s kg/s t/h m/s km/h % fraction";
 const MAX_CANDIDATE_COUNT: usize = 12;
 
 pub(super) fn draft_site(
@@ -28,7 +27,7 @@ pub(super) fn draft_site(
     file.push_text_key("credentials_directory", "credentials");
     file.push_text_key("data_directory", "data");
     file.push_line(format!("logs = {}", quote_list(&options.logs)));
-    file.push_comment("No task can read other columns than these.");
+    file.push_comment("No task can train on other columns than these.");
     let key_names =
         [&keys.timestamp].into_iter().chain(&keys.series).filter(|&name| name != "timestamp" && name != "series");
     file.push_line(format!(
@@ -51,9 +50,9 @@ pub(super) fn draft_site(
         file.push_text_key(key, name);
     }
     let setpoint_hold = holds_values.then_some(SETPOINT_HOLD_SECONDS.min(MAX_HOLD_STEP_COUNT * export.step_seconds));
-    for column in columns {
-        draft_column(&mut file, column, columns, setpoint_hold.filter(|_| column.is_setpoint));
-    }
+    let draft_entry =
+        |column: &ColumnMatch| draft_column(&mut file, column, columns, setpoint_hold.filter(|_| column.is_setpoint));
+    let conversions: Vec<_> = columns.iter().map(draft_entry).collect();
 
     file.push_line("");
     file.push_comment(
@@ -73,22 +72,58 @@ pub(super) fn draft_site(
             max as f32
         ));
     }
-    for constraint in task.iter().flat_map(|task| &task.constraints) {
-        let bounds = [("min", constraint.min), ("max", constraint.max)];
-        let bounds: Vec<_> = bounds.iter().filter_map(|&(key, bound)| Some(format!("{key} = {:?}", bound?))).collect();
-        file.push_comment(&format!("{} = {{ {} }}", quote_key(&constraint.name), bounds.join(", ")));
-    }
-    let inputs = task.iter().flat_map(|task| &task.inputs);
-    let constants: Vec<_> =
-        inputs.filter_map(|input| Some((&input.name, input.expression.as_ref()?.parse::<f64>().ok()?))).collect();
-    if !constants.is_empty() {
-        file.push_line("\n[constants]");
-        file.push_comment("The plant's own values replace these of the task.");
-    }
-    for (name, value) in constants {
-        file.push_comment(&format!("{} = {value:?}", quote_key(name)));
+    if let Some(task) = task {
+        task.constraints.iter().for_each(|constraint| draft_constraint(&mut file, constraint, columns, &conversions));
+        draft_constants(&mut file, &task.inputs);
     }
     file
+}
+
+/// `conversions` has the result of [`draft_column`] for each of `columns`.
+fn draft_constraint(
+    file: &mut DraftFile,
+    constraint: &Constraint,
+    columns: &[ColumnMatch],
+    conversions: &[Option<Conversion>],
+) {
+    let column_index = columns.iter().position(|column| column.name == get_column_name(constraint));
+    // The bounds of a constraint on one column are read in that column's unit at the plant.
+    let conversion = column_index.map_or(Some(Conversion::IDENTITY), |index| conversions[index]);
+    let format_bound = |bound: f32| match conversion.filter(|_| !constraint.per_site) {
+        Some(conversion) => format!("{:?}", conversion.invert_value(bound.into()) as f32),
+        None if constraint.per_site => quote_text(UNANSWERED),
+        None => "...".into(),
+    };
+    let bounds = [("min", constraint.min), ("max", constraint.max)];
+    let bounds: Vec<_> =
+        bounds.iter().filter_map(|&(key, bound)| Some(format!("{key} = {}", format_bound(bound?)))).collect();
+    let key = quote_key(&constraint.name);
+    let line = format!("{key} = {{ {} }}", bounds.join(", "));
+    if !constraint.per_site {
+        return file.push_comment(&line);
+    }
+    let unit = match column_index.map(|index| &columns[index].tag) {
+        Some(Ok(tag)) => format!(", in the unit of {}, which logs {}", quote_text(&tag.name), tag.describe_values()),
+        Some(Err(_)) => ", in the unit of its tag".into(),
+        None => String::new(),
+    };
+    file.push_question(format!("{key}: {}{unit}.", constraint.description.as_deref().unwrap_or("The plant's bounds")));
+    file.push_line(line);
+}
+
+fn draft_constants(file: &mut DraftFile, inputs: &[Variable]) {
+    let get_default = |input: &Variable| input.expression.as_ref()?.parse::<f64>().ok();
+    if inputs.iter().any(|input| input.per_site || get_default(input).is_some()) {
+        file.push_line("\n[constants]");
+    }
+    for input in inputs {
+        if let Some(value) = get_default(input) {
+            file.push_comment(&format!("{} = {value:?}  # the task's default", quote_key(&input.name)));
+        } else if input.per_site && input.estimate.is_none() {
+            let description = input.description.as_deref().unwrap_or("The plant's value");
+            file.push_unanswered_key(&input.name, &format!("{description}."));
+        }
+    }
 }
 
 fn draft_syntax(file: &mut DraftFile, export: &ExportProfile, options: &DraftOptions, uses_clock: bool) {
@@ -146,6 +181,14 @@ fn draft_sampling(file: &mut DraftFile, columns: &[ColumnMatch], export: &Export
     if tags.iter().all(|(_, tag)| tag.is_on_steps(tags[0].1, step)) {
         return false;
     }
+    let jitters: Option<Vec<f64>> = tags.iter().map(|(_, tag)| tag.measure_jitter(tags[0].1, step)).collect();
+    if let Some(jitters) = jitters {
+        // Held values would be sampled at fixed times, which uses some rows twice and others never.
+        let tolerance = 2.0 * jitters.into_iter().fold(DEFAULT_TOLERANCE_FRACTION * step, f64::max);
+        file.push_comment("Every step has a row, but not at an exact time.");
+        file.push_line(format!("timestamp_tolerance_seconds = {}", (tolerance * 1e3).round() / 1e3));
+        return false;
+    }
     let sensor_intervals =
         tags.iter().filter(|(is_setpoint, _)| !is_setpoint).filter_map(|(_, tag)| tag.get_interval(0.98));
     let step_count = (2.0 * sensor_intervals.fold(step, f64::max) / step).ceil().min(MAX_HOLD_STEP_COUNT);
@@ -154,7 +197,13 @@ fn draft_sampling(file: &mut DraftFile, columns: &[ColumnMatch], export: &Export
     true
 }
 
-fn draft_column(file: &mut DraftFile, column: &ColumnMatch, columns: &[ColumnMatch], hold_seconds: Option<f64>) {
+/// Returns the conversion from the plant's unit to the task's, unless the tag or its unit is still open.
+fn draft_column(
+    file: &mut DraftFile,
+    column: &ColumnMatch,
+    columns: &[ColumnMatch],
+    hold_seconds: Option<f64>,
+) -> Option<Conversion> {
     let key = quote_key(&column.name);
     let (tag_name, unit) = match &column.tag {
         Ok(tag) => (tag.name.as_str(), draft_unit(file, column, tag, columns)),
@@ -175,7 +224,8 @@ fn draft_column(file: &mut DraftFile, column: &ColumnMatch, columns: &[ColumnMat
                     && other.tag.as_ref().is_err_and(|tags| !tags.is_empty() && tags.iter().all(is_candidate))
             };
             if column.is_optional && candidates.len() <= columns.iter().filter(takes_candidate).count() {
-                return file.push_comment(&format!("{key} = \"...\" is optional.{tags}"));
+                file.push_comment(&format!("{key} = \"...\" is optional.{tags}"));
+                return None;
             }
             // Omitting a sensor unasked would also omit its constraint.
             let removal = if column.is_optional { " Delete the line if the plant has none." } else { "" };
@@ -188,23 +238,26 @@ fn draft_column(file: &mut DraftFile, column: &ColumnMatch, columns: &[ColumnMat
     entries.extend(hold_seconds.map(|seconds| format!("hold_seconds = {seconds}")));
     let values = column.tag.as_ref().map(|tag| format!("  # {}", tag.describe_values())).unwrap_or_default();
     file.push_line(format!("{key} = {{ {} }}{values}", entries.join(", ")));
+    match unit.zip(column.unit.as_deref()) {
+        Some((unit, task_unit)) => find_conversion(unit, task_unit).ok(),
+        None => column.tag.is_ok().then_some(Conversion::IDENTITY),
+    }
 }
 
-/// Returns the usual units that put the values of the column's tag in the task's range.
+/// Returns the units that put the values of the column's tag in the task's range.
 fn list_possible_units(column: &ColumnMatch) -> Vec<&'static str> {
     let (Some(task_unit), Some((min, max)), Ok(tag)) = (&column.unit, column.range, &column.tag) else {
         return Vec::new();
     };
-    let is_in_range = |unit: &&str| {
-        let Ok(conversion) = find_conversion(unit, task_unit) else { return false };
+    let is_in_range = |(_, conversion): &(&str, Conversion)| {
         let values = tag.values.iter().filter(|&&value| (min..=max).contains(&conversion.convert_value(value)));
         // The rest may be shutdowns.
         10 * values.count() >= 7 * tag.values.len()
     };
-    USUAL_UNITS.split(' ').filter(is_in_range).collect()
+    list_conversions(task_unit).into_iter().filter(is_in_range).map(|(unit, _)| unit).collect()
 }
 
-/// Returns the unit that the export states, or the only usual one that puts the values in the task's range.
+/// Returns the unit that the export states, or the only one that puts the values in the task's range.
 fn draft_unit<'a>(
     file: &mut DraftFile,
     column: &'a ColumnMatch,
@@ -228,7 +281,7 @@ fn draft_unit<'a>(
         _ => {
             let (name, values) = (quote_text(&tag.name), tag.describe_values());
             let choices = if units.is_empty() {
-                "No usual unit fits the task's range".into()
+                "No known unit fits the task's range".into()
             } else {
                 format!("One of {}", quote_list(units))
             };

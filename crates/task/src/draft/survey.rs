@@ -1,6 +1,6 @@
 //! Reads exports once, and keeps an evenly spaced sample of each tag's cells as text.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{BufReader, Read};
 use std::path::PathBuf;
 
@@ -11,6 +11,7 @@ use crate::read::container::{Content, visit_documents};
 use crate::read::csv::MAX_HEADER_LINE;
 use crate::read::parquet::ParquetFile;
 use crate::read::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding, has_invalid_bytes};
+use crate::read::time_spelling::DateJoiner;
 use crate::{ImportError, ImportErrorKind};
 
 const MAX_SAMPLE_COUNT: usize = 1024;
@@ -29,7 +30,8 @@ pub(super) struct Reading {
 pub(super) struct Sample {
     pub reading: Reading,
     pub next: Option<Reading>,
-    pub quality: String,
+    /// `None` if the tag has no quality column.
+    pub quality: Option<String>,
 }
 
 #[derive(Default)]
@@ -53,7 +55,10 @@ pub(super) struct Survey {
     pub column_settings: BTreeMap<&'static str, String>,
     pub qualities: Vec<String>,
     pub tags: Vec<TagSample>,
+    /// The names of the wide layouts' value columns, empty ones included.
+    pub column_names: BTreeSet<String>,
     tag_indexes: HashMap<String, usize>,
+    date_joiner: DateJoiner,
     /// Whether a file is delimited by another character than the comma.
     pub has_other_delimiter: bool,
     pub skipped_files: Vec<String>,
@@ -150,15 +155,16 @@ impl Survey {
         let get_name = |column: Option<usize>| Some(header.names[column?].clone());
         self.timestamp_names.extend(get_name(header.timestamp).filter(|name| !self.timestamp_names.contains(name)));
         self.series_name = self.series_name.take().or(get_name(header.series));
+        self.column_names.extend(header.values.iter().map(|columns| columns.name.clone()));
         let first_values = header.values.first();
         for (key, column) in [
             ("date_column", header.date),
             ("tag_column", header.tag),
             ("value_column", header.tag.and(first_values).map(|columns| columns.value)),
-            ("quality_column", first_values.and_then(|columns| columns.quality)),
         ] {
             self.column_settings.extend(get_name(column).map(|name| (key, name)));
         }
+        self.column_settings.extend(header.quality_name.clone().map(|name| ("quality_column", name)));
         self.tags.iter_mut().for_each(|tag| tag.open_series = None);
         Ok(header)
     }
@@ -178,13 +184,16 @@ impl Survey {
             if value.is_empty() || is_too_long || !time.bytes().any(|byte| byte.is_ascii_digit()) {
                 continue;
             }
-            if self.qualities.len() < MAX_QUALITY_COUNT && !self.qualities.iter().any(|known| known == quality) {
+            let is_new_quality = columns.quality.is_some() && !self.qualities.iter().any(|known| known == quality);
+            if self.qualities.len() < MAX_QUALITY_COUNT && is_new_quality {
                 self.qualities.push(quality.into());
             }
             let name = header.tag.map_or(columns.name.as_str(), |column| get_text(column));
             let unit = header.unit.map_or(get_cell(&header.units, columns.value), |column| get_text(column));
+            let joined_time = header.date.map(|column| self.date_joiner.join_cells(column, date, time));
             let tag = self.find_tag(name, unit, file_name)?;
-            let create_reading = || Reading { time: format!("{date} {time}").trim().into(), value: value.into() };
+            let create_reading =
+                || Reading { time: joined_time.as_deref().unwrap_or(time).into(), value: value.into() };
             if tag.open_series.take_if(|open_series| open_series == series).is_some() {
                 tag.samples.last_mut().expect("a sample is open").next = Some(create_reading());
             }
@@ -193,7 +202,11 @@ impl Survey {
                     tag.samples = std::mem::take(&mut tag.samples).into_iter().step_by(2).collect();
                     tag.halving_count += 1;
                 }
-                tag.samples.push(Sample { reading: create_reading(), next: None, quality: quality.into() });
+                tag.samples.push(Sample {
+                    reading: create_reading(),
+                    next: None,
+                    quality: columns.quality.map(|_| quality.into()),
+                });
                 tag.open_series = Some(series.into());
             }
             tag.reading_count += 1;

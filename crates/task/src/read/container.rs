@@ -1,19 +1,22 @@
-//! Finds the tables in a file: the file itself, the members of a gzip or zip archive, or the sheets of a workbook.
+//! Finds the tables in a file: the file itself, the members of a gzip, zip or tar archive, or the sheets of a workbook.
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
+use super::gzip::GzipFiles;
 use super::workbook::visit_sheets;
-use crate::files::strip_log_extensions;
+use crate::files::{check_file_name, strip_log_extensions};
 
 /// Historians' text compresses 5 to 50 times. Deflate reaches 1,032, and nested archives multiply that.
 const MAX_EXPANSION_FACTOR: u64 = 200;
 /// A small file may expand to this size whatever the factor.
 const MIN_EXPANSION_BYTES: u64 = 16 << 20;
-/// Allows a workbook in a zip archive that was compressed again by log rotation.
-const MAX_NESTING_DEPTH: usize = 3;
+/// Allows a workbook in a day's zip archive, in a month's, in a .tar.gz backup.
+const MAX_NESTING_DEPTH: usize = 5;
+/// Covers the signature of a tar archive, which has the largest offset.
+const MAGIC_BYTES: u64 = 263;
 /// A workbook's sheets are streamed, but its other parts, such as the shared strings, are held in memory.
 const MAX_WORKBOOK_METADATA_BYTES: u64 = 128 << 20;
 
@@ -51,6 +54,10 @@ impl DocumentName {
         let stem = Path::new(&path).file_stem().unwrap_or_default().to_string_lossy();
         Self { stem: strip_log_extensions(&file_name).unwrap_or(&stem).into(), path }
     }
+
+    pub fn append_part(&self, part: &str) -> Self {
+        Self { path: format!("{}, {part}", self.path), stem: self.stem.clone() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -62,8 +69,27 @@ struct Unpacker<'a> {
 
 fn read_magic(input: impl Read) -> io::Result<Vec<u8>> {
     let mut magic = Vec::new();
-    input.take(4).read_to_end(&mut magic)?;
+    input.take(MAGIC_BYTES).read_to_end(&mut magic)?;
     Ok(magic)
+}
+
+fn copy_to_temporary_file(input: &mut dyn Read) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(input, &mut file)?;
+    file.rewind()?;
+    Ok(file)
+}
+
+/// Counts the records of the central directory. Each has 46 bytes, followed by a name, an extra field and a comment.
+fn count_zip_entries(file: &File, directory_start: u64) -> io::Result<usize> {
+    let (mut input, mut record, mut entry_count) = (BufReader::new(file), [0; 46], 0);
+    input.seek(SeekFrom::Start(directory_start))?;
+    while input.read_exact(&mut record).is_ok() && record.starts_with(b"PK\x01\x02") {
+        let lengths = record[28..34].as_chunks().0.iter().map(|&length| i64::from(u16::from_le_bytes(length)));
+        input.seek_relative(lengths.sum())?;
+        entry_count += 1;
+    }
+    Ok(entry_count)
 }
 
 impl<'a> Unpacker<'a> {
@@ -79,10 +105,9 @@ impl<'a> Unpacker<'a> {
     }
 
     fn visit_file(self, mut file: File, name: &DocumentName, visit: Visitor) -> io::Result<()> {
-        file.rewind()?;
         let magic = read_magic(&file)?;
         file.rewind()?;
-        match &magic[..] {
+        match &magic[..magic.len().min(4)] {
             b"PAR1" => visit(name, Ok(Content::Parquet(file))),
             b"PK\x03\x04" => self.enter_archive()?.visit_zip(file, name, visit)?,
             _ => self.visit_stream(&mut file, name, visit)?,
@@ -93,23 +118,19 @@ impl<'a> Unpacker<'a> {
     fn visit_stream(self, input: &mut dyn Read, name: &DocumentName, visit: Visitor) -> io::Result<()> {
         let magic = read_magic(&mut *input)?;
         let mut input = magic.chain(input);
-        match &magic[..] {
+        match &magic[..magic.len().min(4)] {
             [] => Err(io::Error::other("the file is empty")),
-            [0x1f, 0x8b, ..] => {
-                let mut expanded = self.limit_expansion(flate2::read::MultiGzDecoder::new(input));
-                self.enter_archive()?.visit_stream(&mut expanded, name, visit)
-            }
+            [0x1f, 0x8b, ..] => self.enter_archive()?.visit_gzip(&mut input, name, visit),
             // Both formats have their index at the end.
-            b"PAR1" | b"PK\x03\x04" => {
-                let mut file = tempfile::tempfile()?;
-                io::copy(&mut input, &mut file)?;
-                self.visit_file(file, name, visit)
-            }
+            b"PAR1" | b"PK\x03\x04" => self.visit_file(copy_to_temporary_file(&mut input)?, name, visit),
             b"\xd0\xcf\x11\xe0" => {
                 Err(io::Error::other("it is an .xls or encrypted workbook; save it as .xlsx or CSV"))
             }
             b"\x28\xb5\x2f\xfd" | b"\xfd7zX" | b"7z\xbc\xaf" | b"Rar!" | [b'B', b'Z', b'h', b'1'..=b'9'] => {
                 Err(io::Error::other("its compression is not supported; use gzip or zip"))
+            }
+            _ if matches!(magic.get(256..), Some(b"\0ustar\0" | b"\0ustar ")) => {
+                self.enter_archive()?.visit_tar(&mut input, name, visit)
             }
             _ => {
                 visit(name, Ok(Content::Text(&mut input)));
@@ -119,25 +140,80 @@ impl<'a> Unpacker<'a> {
     }
 
     fn visit_zip(self, file: File, name: &DocumentName, visit: Visitor) -> io::Result<()> {
-        let mut archive = zip::ZipArchive::new(BufReader::new(file))?;
+        let mut archive = zip::ZipArchive::new(BufReader::new(file.try_clone()?))?;
         if archive.index_for_name("[Content_Types].xml").is_some() {
             self.check_workbook_size(&mut archive)?;
-            return visit_sheets(archive.into_inner(), name, visit);
+            return visit_sheets(archive, name, visit);
+        }
+        if archive.offset() > 0 {
+            visit(
+                &name.append_part("its start"),
+                Err(io::Error::other("several zip archives are concatenated; store each as a file")),
+            );
+        }
+        // The archive's index keeps one entry for each name, but a script that appends may reuse a name.
+        let entry_count = count_zip_entries(&file, archive.central_directory_start())?;
+        if entry_count > archive.len() {
+            let mut input = archive.into_inner();
+            input.rewind()?;
+            for index in 1..=entry_count {
+                let entry = zip::read::read_zipfile_from_stream(&mut input)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+                let member_name = entry.name_raw().to_vec();
+                self.visit_member(
+                    &member_name,
+                    Ok(self.limit_expansion(entry)),
+                    &name.append_part(&format!("entry {index}")),
+                    visit,
+                );
+            }
+            return Ok(());
         }
         for index in 0..archive.len() {
-            let member_name = String::from_utf8_lossy(archive.by_index_raw(index)?.name_raw()).into_owned();
-            if member_name.ends_with('/') {
-                continue;
-            }
-            let name = DocumentName::new(format!("{}/{}", name.path, member_name.escape_debug()));
-            let result = crate::files::check_file_name(member_name.rsplit('/').next().unwrap_or_default())
-                .map_err(io::Error::other)
-                .and_then(|()| self.visit_stream(&mut self.limit_expansion(archive.by_index(index)?), &name, visit));
-            if let Err(cause) = result {
-                visit(&name, Err(cause));
+            let member_name = archive.by_index_raw(index)?.name_raw().to_vec();
+            let entry = archive.by_index(index).map_err(io::Error::from);
+            self.visit_member(&member_name, entry.map(|entry| self.limit_expansion(entry)), name, visit);
+        }
+        Ok(())
+    }
+
+    fn visit_gzip(self, input: &mut dyn Read, name: &DocumentName, visit: Visitor) -> io::Result<()> {
+        let (mut files, mut file_count) = (self.limit_expansion(GzipFiles::new(BufReader::new(input))?), 0);
+        while files.input.start_file() {
+            file_count += 1;
+            let later_name = name.append_part(&format!("file {file_count}"));
+            self.visit_stream(&mut files, if file_count == 1 { name } else { &later_name }, visit)?;
+            io::copy(&mut files, &mut io::sink())?;
+        }
+        Ok(())
+    }
+
+    fn visit_tar(self, input: &mut dyn Read, name: &DocumentName, visit: Visitor) -> io::Result<()> {
+        // The checksum of a .tar.gz file is at its end, and must pass before any member is used.
+        for entry in tar::Archive::new(BufReader::new(copy_to_temporary_file(input)?)).entries()? {
+            let entry = entry?;
+            if !entry.header().entry_type().is_dir() {
+                let member_name = entry.path_bytes().into_owned();
+                self.visit_member(&member_name, Ok(entry), name, visit);
             }
         }
         Ok(())
+    }
+
+    fn visit_member(
+        self,
+        member_name: &[u8],
+        input: io::Result<impl Read>,
+        archive_name: &DocumentName,
+        visit: Visitor,
+    ) {
+        // PowerShell separates directories by backslashes.
+        let member_name = String::from_utf8_lossy(member_name).replace('\\', "/");
+        let Some(file_name) = member_name.rsplit('/').next().filter(|name| !name.is_empty()) else { return };
+        let name = DocumentName::new(format!("{}/{}", archive_name.path, member_name.escape_debug()));
+        let result = check_file_name(file_name).map_err(io::Error::other);
+        if let Err(cause) = result.and_then(|()| self.visit_stream(&mut input?, &name, visit)) {
+            visit(&name, Err(cause));
+        }
     }
 
     /// Expands every part, because the workbook reader has no limits and a declared size can be wrong.

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
 
-use super::layout::{Layout, LayoutError};
+use super::layout::{Layout, LayoutError, find_unit_row_above};
+use super::lost_updates::DamagedRow;
 use super::number::is_number;
 use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_cell};
 use super::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
 use super::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
-use crate::units::is_unit_cell;
+use crate::units::{is_unit_cell, resembles_unit};
 use crate::{ImportError, LogFormat, RECORDED_LOG_PREAMBLE};
 
 pub(crate) const MAX_HEADER_LINE: u64 = 100;
@@ -38,7 +39,38 @@ pub(crate) struct CsvSource<'a> {
     /// The line of a later header that lacks the task's columns. The rows under it cannot be assigned to them.
     unusable_header_line: Option<u64>,
     has_rows: bool,
+    /// The lines since the last row of data, which may state the units of the next header.
+    preamble: Vec<String>,
+    row_lengths: RowLengths,
     has_ended: bool,
+}
+
+/// Tells an export that omits empty trailing fields from one whose short rows were cut, or lack a column.
+#[derive(Default)]
+struct RowLengths {
+    /// The rows with a value in the last named column, and the others.
+    filled_count: usize,
+    other_count: usize,
+    /// The complete rows with an empty last column since the last short row. A value restarts a count below the limit.
+    padded_count: usize,
+}
+
+impl RowLengths {
+    /// After this many filled rows, short rows no longer count as evidence that the column is often empty.
+    const MAX_FILLED_COUNT: usize = 10;
+
+    /// Excel pads only those blocks of 16 rows in which the column has a value, so at most 30 padded rows in a run.
+    const MAX_BLOCK_PADDED_COUNT: usize = 30;
+
+    /// Returns true if the row is short, although the last column usually has a value or empty fields are written.
+    fn record_row(&mut self, is_short: bool, is_filled: bool) -> bool {
+        let writes_empty_fields = self.padded_count > Self::MAX_BLOCK_PADDED_COUNT;
+        let is_cut = is_short && (writes_empty_fields || self.filled_count > 4 * self.other_count + 1);
+        self.padded_count = if is_short || is_filled && !writes_empty_fields { 0 } else { self.padded_count + 1 };
+        self.filled_count += usize::from(is_filled);
+        self.other_count += usize::from(!is_filled && (!is_cut || self.filled_count < Self::MAX_FILLED_COUNT));
+        is_cut
+    }
 }
 
 impl<'a> CsvSource<'a> {
@@ -61,7 +93,13 @@ impl<'a> CsvSource<'a> {
         let input = BufReader::new(Cursor::new(start).chain(input));
         let lines = LineReader::new(input, encoding).map_err(|cause| label.create_read_error(cause))?;
         let source = Self::read_header(lines, kind, &label, settings, format)?;
-        Ok(Source { label, is_recorded, delimiter: source.get_delimiter(), batches: Box::new(source) })
+        Ok(Source {
+            label,
+            is_recorded,
+            is_sheet: kind == TextKind::Sheet,
+            delimiter: source.get_delimiter(),
+            batches: Box::new(source),
+        })
     }
 
     pub fn read_header(
@@ -71,7 +109,7 @@ impl<'a> CsvSource<'a> {
         settings: &'a Settings,
         format: &'a LogFormat,
     ) -> Result<Self, ImportError> {
-        let (mut best_error, mut byte_count, mut previous_text) = (None::<LayoutError>, 0, String::new());
+        let (mut best_error, mut byte_count, mut preamble) = (None::<LayoutError>, 0, Vec::new());
         while lines.read_line().map_err(|cause| label.create_read_error(cause))? {
             byte_count += lines.text.len();
             if lines.line > MAX_HEADER_LINE || byte_count > MAX_LINE_BYTES {
@@ -104,18 +142,17 @@ impl<'a> CsvSource<'a> {
                         layout: Arc::new(layout),
                         unusable_header_line: None,
                         has_rows: false,
+                        preamble,
+                        row_lengths: RowLengths::default(),
                         has_ended: false,
                     };
-                    source.record.split_text(&previous_text);
-                    if kind == TextKind::Sheet || source.record.count_cells() == source.layout.names.len() {
-                        source.read_unit_row();
-                    }
+                    source.read_preamble_units();
                     return Ok(source);
                 }
                 Err(_) if lines.text.trim().is_empty() => {}
                 Err(error) => best_error = Some(error.select_closer(best_error)),
             }
-            previous_text.clone_from(&lines.text);
+            preamble.push(lines.text.clone());
         }
         Err(best_error.map_or_else(|| label.create_read_error("it is empty"), |error| error.explain_error(label)))
     }
@@ -124,11 +161,26 @@ impl<'a> CsvSource<'a> {
         self.record.delimiter
     }
 
+    fn read_preamble_units(&mut self) {
+        let preamble = std::mem::take(&mut self.preamble);
+        let split_line = |text: &String| {
+            self.record.split_text(text);
+            self.record.list_cells().map(String::from).collect()
+        };
+        let rows: Vec<_> = preamble.iter().map(split_line).collect();
+        if let Some(index) = find_unit_row_above(&rows, self.layout.names.len(), self.kind == TextKind::Sheet) {
+            self.record.split_text(&preamble[index]);
+            self.read_unit_row();
+        }
+    }
+
     /// Returns true if the record is a row of units, which then apply to the rows after it.
     fn read_unit_row(&mut self) -> bool {
         let cells =
             || self.layout.list_value_columns().into_iter().map(|column| trim_cell(self.record.get_cell(column)));
-        if !cells().any(is_unit_cell) || cells().any(|cell| is_number(cell) && cell != "1") {
+        let is_unit =
+            |cell: &str| is_unit_cell(cell) || !self.has_rows && self.layout.units.is_empty() && resembles_unit(cell);
+        if !cells().any(is_unit) || cells().any(|cell| is_number(cell) && cell != "1") {
             return false;
         }
         let units = self.record.list_cells().map(String::from).collect();
@@ -140,6 +192,7 @@ impl<'a> CsvSource<'a> {
     fn read_layout_change(&mut self) -> bool {
         let cell = trim_cell(self.record.get_cell(self.layout.groups[0].timestamp));
         if resembles_timestamp(cell) || cell.is_empty() && self.record.list_cells().any(has_clock_time) {
+            self.preamble.clear();
             return false;
         }
         // Matching a line against the tags takes 100 times as long as reading a row, so these skip it.
@@ -151,14 +204,19 @@ impl<'a> CsvSource<'a> {
             (self.unusable_header_line, self.has_rows) = (None, false);
             return true;
         }
-        match parse_header(&self.lines, self.settings, self.format) {
+        let header = parse_header(&self.lines, self.settings, self.format);
+        if header.is_err() && self.has_rows && self.preamble.len() < MAX_HEADER_LINE as usize {
+            self.preamble.push(self.lines.text.clone());
+        }
+        match header {
             Ok((mut layout, record)) => {
                 // A header that is repeated on each page need not repeat the units.
                 if layout.names == self.layout.names {
                     layout.units.clone_from(&self.layout.units);
                 }
-                (self.layout, self.record) = (Arc::new(layout), record);
+                (self.layout, self.record, self.row_lengths) = (Arc::new(layout), record, RowLengths::default());
                 (self.unusable_header_line, self.has_rows) = (None, false);
+                self.read_preamble_units();
                 true
             }
             Err(_) if self.read_unit_row() => true,
@@ -170,17 +228,40 @@ impl<'a> CsvSource<'a> {
         }
     }
 
-    fn check_record(&self, last_used_column: usize) -> Result<(), SkipCause> {
+    fn check_record(&mut self, last_used_column: usize) -> Result<(), SkipCause> {
         let (cell_count, column_count) = (self.record.count_cells(), self.layout.names.len());
         if let Some(line) = self.unusable_header_line {
             let cause = format!("the header on line {line} lacks the timestamp or all other columns");
             Err(SkipCause::Damaged(format!("{cause}; list each column's former and current tag in format.columns")))
         } else if cell_count > column_count && !self.record.list_cells().skip(column_count).all(str::is_empty) {
             Err(SkipCause::Damaged(format!("it has {cell_count} fields, but the header has {column_count}")))
-        } else if last_used_column >= cell_count && self.kind != TextKind::Sheet && self.layout.groups.len() == 1 {
-            Err(SkipCause::Truncated)
-        } else {
+        } else if self.kind == TextKind::Sheet
+            || self.layout.groups.iter().any(|group| group.timestamp != self.layout.groups[0].timestamp)
+        {
             Ok(())
+        } else {
+            let last_column = self.layout.names.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
+            let is_filled = !trim_cell(self.record.get_cell(last_column)).is_empty();
+            // A title or a footer is short too.
+            let is_data =
+                cell_count > 1 && resembles_timestamp(trim_cell(self.record.get_cell(self.layout.groups[0].timestamp)));
+            let is_cut = is_data && self.row_lengths.record_row(cell_count <= last_column, is_filled);
+            match last_used_column < cell_count {
+                true if !is_cut => Ok(()),
+                true => Err(SkipCause::Damaged("it has fewer fields than the header".into())),
+                false => Err(SkipCause::Truncated),
+            }
+        }
+    }
+
+    /// Skips the current record. `is_closed` is false if it ends before a cell that could not be read.
+    fn skip_damaged_row(&self, line: u64, cause: SkipCause, is_closed: bool, batch: &mut Batch) {
+        batch.skipped_rows.push((line, cause));
+        if self.kind != TextKind::Stream && self.settings.holds_values() {
+            let cells: Vec<_> = self.record.list_cells().map(|cell| trim_cell(cell).to_string()).collect();
+            let is_aligned = self.unusable_header_line.is_none() && cells.len() <= self.layout.names.len();
+            let intact_count = if is_aligned { cells.len() - usize::from(is_closed) } else { 0 };
+            batch.damaged_rows.push(DamagedRow { line, cells, intact_count });
         }
     }
 
@@ -193,31 +274,48 @@ impl<'a> CsvSource<'a> {
         while batch.count_rows() < max_row_count && byte_count < 16 * MAX_LINE_BYTES {
             if !self.lines.read_line()? {
                 self.has_ended = true;
+                // A truncated file lacks its last terminator, so these are a footer, such as a row count.
+                let is_footer = |row: &mut DamagedRow| {
+                    row.cells.len() == 1
+                        && row.intact_count == 0
+                        && !row.has_binary_damage()
+                        && Some(&row.line) > batch.lines.last()
+                };
+                while self.lines.is_terminated && batch.damaged_rows.pop_if(is_footer).is_some() {}
                 break;
             }
             let line = self.lines.line;
             if self.lines.text.len() > MAX_LINE_BYTES {
-                batch.skipped_rows.push((line, SkipCause::Damaged("it is longer than 1 MiB".into())));
+                // Like binary damage, it may replace any row.
+                self.record.split_text("\0");
+                self.skip_damaged_row(line, SkipCause::Damaged("it is longer than 1 MiB".into()), true, &mut batch);
                 continue;
             }
             let is_closed = self.record.split_text(&self.lines.text)
                 || self.kind == TextKind::File
                     && self.lines.join_quoted_lines(&mut self.record, self.layout.names.len())?;
+            byte_count += self.lines.text.len();
             if !is_closed {
-                batch.skipped_rows.push((line, SkipCause::Damaged("a quote is not closed".into())));
+                self.skip_damaged_row(line, SkipCause::Damaged("a quote is not closed".into()), false, &mut batch);
             } else if self.record.list_cells().all(str::is_empty) {
                 continue;
+            } else if !self.has_rows
+                && let Some(name) = self.layout.find_merged_name(|column| trim_cell(self.record.get_cell(column)))
+            {
+                return Err(std::io::Error::other(format!(
+                    "{name:?} spans several statistics in {} {line}; move that name to the column to read, such as the average",
+                    self.label.position_noun
+                )));
             } else if self.read_layout_change() {
                 batch.skipped_rows.push((line, SkipCause::Header));
                 break;
             } else if let Err(cause) = self.check_record(used_columns[used_columns.len() - 1]) {
-                batch.skipped_rows.push((line, cause));
+                self.skip_damaged_row(line, cause, true, &mut batch);
             } else {
                 for (builder, &column) in builders.iter_mut().zip(&used_columns) {
                     builder.append_value(self.record.get_cell(column));
                 }
                 batch.lines.push(line);
-                byte_count += self.lines.text.len();
                 self.has_rows = true;
             }
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use super::container::visit_documents;
 use super::number::Readings;
 use super::numeric_time::{detect_unit, parse_numeric_timestamp};
-use super::source::{Batch, Source, get_cell};
+use super::source::{Batch, FileLabel, Source, get_cell};
 use super::timestamp::{SLASHED_DATE, find_date_order};
 use crate::format::{DateOrder, DecimalMark, TimestampUnit};
 use crate::settings::Settings;
@@ -19,6 +19,15 @@ pub(crate) struct Dialect {
     pub date_order: Option<DateOrder>,
     pub timestamp_unit: Option<TimestampUnit>,
     delimiter: u8,
+}
+
+/// What one document shows by itself.
+struct Sample {
+    dialect: Dialect,
+    names: Vec<String>,
+    /// Whether a value has a point or a comma. They are complete only while the decimal mark is undecided.
+    has_point: bool,
+    has_comma: bool,
 }
 
 /// Returns the value on which all of `values` agree.
@@ -39,54 +48,63 @@ impl Dialect {
 
     /// Returns the dialect of each readable document, by its path.
     pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> HashMap<String, Self> {
-        let mut dialects = HashMap::new();
+        let mut samples = Vec::new();
         for path in paths {
             visit_documents(path, &mut |name, content| {
                 // Reading the document reports its errors.
                 let source = Source::open_document(name, content, settings);
-                if let Ok(dialect) = source.and_then(|source| Self::from_source(source, settings)) {
-                    dialects.insert(name.path.clone(), dialect);
+                if let Ok(sample) = source.and_then(|source| Self::sample_source(source, settings)) {
+                    samples.push((name.path.clone(), sample));
                 }
             });
         }
         // One day's export can be ambiguous by itself, so it follows the other files if they agree.
-        let date_order = find_unanimous_value(dialects.values().filter_map(|dialect| dialect.date_order));
-        for delimiter in super::text::DELIMITERS {
-            let mut group: Vec<_> = dialects.values_mut().filter(|dialect| dialect.delimiter == delimiter).collect();
-            let decimal_mark = find_unanimous_value(group.iter().filter_map(|dialect| dialect.decimal_mark));
-            for dialect in &mut group {
-                dialect.date_order = dialect.date_order.or(date_order);
-                dialect.decimal_mark = dialect.decimal_mark.or(decimal_mark);
+        let date_order = find_unanimous_value(samples.iter().filter_map(|(_, sample)| sample.dialect.date_order));
+        let mut marks = HashMap::<_, Vec<_>>::new();
+        for (_, Sample { dialect, names, .. }) in &samples {
+            for names in [Some(names), None] {
+                marks.entry((dialect.delimiter, names)).or_default().extend(dialect.decimal_mark);
             }
         }
-        dialects
+        let marks: HashMap<_, _> =
+            marks.into_iter().map(|(key, marks)| (key, find_unanimous_value(marks.into_iter()))).collect();
+        let complete_dialect = |Sample { dialect, names, has_point, has_comma }: &Sample| {
+            let has_other_mark = |mark| if mark == DecimalMark::Point { *has_comma } else { *has_point };
+            // Only another file of the same export can show that a mark separates thousands.
+            let own_mark = marks[&(dialect.delimiter, Some(names))];
+            let other_mark = marks[&(dialect.delimiter, None)].filter(|&mark| !has_other_mark(mark));
+            let decimal_mark = dialect.decimal_mark.or(own_mark).or(other_mark);
+            Self { date_order: dialect.date_order.or(date_order), decimal_mark, ..*dialect }
+        };
+        samples.iter().map(|(path, sample)| (path.clone(), complete_dialect(sample))).collect()
     }
 
     pub fn detect_decimal_mark(&mut self, batch: &Batch) {
         self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(batch, &batch.layout.list_value_columns()));
     }
 
-    fn from_source(source: Source, settings: &Settings) -> Result<Self, ImportError> {
+    fn sample_source(source: Source, settings: &Settings) -> Result<Sample, ImportError> {
         let mut dialect = Self::new(source.get_format(settings), source.delimiter);
+        let (mut names, mut has_point, mut has_comma) = (Vec::new(), false, false);
         for batch in source.batches {
             let batch = batch?;
             if batch.lines.is_empty() {
                 continue;
             }
-            let date_columns = batch.layout.groups.iter().map(|group| group.date.unwrap_or(group.timestamp));
-            let dates: Vec<_> = date_columns.flat_map(|column| list_text_cells(&batch, column)).collect();
+            let dates: Vec<_> = list_date_cells(&batch).collect();
             if dialect.timestamp_unit.is_none() {
-                let column = batch.layout.groups[0].timestamp;
-                let sample = if batch.columns[&column].data_type().is_numeric() {
-                    batch.cast_to_numbers(column, &source.label)?.iter().flatten().collect()
-                } else {
-                    dates.iter().filter_map(|cell| parse_numeric_timestamp(cell)).collect()
-                };
+                let sample = list_numeric_timestamps(&batch, &source.label)?;
                 let tolerance_seconds = settings.tolerance_microseconds as f64 / 1e6;
                 dialect.timestamp_unit = detect_unit(sample, settings.task.step_seconds, tolerance_seconds);
             }
             dialect.date_order = dialect.date_order.or_else(|| dates.iter().find_map(|cell| find_date_order(cell)));
             dialect.detect_decimal_mark(&batch);
+            names.clone_from(&batch.layout.names);
+            let cells =
+                batch.layout.list_value_columns().into_iter().flat_map(|column| list_text_cells(&batch, column));
+            for cell in cells.filter(|cell| cell.contains(['.', ',']) && cell.contains(char::is_numeric)) {
+                (has_point, has_comma) = (has_point || cell.contains('.'), has_comma || cell.contains(','));
+            }
 
             let has_text_values =
                 batch.layout.list_value_columns().iter().any(|&column| batch.find_text(column).is_some());
@@ -95,8 +113,22 @@ impl Dialect {
                 break;
             }
         }
-        Ok(dialect)
+        Ok(Sample { dialect, names, has_point, has_comma })
     }
+}
+
+fn list_date_cells(batch: &Batch) -> impl Iterator<Item = &str> {
+    let columns = batch.layout.groups.iter().map(|group| group.date.unwrap_or(group.timestamp));
+    columns.flat_map(|column| list_text_cells(batch, column))
+}
+
+pub(super) fn list_numeric_timestamps(batch: &Batch, label: &FileLabel) -> Result<Vec<f64>, ImportError> {
+    let column = batch.layout.groups[0].timestamp;
+    Ok(if batch.columns[&column].data_type().is_numeric() {
+        batch.cast_to_numbers(column, label)?.iter().flatten().collect()
+    } else {
+        list_date_cells(batch).filter_map(parse_numeric_timestamp).collect()
+    })
 }
 
 fn list_text_cells(batch: &Batch, column: usize) -> impl Iterator<Item = &str> {

@@ -1,25 +1,45 @@
 //! Appends the batches of one file to the table.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
+use hashbrown::HashTable;
+
+use super::ambiguity::FilePeriod;
 use super::arrays::convert_to_text;
 use super::cells::{CellDecoder, Cells};
 use super::daylight_saving::{RepeatedRow, resolve_repeated_rows};
-use super::dialect::Dialect;
-use super::layout::{ColumnGroup, ColumnName, Layout, ValueColumn, describe_names, normalize_name};
+use super::dialect::{Dialect, list_numeric_timestamps};
+use super::layout::{
+    ColumnGroup, ColumnName, Layout, ValueColumn, describe_names, have_conflicting_separators, normalize_name,
+};
+use super::lost_updates::{DamagedRow, LostUpdateTracker};
+use super::numeric_time::StreamSample;
 use super::source::{Batch, FileLabel, SkipCause, get_cell};
+use super::swapped_dates::report_swapped_date;
+use super::tag_spellings::is_certain_match;
 use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
 use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
-use crate::schema::INVALID;
+use crate::schema::{INVALID, MISSING, Slot};
 use crate::settings::Settings;
+use crate::table::check_working_memory;
 use crate::units::{Conversion, StatedUnit};
 use crate::{ImportError, ImportErrorKind, LogFormat, WarningKind};
 
 /// An index into [`Settings::tags`], and the conversion from the unit that this file states for the tag.
-type FileTag = (usize, Conversion);
+type FileTag = (usize, Option<Conversion>);
+
+/// The configured tag that a name in a long layout matches.
+#[derive(Clone, Copy)]
+struct TagMatch {
+    tag_index: usize,
+    spelling_index: usize,
+    /// Resolved at the first reading that is used, since another tag's unit need not fit.
+    conversion: Option<Option<Conversion>>,
+}
 
 /// A batch row that holds data.
 struct Record {
@@ -39,17 +59,21 @@ pub(crate) struct FileReader<'a> {
     label: FileLabel,
     layout: Option<Arc<Layout>>,
     /// For each of [`Settings::tags`], its conversion under the current header.
-    conversions: Vec<Conversion>,
+    conversions: Vec<Option<Conversion>>,
     /// For each field, whether the current header or the rows under it name the field.
     is_present: Vec<bool>,
     has_rows: bool,
     default_series: String,
     timestamp_parser: TimestampParser,
     pub repeated_rows: Vec<RepeatedRow>,
+    /// Only for a file with held values.
+    pub(super) lost_updates: Option<LostUpdateTracker>,
     /// In a long layout, each tag seen so far.
-    file_tags: HashMap<String, Option<FileTag>>,
-    /// The table row of each series and timestamp, where a line holds only some of a row's values.
-    pub rows_by_time: HashMap<(u32, i64), usize>,
+    file_tags: HashMap<String, Option<TagMatch>>,
+    /// The table row of each series and timestamp, where a line holds only some of a row's values. The keys stay in
+    /// the table, since a copy would be as large as a sparse row.
+    pub rows_by_time: HashTable<u32>,
+    hasher: RandomState,
 }
 
 impl<'a> FileReader<'a> {
@@ -63,6 +87,7 @@ impl<'a> FileReader<'a> {
         let time_zone = settings.format.time_zone.as_ref().map(|_| settings.time_zone.clone());
         let mut timestamp_parser = TimestampParser::new(time_zone, settings.task.step_seconds);
         timestamp_parser.custom_format.clone_from(&format.timestamp_format);
+        timestamp_parser.declared_names.clone_from(&settings.timestamp_tags);
         (timestamp_parser.date_order, timestamp_parser.unit) = (dialect.date_order, dialect.timestamp_unit);
         Self {
             settings,
@@ -70,15 +95,33 @@ impl<'a> FileReader<'a> {
             dialect,
             label,
             layout: None,
-            conversions: settings.tags.iter().map(|tag| tag.conversion).collect(),
+            conversions: vec![None; settings.tags.len()],
             is_present: vec![false; settings.fields.len()],
             has_rows: false,
             default_series: default_series.into(),
             timestamp_parser,
             repeated_rows: Vec::new(),
+            lost_updates: None,
             file_tags: HashMap::new(),
-            rows_by_time: HashMap::new(),
+            rows_by_time: HashTable::new(),
+            hasher: RandomState::new(),
         }
+    }
+
+    /// Detects the unit of a stream's numeric timestamps from `sample`, to which it adds those of `batch`. Returns true
+    /// if the unit has changed, and with it perhaps whether the times are local.
+    pub fn detect_timestamp_unit(&mut self, batch: &Batch, sample: &mut StreamSample) -> Result<bool, ImportError> {
+        if self.dialect.timestamp_unit.is_some() || sample.is_complete() || batch.lines.is_empty() {
+            return Ok(false);
+        }
+        let (numbers, parser) = (list_numeric_timestamps(batch, &self.label)?, &mut self.timestamp_parser);
+        let tolerance_seconds = self.settings.tolerance_microseconds as f64 / 1e6;
+        let unit = sample.detect_unit(numbers, self.settings.task.step_seconds, tolerance_seconds);
+        let has_changed = std::mem::replace(&mut parser.unit, unit) != unit;
+        if has_changed {
+            (parser.has_seen_offset, parser.has_seen_local_time) = (false, false);
+        }
+        Ok(has_changed)
     }
 
     pub fn set_layout(&mut self, layout: &Arc<Layout>, rows: &mut RawRows) {
@@ -89,6 +132,8 @@ impl<'a> FileReader<'a> {
             self.note_lacking_columns(rows);
         }
         self.layout = Some(layout.clone());
+        // The new header can state another unit.
+        self.file_tags.retain(|_, tag| tag.is_none());
         for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
             if let Some(tag_index) = tag_index {
                 let unit = layout.units.get(column).map_or("", String::as_str);
@@ -111,10 +156,17 @@ impl<'a> FileReader<'a> {
     }
 
     /// Notes that the file has a tag under `name`, and returns its conversion. `unit` is its cell in a row of units.
-    fn register_tag(&mut self, tag_index: usize, name: &str, unit: &str, line: u64, rows: &mut RawRows) -> Conversion {
+    fn register_tag(
+        &mut self,
+        tag_index: usize,
+        name: &str,
+        unit: &str,
+        line: u64,
+        rows: &mut RawRows,
+    ) -> Option<Conversion> {
         let tag = &self.settings.tags[tag_index];
         (self.is_present[tag.field_index], rows.is_present[tag.field_index]) = (true, true);
-        self.create_decoder((tag_index, tag.conversion)).resolve_header_unit(name, unit, line, rows)
+        self.create_decoder((tag_index, None)).resolve_header_unit(name, unit, line, rows)
     }
 
     /// Notes the fields that the rows under the current header lack, and forgets that header's tags.
@@ -126,30 +178,68 @@ impl<'a> FileReader<'a> {
             }
         }
         self.has_rows = false;
-        self.file_tags.retain(|_, tag| tag.is_none());
+    }
+
+    /// Returns `None` if the memory is full.
+    fn reserve_rows(&mut self, batch: &Batch, row_count: usize, rows: &mut RawRows) -> Option<()> {
+        let column_count: usize = batch.layout.groups.iter().map(|group| group.values.len()).sum();
+        rows.reserve_rows(row_count, batch.lines.len() * column_count).ok()?;
+        if batch.layout.has_partial_rows() {
+            self.rows_by_time.try_reserve(row_count, |&row| self.hasher.hash_one(rows.get_row_key(row))).ok()?;
+        }
+        // A stream keeps no rows between its lines.
+        if rows.table.count_rows() == 0 { Some(()) } else { check_working_memory(rows.table.count_rows()).ok() }
     }
 
     pub fn read_batch(&mut self, batch: &Batch, rows: &mut RawRows) -> Result<(), ImportError> {
         self.set_layout(&batch.layout, rows);
         self.has_rows |= !batch.lines.is_empty();
         rows.report.row_count += batch.count_rows();
+        let start_row = rows.table.count_rows();
         let max_new_row_count = batch.lines.len() * batch.layout.groups.len();
-        self.label.check_row_count((rows.table.count_rows() + max_new_row_count) as u64)?;
-        rows.table.reserve_rows(max_new_row_count).map_err(|_| {
+        self.label.check_row_count((start_row + max_new_row_count) as u64)?;
+        self.reserve_rows(batch, max_new_row_count, rows).ok_or_else(|| {
+            rows.is_memory_full = true;
             self.label.create_size_error(format!("the memory is full after {} rows", rows.table.count_rows()))
         })?;
         batch.skipped_rows.iter().for_each(|(line, cause)| rows.skip_row(&self.label, *line, cause));
         for group in &batch.layout.groups {
             let records = self.list_records(batch, group, rows)?;
             self.append_records(batch, group, &records, rows)?;
+            if let Some(control) = &batch.layout.control {
+                let is_policy_row = control.mark_policy_rows(batch, &self.label)?;
+                for record in records.iter().filter(|record| is_policy_row[record.index]) {
+                    if let Instant::Unique(time) = record.instant {
+                        rows.policy_times.push((record.series_index as usize, time));
+                    }
+                }
+            }
         }
-        if self.timestamp_parser.has_seen_offset {
-            rows.file_with_offsets.get_or_insert_with(|| self.label.name.clone());
+        if self.timestamp_parser.has_two_digit_year() {
+            rows.two_digit_year_file.get_or_insert_with(|| self.label.name.clone());
         }
-        if self.timestamp_parser.has_seen_local_time {
-            rows.file_without_offsets.get_or_insert_with(|| self.label.name.clone());
+        let TimestampParser { has_seen_offset, has_seen_local_time, .. } = self.timestamp_parser;
+        for (is_seen, period) in
+            [(has_seen_offset, &mut rows.zoned_period), (has_seen_local_time, &mut rows.local_period)]
+        {
+            if is_seen {
+                period
+                    .get_or_insert_with(|| FilePeriod::new(&self.label.name))
+                    .add_timestamps(&rows.table.timestamps[start_row..]);
+            }
         }
         Ok(())
+    }
+
+    pub fn check_swapped_dates(&self, is_sheet: bool, rows: &mut RawRows) {
+        // With steps of over a day, one date in each month is an ordinary log.
+        let is_sheet = is_sheet && self.settings.task.step_seconds <= 86_400.0;
+        let evidence = &self.timestamp_parser.swap_evidence;
+        if let Some(dates) = evidence.find_swapped_date(is_sheet) {
+            report_swapped_date(&self.label.name, dates, &mut rows.report);
+        } else if is_sheet {
+            rows.swap_evidence.merge_evidence(evidence);
+        }
     }
 
     /// `start_row` is the table's first row from this file.
@@ -158,10 +248,33 @@ impl<'a> FileReader<'a> {
             match timestamp {
                 Some(timestamp) => rows.table.timestamps[row.row] = timestamp,
                 None => {
-                    rows.series_indexes[row.row] = SKIPPED_SERIES;
+                    self.keep_only_held_values(row, rows);
                     self.skip_local_time(row.line, "occurs twice, and the order of the rows does not tell which", rows);
                 }
             }
+        }
+    }
+
+    /// A held value changed at one of the two times of `repeated`, so it is unknown between them and known afterwards.
+    fn keep_only_held_values(&self, repeated: &RepeatedRow, rows: &mut RawRows) {
+        let (row, mut later_table, mut has_held_value) = (repeated.row, rows.table.extract_row(repeated.row), false);
+        later_table.timestamps[0] = repeated.later;
+        for (index, field) in self.settings.schema.get_logged_fields() {
+            let is_held = self.settings.fields[index].hold_microseconds > 0
+                && !matches!(field.slot, Slot::Reward | Slot::Terminal)
+                && !later_table.get_value(0, field.slot).is_nan();
+            rows.table.set_value(row, field.slot, if is_held { INVALID } else { MISSING });
+            if !is_held {
+                later_table.set_value(0, field.slot, MISSING);
+            }
+            has_held_value |= is_held;
+        }
+        if has_held_value {
+            let later_row = rows.table.append_row(&later_table, 0);
+            rows.series_indexes.push(rows.series_indexes[row]);
+            rows.origins.push_row(later_row as u32, repeated.line);
+        } else {
+            rows.series_indexes[row] = SKIPPED_SERIES;
         }
     }
 
@@ -190,22 +303,37 @@ impl<'a> FileReader<'a> {
             |column: Option<usize>| column.map(|column| batch.cast_to_text(column, &self.label)).transpose();
         let (tags, series, qualities) =
             (cast_column(group.tag)?, cast_column(batch.layout.series)?, cast_column(group.quality)?);
+        // `control` leaves the cell empty for the series of the files that have no series column.
+        let requires_series = !rows.origins.is_newest_file_recorded();
         let (mut records, mut previous_series) = (Vec::with_capacity(batch.lines.len()), None);
-        for (index, instant) in self.timestamp_parser.parse_column(batch, group, &self.label)?.into_iter().enumerate() {
+        let instants = self.timestamp_parser.parse_column(batch, group, &self.label)?;
+        let mut skipped_indexes = Vec::new();
+        for (index, &instant) in instants.iter().enumerate() {
             let line = batch.lines[index];
-            let tag = tags.as_ref().and_then(|tags| self.find_file_tag(get_cell(tags, index), line, rows));
+            let time = instant.ok().and_then(Instant::find_earliest_time);
+            let tag = tags
+                .as_ref()
+                .and_then(|tags| self.find_file_tag(get_cell(tags, index), &batch.layout, line, time, rows));
             if tags.is_some() && tag.is_none() {
                 rows.report.skipped_rows.other_tag += 1;
                 continue;
             }
             match instant {
-                Ok(Instant::Nonexistent) => self.skip_local_time(line, "does not exist in format.time_zone", rows),
+                Ok(Instant::Nonexistent) => {
+                    self.skip_local_time(line, "does not exist in format.time_zone", rows);
+                    skipped_indexes.push(index);
+                }
                 // Tags with their own time columns may have different numbers of rows.
                 Err(TimestampError::Empty) if batch.layout.groups.len() > 1 => {}
-                Err(error) => self.handle_timestamp_error(batch, group, index, error, rows)?,
+                Err(error) => {
+                    let damaged_row_count = rows.report.damaged_row_count;
+                    self.handle_timestamp_error(batch, group, index, error, rows)?;
+                    skipped_indexes.extend((rows.report.damaged_row_count > damaged_row_count).then_some(index));
+                }
                 // It could belong to any series, and chaining it to the wrong one would invent a transition.
-                Ok(_) if series.as_ref().is_some_and(|names| get_cell(names, index).is_empty()) => {
+                Ok(_) if requires_series && series.as_ref().is_some_and(|names| get_cell(names, index).is_empty()) => {
                     rows.skip_row(&self.label, line, &SkipCause::NotData("its series is empty".into()));
+                    skipped_indexes.push(index);
                 }
                 Ok(instant) => {
                     let name = series.as_ref().map_or(self.default_series.as_str(), |names| get_cell(names, index));
@@ -223,27 +351,94 @@ impl<'a> FileReader<'a> {
                 }
             }
         }
+        if self.lost_updates.is_some() {
+            let skipped_rows: Vec<_> =
+                skipped_indexes.into_iter().map(|index| batch.extract_damaged_row(index)).collect();
+            self.record_lost_updates(batch, group, &instants, &skipped_rows);
+        }
         Ok(records)
     }
 
-    fn find_file_tag(&mut self, name: &str, line: u64, rows: &mut RawRows) -> Option<FileTag> {
-        if let Some(&tag) = self.file_tags.get(name) {
-            return tag;
+    /// `instants` has an entry for each of the batch's rows, and `skipped_rows` are those that gave no record.
+    fn record_lost_updates(
+        &mut self,
+        batch: &Batch,
+        group: &ColumnGroup,
+        instants: &[Result<Instant, TimestampError>],
+        skipped_rows: &[DamagedRow],
+    ) {
+        let (Some(tracker), settings) = (&mut self.lost_updates, self.settings) else { return };
+        let mut damaged_rows: Vec<_> = batch.damaged_rows.iter().chain(skipped_rows).collect();
+        damaged_rows.sort_by_key(|row| row.line);
+        let lines = batch.lines.iter().zip(instants);
+        let mut times =
+            lines.filter_map(|(&line, instant)| Some((line, instant.ok()?.find_earliest_time()?))).peekable();
+        // A damaged row must not settle the file's date order or kind of timestamp.
+        let mut parser = self.timestamp_parser.clone();
+        for row in damaged_rows {
+            while let Some((_, time)) = times.next_if(|&(line, _)| line < row.line) {
+                tracker.record_time(group, time, settings);
+            }
+            let cells: Option<Vec<_>> =
+                group.date.into_iter().chain([group.timestamp]).map(|column| row.find_intact_cell(column)).collect();
+            let time = cells.and_then(|cells| parser.parse_text(&cells.join(" ")).ok()?.find_earliest_time());
+            if time.is_none() && row.is_annotation(group) {
+                continue;
+            }
+            let series = batch.layout.series.map_or(Some(&*self.default_series), |column| {
+                row.find_intact_cell(column).filter(|name| !name.is_empty())
+            });
+            for field_index in row.list_held_fields(group, settings, |name| self.file_tags.contains_key(name)) {
+                tracker.record_update(group, (series, field_index), time, settings);
+            }
         }
-        let (column_name, tags) = (ColumnName::new(name), &self.settings.tags);
+        times.for_each(|(_, time)| tracker.record_time(group, time, settings));
+    }
+
+    /// Returns the tag of a long layout's line, unless the task does not use it.
+    fn find_file_tag(
+        &mut self,
+        name: &str,
+        layout: &Layout,
+        line: u64,
+        time: Option<i64>,
+        rows: &mut RawRows,
+    ) -> Option<FileTag> {
         let error_count = rows.report.errors.len();
+        let known_match = self.file_tags.get(name).copied();
+        let mut tag_match = known_match.unwrap_or_else(|| self.match_name(name, line, rows));
+        let mut is_new = known_match.is_none();
+        let tag = tag_match.as_mut().and_then(|TagMatch { tag_index, spelling_index, conversion }| {
+            time.is_none_or(|time| rows.tag_spellings[*tag_index].record_reading(*spelling_index, time)).then(|| {
+                is_new |= conversion.is_none();
+                let register_tag = || self.register_tag(*tag_index, name, layout.find_value_unit(), line, rows);
+                (*tag_index, *conversion.get_or_insert_with(register_tag))
+            })
+        });
+        // A stream reports each line's errors by itself, so it must find this tag's error again.
+        if is_new && rows.report.errors.len() == error_count {
+            self.file_tags.insert(name.into(), tag_match);
+        }
+        tag
+    }
+
+    fn match_name(&self, name: &str, line: u64, rows: &mut RawRows) -> Option<TagMatch> {
+        let (column_name, tags) = (ColumnName::new(name), &self.settings.tags);
         if tags.iter().any(|tag| !tag.tag.is_ascii()) {
             self.label.check_encoding(name, line, &mut rows.report);
         }
         let rank_tag =
             |index: usize| Some((column_name.rank_match(&tags[index].tag, &normalize_name(&tags[index].tag))?, index));
-        let best_match = (0..tags.len()).filter_map(rank_tag).min();
-        let tag = best_match.map(|(_, index)| (index, self.register_tag(index, name, "", line, rows)));
-        // A stream reports each line's errors by itself, so it must find this tag's error again.
-        if rows.report.errors.len() == error_count {
-            self.file_tags.insert(name.into(), tag);
+        let (rank, tag_index) = (0..tags.len()).filter_map(rank_tag).min()?;
+        if tags[tag_index].shared_name.as_ref().is_some_and(|shared| have_conflicting_separators(name, shared)) {
+            return None;
         }
-        tag
+        let is_certain = is_certain_match(name, &tags[tag_index].tag, rank);
+        Some(TagMatch {
+            tag_index,
+            spelling_index: rows.tag_spellings[tag_index].add_name(name, is_certain),
+            conversion: None,
+        })
     }
 
     fn handle_timestamp_error(
@@ -270,6 +465,15 @@ impl<'a> FileReader<'a> {
                 "is ambiguous; set format.date_order to \"day_first\" or \"month_first\""
             }
             TimestampError::AmbiguousZone => "has an ambiguous time zone abbreviation; set format.time_zone",
+            TimestampError::AmbiguousHeaderOffset => {
+                "is in summer time by format.time_zone, but its column's name states the standard offset; give the \
+                 whole name as the timestamp's tag in format.columns if that offset holds all year, or else remove it \
+                 from the name"
+            }
+            TimestampError::UnusableHeaderZone => {
+                "has an offset in its column's name that is unreadable, or labels another zone than format.time_zone; \
+                 write a fixed offset as in \"Time (UTC+01:00)\", or remove it from the name"
+            }
             TimestampError::TimeWithoutDate if group.date.is_none() && !self.timestamp_parser.has_seen_date() => {
                 "has no date; give the column that holds it as format.date_column"
             }
@@ -334,7 +538,8 @@ impl<'a> FileReader<'a> {
             let is_uniform = group.tag.is_none() && group.quality.is_none() && value_column.unit.is_none();
             let uses_all_cells = is_uniform && records.len() == batch.lines.len();
             decoded_values.clear();
-            let values = if let Some(values) = decoder.find_clean_values(&cells).filter(|_| uses_all_cells) {
+            let values = if let Some(values) = uses_all_cells.then(|| decoder.find_clean_values(&cells, rows)).flatten()
+            {
                 values
             } else if is_uniform {
                 decoded_values
@@ -379,9 +584,18 @@ impl<'a> FileReader<'a> {
     /// own row, which `align` merges later.
     fn merge_value(&mut self, record: &Record, tag_index: usize, value: f64, rows: &mut RawRows) {
         let slot = self.settings.schema.fields[self.settings.tags[tag_index].field_index].slot;
+        // A line that names the tag and has no value records a disconnect, which ends the held value.
+        let ends_hold = value.is_nan() && record.tag.is_some() && self.settings.tags[tag_index].hold_microseconds > 0;
+        let value = if ends_hold { INVALID } else { value };
         let new_row = rows.table.count_rows();
         let mut row = match record.instant {
-            Instant::Unique(time) => *self.rows_by_time.entry((record.series_index, time)).or_insert(new_row),
+            Instant::Unique(time) => {
+                let key = (record.series_index, time);
+                let hash_row = |&row: &u32| self.hasher.hash_one(rows.get_row_key(row));
+                let entry =
+                    self.rows_by_time.entry(self.hasher.hash_one(key), |&row| rows.get_row_key(row) == key, hash_row);
+                *entry.or_insert(new_row as u32).get() as usize
+            }
             _ => new_row,
         };
         if row == new_row || !rows.table.get_value(row, slot).is_nan() {

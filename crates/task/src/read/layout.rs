@@ -2,13 +2,16 @@
 
 use unicode_normalization::UnicodeNormalization;
 
-use super::source::FileLabel;
+use super::control_status::ControlColumns;
+use super::neighbors::{Neighbors, add_renamed_copies};
+use super::number::is_number;
+use super::source::{FileLabel, trim_cell};
 use super::text::has_invalid_bytes;
 use crate::error::quote_cell;
 use crate::schema::Slot;
 use crate::settings::Settings;
-use crate::units::strip_unit;
-use crate::{ImportError, ImportErrorKind, LogFormat};
+use crate::units::{StatedUnit, is_known_unit, is_unit_cell, resembles_unit, strip_unit};
+use crate::{ImportError, ImportErrorKind, LogFormat, READING_COLUMN_PREFIX};
 
 /// Normalized names of a column that holds each row's unit.
 pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
@@ -16,6 +19,8 @@ pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
 /// A trend export names a tag's two columns by the tag and one of each of these.
 pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
 pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
+const EXTREME_LABELS: [&str; 4] = ["min", "minimum", "max", "maximum"];
+const AVERAGE_LABELS: [&str; 6] = ["avg", "ave", "average", "mean", "mittel", "mittelwert"];
 
 /// Indexes of a file's columns.
 #[derive(Clone)]
@@ -26,6 +31,7 @@ pub(crate) struct Layout {
     /// The line of the header or of the row of units, or 0 if the file has no lines.
     pub line: u64,
     pub series: Option<usize>,
+    pub control: Option<ControlColumns>,
     /// One group, unless the tags have their own time or quality columns.
     pub groups: Vec<ColumnGroup>,
 }
@@ -91,10 +97,30 @@ impl Layout {
         let mut values = Vec::new();
         for (tag_index, tag) in settings.tags.iter().enumerate() {
             let unit = header.find_suffixed_column(&tag.tag, &UNIT_COLUMN_NAMES);
-            let column = header.find_unique_column(&tag.tag).or_else(|| {
+            let field = &settings.schema.fields[tag.field_index];
+            let reading_column = names
+                .iter()
+                .position(|name| name.strip_prefix(READING_COLUMN_PREFIX) == Some(&tag.tag))
+                .filter(|_| settings.is_sensor(field) && field.slot != Slot::Reward);
+            let column = reading_column.or_else(|| header.find_unique_column(&tag.tag)).or_else(|| {
                 header.find_suffixed_column(&tag.tag, &TREND_TIME_SUFFIXES)?;
                 header.find_suffixed_column(&tag.tag, &TREND_VALUE_SUFFIXES)
             });
+            let is_shared = |name: &String| {
+                tag.shared_name.as_deref().is_some_and(|shared| name == shared || strip_unit(name) == Some(shared))
+            };
+            if let Some((column, shared_name)) = column.zip(tag.shared_name.as_ref())
+                && !is_shared(&names[column])
+                && (names.iter().any(is_shared) || have_conflicting_separators(&names[column], shared_name))
+            {
+                if !field.is_optional {
+                    header.problems.push(format!(
+                        "the task reads the column {:?}, but shared_columns has only the other column {shared_name:?}",
+                        names[column]
+                    ));
+                }
+                continue;
+            }
             values.extend(column.map(|column| ValueColumn { column, tag_index: Some(tag_index), unit }));
         }
         let [tag_name, value_name] = [(&format.tag_column, "tag"), (&format.value_column, "value")]
@@ -118,19 +144,36 @@ impl Layout {
 
         let timestamps = settings.timestamp_tags.iter().rev().map(|tag| header.find_columns(tag));
         let timestamps = timestamps.into_iter().find(|columns| !columns.is_empty()).unwrap_or_default();
+        // `control` writes the time first, under the tag that it had then.
+        let timestamps = if std::ptr::eq(format, &settings.recorded_format) { vec![0] } else { timestamps };
         let dates = header.require_columns(format.date_column.as_deref(), "date_column");
-        let qualities = header.require_columns(format.quality_column.as_deref(), "quality_column");
+        let get_tag = |value: &ValueColumn| value.tag_index.map(|index| &settings.tags[index].tag);
+        let find_own_quality = |header: &Header, value: &ValueColumn| {
+            header.find_suffixed_column(get_tag(value)?, &[&normalize_name(format.quality_column.as_deref()?)])
+        };
+        let has_own_quality = values.iter().any(|value| find_own_quality(&header, value).is_some());
+        let quality_name =
+            format.quality_column.as_deref().filter(|name| !has_own_quality || !header.find_columns(name).is_empty());
+        let qualities = header.require_columns(quality_name, "quality_column");
+        let [timestamps, dates, qualities] =
+            [timestamps, dates, qualities].map(|columns| add_renamed_copies(&names, columns));
+        let value_columns: Vec<_> = values.iter().map(|value| value.column).collect();
+        let key_columns = [&timestamps[..], &dates, &qualities].concat();
+        let [timestamp_neighbors, date_neighbors, quality_neighbors] =
+            [(&timestamps, false), (&dates, false), (&qualities, true)].map(|(columns, usually_follows)| {
+                Neighbors::new(&names, columns, (&value_columns, &key_columns), usually_follows)
+            });
         let series = settings.series_tags.iter().rev().find_map(|tag| header.find_unique_column(tag));
         let mut groups = Vec::<ColumnGroup>::new();
         let mut lacks_timestamp = values.is_empty() && timestamps.is_empty();
         for value in &values {
-            let tag = value.tag_index.map(|index| &settings.tags[index].tag);
-            let own_timestamp = || header.find_suffixed_column(tag?, &TREND_TIME_SUFFIXES);
-            let Some(timestamp) = select_neighbor(&names, &timestamps, value.column).or_else(own_timestamp) else {
+            let own_timestamp = || header.find_suffixed_column(get_tag(value)?, &TREND_TIME_SUFFIXES);
+            let Some(timestamp) = timestamp_neighbors.find_column(value.column).or_else(own_timestamp) else {
                 lacks_timestamp = true;
                 continue;
             };
-            let [date, quality] = [&dates, &qualities].map(|columns| select_neighbor(&names, columns, value.column));
+            let date = date_neighbors.find_column(value.column);
+            let quality = quality_neighbors.find_column(value.column).or_else(|| find_own_quality(&header, value));
             let value = ValueColumn { unit: value.unit.filter(|&unit| Some(unit) != series), ..*value };
             match groups.iter_mut().find(|group| (group.timestamp, group.quality) == (timestamp, quality)) {
                 Some(group) => group.values.push(value),
@@ -142,7 +185,8 @@ impl Layout {
             header.problems.insert(0, describe_missing_column(settings.get_timestamp_tag(), &setting));
         }
         if header.problems.is_empty() && !groups.is_empty() {
-            return Ok(Self { names, units: Vec::new(), line, series, groups });
+            let control = ControlColumns::from_header(&names, &values, settings);
+            return Ok(Self { names, units: Vec::new(), line, series, control, groups });
         }
         let found_fields: Vec<_> =
             values.iter().filter_map(|value| Some(settings.tags[value.tag_index?].field_index)).collect();
@@ -160,6 +204,35 @@ impl Layout {
         self.groups.len() > 1 || self.groups[0].tag.is_some()
     }
 
+    /// Returns the unit that the header of a long layout states for its value column, or an empty string.
+    pub fn find_value_unit(&self) -> &str {
+        let column = self.groups[0].values[0].column;
+        let cell = self.units.get(column).filter(|cell| StatedUnit::from_cell(cell).is_some());
+        let name_unit = StatedUnit::from_name(&self.names[column], None)
+            .filter(|unit| unit.is_certain && is_known_unit(unit.symbol));
+        cell.map(String::as_str).or(name_unit.map(|unit| unit.symbol)).unwrap_or("")
+    }
+
+    /// Returns the name of a value column that is an extreme, and only the first of several under that name.
+    /// `get_label` returns a column's cell in the row below the header.
+    pub fn find_merged_name<'a>(&self, get_label: impl Fn(usize) -> &'a str) -> Option<&str> {
+        let is_merged = |&column: &usize| {
+            let get_first_word = |column: usize| {
+                let mut words = get_label(column).split(|character: char| !character.is_alphabetic());
+                words.next().unwrap_or("").to_lowercase()
+            };
+            let label = get_first_word(column);
+            // `min` is also a unit, so only another statistic shows that the row holds labels.
+            let is_other_statistic =
+                |word: String| word != label && EXTREME_LABELS.iter().chain(&AVERAGE_LABELS).any(|name| *name == word);
+            let is_unnamed =
+                |&other: &usize| self.names.get(other).is_none_or(String::is_empty) && !get_label(other).is_empty();
+            EXTREME_LABELS.contains(&label.as_str())
+                && (column + 1..).take_while(is_unnamed).map(get_first_word).any(is_other_statistic)
+        };
+        self.list_value_columns().into_iter().find(is_merged).map(|column| self.names[column].as_str())
+    }
+
     pub fn list_value_columns(&self) -> Vec<usize> {
         self.groups.iter().flat_map(|group| &group.values).map(|value| value.column).collect()
     }
@@ -171,6 +244,7 @@ impl Layout {
             columns.extend([Some(group.timestamp), group.date, group.quality, group.tag, self.series].iter().flatten());
             columns.extend(group.values.iter().filter_map(|value| value.unit));
         }
+        columns.extend(self.control.iter().flat_map(ControlColumns::list_columns));
         columns.sort_unstable();
         columns.dedup();
         columns
@@ -256,19 +330,63 @@ impl<'a> Header<'a> {
     }
 }
 
-/// Returns the one of `columns`, which have one name, that belongs to `value_column`. They follow their values if more
-/// of the `names` precede the first of them than follow the last.
-pub(crate) fn select_neighbor(names: &[String], columns: &[usize], value_column: usize) -> Option<usize> {
-    let last_column = names.iter().rposition(|name| !name.is_empty())?;
-    // A time column without a name also matches what follows a trailing delimiter.
-    let columns = &columns[..columns.partition_point(|&column| column <= last_column)];
-    let follows_value = *columns.first()? > last_column - *columns.last()?;
-    let index = columns.partition_point(|&column| column < value_column);
-    Some(columns[if follows_value { index.min(columns.len() - 1) } else { index.saturating_sub(1) }])
+/// Returns the index of the row of units among `rows`, which precede a header with `column_count` columns. Away from the
+/// header, a row must show that its cells follow the columns, which `Unit,kW` in a legend or a list of settings does not.
+pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_sheet: bool) -> Option<usize> {
+    let list_cells = |index: usize| rows[index].iter().map(|cell| trim_cell(cell));
+    let list_units = |index| list_cells(index).filter(|cell| is_unit_cell(cell) || resembles_unit(cell));
+    // A single letter such as `F` may be a data type.
+    let count_long_units = |index| list_units(index).filter(|cell| cell.len() > 1).count();
+    let measure_width = |index| list_cells(index).rposition(|cell| !cell.is_empty()).map_or(0, |column| column + 1);
+    let get_label = |index| normalize_name(list_cells(index).next().unwrap_or_default()).replace(['.', ':', '#'], "");
+    let is_labelled = |index| UNIT_COLUMN_NAMES.contains(&get_label(index).as_str());
+    let is_aligned = |index: usize| is_sheet || rows[index].len() == column_count;
+    let follows_columns = |index: usize| {
+        let width = measure_width(index);
+        let precedes_wide_rows = (index + 1..rows.len()).all(|later_index| measure_width(later_index) > 2);
+        let has_empty_cell = list_cells(index).take(width).skip(1).any(str::is_empty);
+        width + usize::from(width > 2) >= column_count
+            || count_long_units(index) > 0 && (has_empty_cell || precedes_wide_rows)
+    };
+    let is_evident = |index| {
+        let stated_count = list_cells(index).skip(1).filter(|cell| StatedUnit::from_cell(cell).is_some()).count();
+        !list_cells(index).any(|cell| is_number(cell) && cell != "1")
+            && 4 * list_units(index).count() >= 3 * stated_count
+            && count_long_units(index) > usize::from(!get_label(index).is_empty())
+    };
+    let list_candidates = || (0..rows.len()).rev().filter(|&index| list_units(index).next().is_some());
+    let adjacent_index = list_candidates().next().filter(|&index| index + 1 == rows.len() && is_aligned(index));
+    let distant_indexes: Vec<_> =
+        list_candidates().filter(|&index| is_labelled(index) || is_aligned(index) && is_evident(index)).collect();
+    // Several such rows are a legend.
+    let [index] = distant_indexes[..] else { return adjacent_index };
+    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0)
+        && (is_sheet || rows[index].len() <= column_count)
+        && follows_columns(index);
+    if is_preferred { Some(index) } else { adjacent_index }
 }
 
-pub(crate) fn normalize_name(name: &str) -> String {
-    let is_separator = |character: char| character.is_whitespace() || "_-\0".contains(character);
+fn is_separator(character: char) -> bool {
+    character.is_whitespace() || "_-\0".contains(character)
+}
+
+/// Returns true if each name has a separator between two letters that the other joins, as `TTA_B` and `TT_AB` do.
+pub(crate) fn have_conflicting_separators(first: &str, second: &str) -> bool {
+    let list_separator_flags = |name: &str| {
+        let mut flags = Vec::new();
+        let mut follows_letter = false;
+        for word in name.split(is_separator).filter(|word| !word.is_empty()) {
+            let is_boundary = follows_letter && word.starts_with(char::is_alphabetic);
+            flags.extend(word.nfkc().enumerate().map(|(index, _)| index == 0 && is_boundary));
+            follows_letter = word.ends_with(char::is_alphabetic);
+        }
+        flags
+    };
+    let pairs: Vec<_> = list_separator_flags(first).into_iter().zip(list_separator_flags(second)).collect();
+    pairs.contains(&(true, false)) && pairs.contains(&(false, true))
+}
+
+pub fn normalize_name(name: &str) -> String {
     name.nfkc().filter(|&character| !is_separator(character)).flat_map(char::to_lowercase).collect()
 }
 

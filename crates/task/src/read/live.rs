@@ -6,13 +6,15 @@ use std::sync::Arc;
 use arrow_array::{ArrayRef, Float64Array, StringArray};
 use serde_json::Value;
 
-use super::RawRows;
+use super::ambiguity::{FilePeriod, Purpose, RunningMean, check_ambiguities};
 use super::csv::{CsvSource, TextKind};
 use super::dialect::Dialect;
 use super::file_reader::FileReader;
 use super::layout::{ColumnName, Layout, normalize_name};
+use super::numeric_time::StreamSample;
 use super::source::{Batch, FileLabel};
 use super::text::LineReader;
+use super::{RawRows, find_live_series, read_log_conventions};
 use crate::settings::Settings;
 use crate::table::Table;
 use crate::{ImportError, ImportErrorKind, ImportReport};
@@ -25,14 +27,20 @@ pub(crate) struct LiveRow {
     pub later_timestamp: Option<i64>,
     /// Whether other lines may hold more values of the same step.
     pub is_partial: bool,
+    /// The sum over one step up to the newest reward, if the row was assembled from lines with their own times.
+    pub prorated_sum: Option<f64>,
 }
 
 pub(crate) struct LiveReader<'a> {
     batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
     reader: FileReader<'a>,
     rows: RawRows,
+    settings: &'a Settings,
     /// The current header, and why the rows under it cannot be read.
     header: Option<(Arc<Layout>, Vec<ImportError>)>,
+    timestamp_sample: StreamSample,
+    /// The zoned and the local period of the site's logs, without the stream's rows.
+    log_periods: [Option<FilePeriod>; 2],
 }
 
 impl<'a> LiveReader<'a> {
@@ -46,13 +54,29 @@ impl<'a> LiveReader<'a> {
         while lines.read_line().map_err(|cause| label.create_read_error(cause))? && lines.text.trim().is_empty() {}
         let is_json = lines.text.trim_start().starts_with('{');
         lines.unread_line();
-        let mut rows = RawRows::new(settings);
+        let mut rows = read_log_conventions(settings);
+        check_ambiguities(&mut rows, settings, Purpose::Advice);
+        std::mem::take(&mut rows.report).check_errors()?;
         rows.origins.push_file(label.clone(), false);
+        rows.tag_spellings.iter_mut().for_each(|spellings| spellings.is_stream = true);
+        if settings.has_trial && settings.series_tags.is_empty() {
+            // With several series, no row of the log would be found among the trial's blocks.
+            find_live_series(&rows.series_names, settings)?;
+        }
         let create_reader =
             |delimiter| FileReader::new(settings, format, Dialect::new(format, delimiter), label.clone(), "");
+        let log_periods = [rows.zoned_period.clone(), rows.local_period.clone()];
         if is_json {
             let batches = Box::new(JsonLines { lines: Some(lines), label: label.clone(), settings, layout: None });
-            return Ok(Self { batches, reader: create_reader(b','), rows, header: None });
+            return Ok(Self {
+                batches,
+                reader: create_reader(b','),
+                rows,
+                settings,
+                header: None,
+                timestamp_sample: StreamSample::default(),
+                log_periods,
+            });
         }
         let source = CsvSource::read_header(lines, TextKind::Stream, &label, settings, format)?;
         let mut reader = create_reader(source.get_delimiter());
@@ -60,14 +84,23 @@ impl<'a> LiveReader<'a> {
         if source.layout.groups[0].tag.is_none() {
             rows.check_columns(settings, is_required, &reader.describe_columns());
         }
+        check_ambiguities(&mut rows, settings, Purpose::Advice);
         if !rows.report.errors.is_empty() {
             return Err(ImportError::combine_errors(rows.report.errors));
         }
-        Ok(Self { batches: Box::new(source), reader, rows, header: None })
+        Ok(Self {
+            batches: Box::new(source),
+            reader,
+            rows,
+            settings,
+            header: None,
+            timestamp_sample: StreamSample::default(),
+            log_periods,
+        })
     }
 
     fn decode_batch(&mut self, batch: &Batch) -> Result<Vec<LiveRow>, ImportError> {
-        let Self { reader, rows, header, .. } = self;
+        let Self { reader, rows, header, timestamp_sample, log_periods, .. } = self;
         rows.truncate_rows(0);
         rows.report = ImportReport::default();
         reader.repeated_rows.clear();
@@ -78,7 +111,15 @@ impl<'a> LiveReader<'a> {
             *header = Some((batch.layout.clone(), std::mem::take(&mut rows.report).errors));
         }
         reader.dialect.detect_decimal_mark(batch);
+        if reader.detect_timestamp_unit(batch, timestamp_sample)? {
+            [rows.zoned_period, rows.local_period] = log_periods.clone();
+        }
+        // Each line is judged by itself.
+        for usage in &mut rows.unit_usages {
+            [usage.stated_mean, usage.unitless_mean] = [RunningMean::default(); 2];
+        }
         reader.read_batch(batch, rows)?;
+        check_ambiguities(rows, self.settings, Purpose::Advice);
         let ImportReport { mut errors, mut damaged_rows, mut warnings, .. } = std::mem::take(&mut rows.report);
         errors.extend(header.iter().flat_map(|(_, errors)| errors).filter(|_| !batch.lines.is_empty()).cloned());
         if rows.table.count_rows() == 0 {
@@ -93,6 +134,7 @@ impl<'a> LiveReader<'a> {
             series: rows.series_names[rows.series_indexes[row] as usize].clone(),
             later_timestamp: reader.repeated_rows.iter().find(|repeated| repeated.row == row).map(|row| row.later),
             is_partial: batch.layout.has_partial_rows(),
+            prorated_sum: None,
         };
         let mut live_rows: Vec<_> = (0..rows.table.count_rows()).map(copy_row).collect();
         live_rows.sort_by_key(|row| row.table.timestamps[0]);

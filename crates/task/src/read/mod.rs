@@ -1,53 +1,96 @@
 //! Reads files into one table, in file order and in the task's units.
 //!
 //! A problem never ends the reading, so that one pass reports all of them. Damage is skipped and counted. What the
-//! site's config must resolve, such as an undeclared unit, becomes an error in the report.
+//! site's config must resolve, such as an unknown unit, becomes an error in the report.
 
+pub(crate) mod ambiguity;
 pub(crate) mod arrays;
 mod cells;
 pub(crate) mod container;
+mod control_status;
 pub(crate) mod csv;
 mod daylight_saving;
 mod dialect;
 mod file_reader;
+mod gzip;
+mod header_zone;
 pub(crate) mod layout;
 mod live;
+mod live_series;
+mod lost_updates;
+pub(crate) mod neighbors;
 pub(crate) mod number;
 pub(crate) mod numeric_time;
 pub(crate) mod parquet;
 mod raw_rows;
 mod source;
+mod swapped_dates;
+pub(crate) mod tag_spellings;
 pub(crate) mod text;
-mod time_spelling;
+pub(crate) mod time_spelling;
 pub(crate) mod timestamp;
 mod workbook;
 
+use ambiguity::{FilePeriod, Purpose, UnitUsage, check_ambiguities};
 use container::{DocumentName, visit_documents};
 use dialect::Dialect;
 use file_reader::FileReader;
 pub(crate) use live::{LiveReader, LiveRow};
+pub(crate) use live_series::find_live_series;
+pub(crate) use lost_updates::LostUpdate;
+use lost_updates::LostUpdateTracker;
 pub(crate) use raw_rows::{Origins, RawRows, SKIPPED_SERIES};
+pub(crate) use source::MAX_ROW_COUNT;
 use source::Source;
+use tag_spellings::TagSpellings;
 
 use crate::ImportError;
-use crate::files::LogFiles;
+use crate::files::{LogFiles, list_log_files};
+use crate::report::join_messages;
 use crate::settings::Settings;
+use crate::table::Table;
 
-/// `is_required` says for each field whether some file must have it. Fails only if no file is readable.
-pub(crate) fn read_files(files: LogFiles, settings: &Settings, is_required: &[bool]) -> Result<RawRows, ImportError> {
+/// `is_required` says for each field whether some file must have it. Fails only if no file is readable, or the
+/// memory is full.
+pub(crate) fn read_files(
+    files: LogFiles,
+    settings: &Settings,
+    is_required: &[bool],
+    purpose: Purpose,
+) -> Result<RawRows, ImportError> {
     let dialects = Dialect::detect_all(&files.paths, settings);
-    let mut rows = RawRows::new(settings);
-    let (mut errors, mut column_hint) = (Vec::new(), None);
-    for path in &files.paths {
-        visit_documents(path, &mut |name, content| {
-            let source = Source::open_document(name, content, settings);
-            match source.and_then(|source| read_source(source, name, dialects.get(&name.path), settings, &mut rows)) {
-                Ok(hint) => column_hint = Some(hint),
-                Err(error) => errors.push(error),
-            }
-        });
+    let read_documents = |earlier_spellings: &[TagSpellings]| {
+        let (mut rows, mut errors, mut column_hint) = (RawRows::new(settings), Vec::new(), None);
+        if settings.holds_values() {
+            rows.table = Table::new_sparse(&settings.schema);
+        }
+        rows.tag_spellings
+            .iter_mut()
+            .zip(earlier_spellings)
+            .for_each(|(spellings, earlier)| spellings.clone_from(earlier));
+        for path in &files.paths {
+            visit_documents(path, &mut |name, content| {
+                if rows.is_memory_full {
+                    return;
+                }
+                let source = Source::open_document(name, content, settings);
+                match source.and_then(|source| read_source(source, name, dialects.get(&name.path), settings, &mut rows))
+                {
+                    Ok(hint) => column_hint = Some(hint),
+                    Err(error) => errors.push(error),
+                }
+            });
+        }
+        (rows, errors, column_hint)
+    };
+    let (mut rows, mut errors, mut column_hint) = read_documents(&[]);
+    if rows.tag_spellings.iter().any(TagSpellings::has_read_other_tag) {
+        let RawRows { tag_spellings, .. } = { rows };
+        (rows, errors, column_hint) = read_documents(&tag_spellings);
     }
-    let Some(column_hint) = column_hint else { return Err(ImportError::combine_errors(errors)) };
+    let Some(column_hint) = column_hint.filter(|_| !rows.is_memory_full) else {
+        return Err(ImportError::combine_errors(errors));
+    };
     rows.report.skipped_files = files.skipped;
     for error in errors {
         if error.is_skippable {
@@ -57,10 +100,47 @@ pub(crate) fn read_files(files: LogFiles, settings: &Settings, is_required: &[bo
         }
     }
     if rows.table.count_rows() + rows.report.skipped_rows.other_tag > 0 || !rows.report.errors.is_empty() {
-        rows.check_columns(settings, is_required, &column_hint);
+        // A missing column may be in what was skipped.
+        let skipped_files = join_messages(&rows.report.skipped_files);
+        rows.check_columns(settings, is_required, format!("{column_hint}\n  {skipped_files}").trim_end());
     }
-    rows.summarize_problems(settings);
+    if let Some(dates) = rows.swap_evidence.find_swapped_date_across_sheets() {
+        swapped_dates::report_swapped_date(&rows.origins.describe_files(), dates, &mut rows.report);
+    }
+    rows.join_live_series(settings);
+    rows.summarize_problems();
+    check_ambiguities(&mut rows, settings, purpose);
     Ok(rows)
+}
+
+/// Returns no rows, but the undeclared units, the kinds of timestamp and the series at the start of the site's log files.
+/// Live rows must be read as those were. Import reports the files that are unreadable.
+pub(crate) fn read_log_conventions(settings: &Settings) -> RawRows {
+    let is_declared = settings.format.time_zone.is_some()
+        && !settings.tags.iter().any(|tag| tag.is_unit_undeclared)
+        && !settings.format.series_from_file_name;
+    let paths = settings.log_paths.iter().filter(|_| !is_declared).flat_map(|path| list_log_files(&[path]));
+    let mut sample = RawRows::new(settings);
+    let paths: Vec<_> = paths.flatten().collect();
+    let dialects = Dialect::detect_all(&paths, settings);
+    for path in paths {
+        visit_documents(&path, &mut |name, content| {
+            let Ok(source) = Source::open_document(name, content, settings) else { return };
+            let batches = source.batches.filter(|batch| !batch.as_ref().is_ok_and(|batch| batch.lines.is_empty()));
+            let source = Source { batches: Box::new(batches.take(1)), ..source };
+            let _ = read_source(source, name, dialects.get(&name.path), settings, &mut sample);
+            sample.truncate_rows(0);
+        });
+    }
+    let mut rows = RawRows::new(settings);
+    for name in &sample.series_names {
+        rows.intern_series(name);
+    }
+    let keep_unit = |usage: UnitUsage| UnitUsage { undeclared_unit: usage.undeclared_unit, ..UnitUsage::default() };
+    rows.unit_usages = sample.unit_usages.into_iter().map(keep_unit).collect();
+    [rows.zoned_period, rows.local_period] =
+        [sample.zoned_period, sample.local_period].map(|period| Some(FilePeriod::new(&period?.name)));
+    rows
 }
 
 /// Returns a description of the file's columns. A file that fails to decode contributes no row, because a checksum
@@ -78,10 +158,13 @@ fn read_source(
     let start_row = rows.table.count_rows();
     rows.origins.push_file(source.label.clone(), source.is_recorded);
     let mut reader = FileReader::new(settings, format, dialect, source.label, default_series);
+    reader.lost_updates = settings.holds_values().then(LostUpdateTracker::default);
     for batch in source.batches {
         batch.and_then(|batch| reader.read_batch(&batch, rows)).inspect_err(|_| rows.truncate_rows(start_row))?;
     }
+    reader.check_swapped_dates(source.is_sheet, rows);
     reader.resolve_daylight_saving(start_row, rows);
     reader.note_lacking_columns(rows);
+    rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().updates);
     Ok(reader.describe_columns())
 }

@@ -61,6 +61,45 @@ pub(crate) fn infer_unit_from_magnitude(number: f64) -> TimestampUnit {
     }
 }
 
+fn may_be_days(number: f64, step_seconds: f64) -> bool {
+    (3e4..8e4).contains(&number) && step_seconds >= 10.0
+}
+
+/// The first distinct numeric timestamps of a stream, which cannot be read ahead.
+#[derive(Default)]
+pub(crate) struct StreamSample(Vec<f64>);
+
+impl StreamSample {
+    const MAX_LENGTH: usize = 64;
+
+    pub fn is_complete(&self) -> bool {
+        self.0.len() >= Self::MAX_LENGTH
+    }
+
+    /// Adds `numbers`, and returns the unit of the sample if its magnitude does not give it.
+    pub fn detect_unit(
+        &mut self,
+        numbers: Vec<f64>,
+        step_seconds: f64,
+        tolerance_seconds: f64,
+    ) -> Option<TimestampUnit> {
+        for number in numbers.into_iter().filter(|number| number.is_finite()) {
+            if !self.0.contains(&number) {
+                self.0.push(number);
+            }
+        }
+        let first = *self.0.first()?;
+        // A stream starts at a date more often than in the middle of an episode's first day.
+        // But few dates are a multiple of the step, as an episode's seconds are.
+        let is_on_grid = self.0.iter().all(|number| number % step_seconds == 0.0);
+        if !is_on_grid && may_be_days(first, step_seconds) && self.0.iter().all(|number| (number - first).abs() < 1.0) {
+            return Some(SpreadsheetDays);
+        }
+        detect_unit(self.0.clone(), step_seconds, tolerance_seconds)
+            .filter(|&unit| self.0.iter().all(|&number| unit != infer_unit_from_magnitude(number)))
+    }
+}
+
 /// Returns the unit of numeric timestamps, given a sample of them.
 ///
 /// A unit in which most of the sample is one step apart wins, which covers times that count from an episode's start.
@@ -76,8 +115,7 @@ pub(crate) fn detect_unit(mut sample: Vec<f64>, step_seconds: f64, tolerance_sec
         is_majority(&|pair| (get_seconds(pair[1]) - get_seconds(pair[0]) - step_seconds).abs() <= tolerance_seconds)
     };
     let median = *sample.get(sample.len() / 2)?;
-    let has_day_fractions =
-        (3e4..8e4).contains(&median) && step_seconds >= 10.0 && is_majority(&|pair| pair[1] - pair[0] < 0.05);
+    let has_day_fractions = may_be_days(median, step_seconds) && is_majority(&|pair| pair[1] - pair[0] < 0.05);
     let units = [Seconds, Milliseconds, Microseconds, Nanoseconds, SpreadsheetDays, CalendarDigits];
     let default_unit = if has_day_fractions { SpreadsheetDays } else { infer_unit_from_magnitude(median) };
     Some(units.into_iter().find(is_step_apart).unwrap_or(default_unit))

@@ -1,11 +1,15 @@
 //! The rows that have been read so far, where each came from, and the checks that span files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, TryReserveError};
 
 use unicode_normalization::UnicodeNormalization;
 
+use super::ambiguity::{FilePeriod, UnitUsage};
 use super::layout::describe_missing_column;
+use super::lost_updates::LostUpdate;
 use super::source::{FileLabel, SkipCause};
+use super::swapped_dates::SwapEvidence;
+use super::tag_spellings::TagSpellings;
 use crate::report::join_messages;
 use crate::schema::Slot;
 use crate::settings::Settings;
@@ -58,8 +62,16 @@ impl Origins {
         self.files[run.file_index as usize].0.describe_line(run.start_line + u64::from(row - run.start_row))
     }
 
+    pub fn get_file_index(&self, row: u32) -> u32 {
+        self.find_run(row).file_index
+    }
+
     pub fn is_recorded(&self, row: u32) -> bool {
         self.files[self.find_run(row).file_index as usize].1
+    }
+
+    pub(super) fn is_newest_file_recorded(&self) -> bool {
+        self.files.last().is_some_and(|file| file.1)
     }
 
     pub fn describe_files(&self) -> String {
@@ -76,18 +88,31 @@ pub(crate) struct RawRows {
     pub series_indexes: Vec<u32>,
     pub series_names: Vec<String>,
     series_by_name: HashMap<String, u32>,
+    /// The file-named series that live and recorded rows continue.
+    pub live_series_index: Option<usize>,
     pub origins: Origins,
+    /// The series index and timestamp of each row in which `control` recorded that the policy acted.
+    pub policy_times: Vec<(usize, i64)>,
+    pub lost_updates: Vec<LostUpdate>,
+    /// That of the sheets which show no swap by themselves.
+    pub(super) swap_evidence: SwapEvidence,
     /// For each field, whether any file has its column or tag.
     pub(super) is_present: Vec<bool>,
     /// For each field, the files or headers that lack it.
     pub lacking_locations: Vec<Vec<String>>,
-    /// For each of [`Settings::tags`], the first unit that a file stated for it.
-    pub(super) stated_units: Vec<Option<String>>,
-    /// The first file whose timestamps have a UTC offset, and the first whose timestamps have none.
-    pub(super) file_with_offsets: Option<String>,
-    pub(super) file_without_offsets: Option<String>,
+    /// One for each of [`Settings::tags`].
+    pub(super) unit_usages: Vec<UnitUsage>,
+    /// The rows whose timestamps have a UTC offset, and those whose timestamps have none.
+    pub zoned_period: Option<FilePeriod>,
+    pub local_period: Option<FilePeriod>,
+    /// The first file whose dates were read with a trailing two-digit year, without `timestamp_format`.
+    pub two_digit_year_file: Option<String>,
+    /// One for each of [`Settings::tags`].
+    pub(super) tag_spellings: Vec<TagSpellings>,
     /// Damaged rows that are not merely truncated.
     unreadable_row_count: usize,
+    /// Ends the reading, since the next file's buffers might not fit.
+    pub(super) is_memory_full: bool,
     pub report: ImportReport,
 }
 
@@ -98,13 +123,20 @@ impl RawRows {
             series_indexes: Vec::new(),
             series_names: Vec::new(),
             series_by_name: HashMap::new(),
+            live_series_index: None,
             origins: Origins::default(),
+            policy_times: Vec::new(),
+            lost_updates: Vec::new(),
+            swap_evidence: SwapEvidence::default(),
             is_present: vec![false; settings.fields.len()],
             lacking_locations: vec![Vec::new(); settings.fields.len()],
-            stated_units: vec![None; settings.tags.len()],
-            file_with_offsets: None,
-            file_without_offsets: None,
+            unit_usages: vec![UnitUsage::default(); settings.tags.len()],
+            zoned_period: None,
+            local_period: None,
+            two_digit_year_file: None,
+            tag_spellings: vec![TagSpellings::default(); settings.tags.len()],
             unreadable_row_count: 0,
+            is_memory_full: false,
             report: ImportReport::default(),
         }
     }
@@ -143,6 +175,37 @@ impl RawRows {
         });
         self.series_by_name.insert(spelling.into(), index);
         index
+    }
+
+    /// A series without rows has no held value, so its updates are left out.
+    pub(super) fn add_lost_updates(&mut self, updates: Vec<LostUpdate<String>>) {
+        let resolve_series = |LostUpdate { series, field_index, microseconds }: LostUpdate<String>| {
+            let series = match series {
+                Some(name) => Some(*self.series_by_name.get(&name)? as usize),
+                None => None,
+            };
+            Some(LostUpdate { series, field_index, microseconds })
+        };
+        self.lost_updates.extend(updates.into_iter().filter_map(resolve_series));
+    }
+
+    pub fn skip_former_equipment(&mut self, change_microseconds: i64) {
+        for (series_index, &timestamp) in self.series_indexes.iter_mut().zip(&self.table.timestamps) {
+            if timestamp < change_microseconds && std::mem::replace(series_index, SKIPPED_SERIES) != SKIPPED_SERIES {
+                self.report.skipped_rows.before_equipment_change += 1;
+            }
+        }
+    }
+
+    /// Returns the series index and the timestamp of `row`.
+    pub(super) fn get_row_key(&self, row: u32) -> (u32, i64) {
+        (self.series_indexes[row as usize], self.table.timestamps[row as usize])
+    }
+
+    pub(super) fn reserve_rows(&mut self, row_count: usize, value_count: usize) -> Result<(), TryReserveError> {
+        self.table.reserve_rows(row_count, value_count)?;
+        self.series_indexes.try_reserve(row_count)?;
+        self.origins.runs.try_reserve(row_count)
     }
 
     pub(super) fn truncate_rows(&mut self, row_count: usize) {
@@ -191,11 +254,14 @@ impl RawRows {
         }
     }
 
-    pub(super) fn summarize_problems(&mut self, settings: &Settings) {
+    pub(super) fn summarize_problems(&mut self) {
         let report = &mut self.report;
         if !report.skipped_files.is_empty() {
-            let message =
-                format!("files skipped ({}):\n  {}", report.skipped_files.len(), join_messages(&report.skipped_files));
+            let message = format!(
+                "files or parts skipped ({}):\n  {}",
+                report.skipped_files.len(),
+                join_messages(&report.skipped_files)
+            );
             report.add_warning(WarningKind::SkippedFile, None, || message);
         }
         let row_count = report.row_count - report.skipped_rows.other_tag;
@@ -205,23 +271,12 @@ impl RawRows {
         if self.unreadable_row_count > max_count.min(row_count.saturating_sub(1) / 2) {
             report.add_error(ImportErrorKind::DamagedRows, None, || {
                 format!(
-                    "{counts}, too many to skip. Set format.timestamp_format for timestamps in an unknown format, and \
-                     quote values that contain the delimiter:\n  {rows}"
+                    "{counts}, too many to skip. Set format.timestamp_format for timestamps in an unknown format, quote \
+                     values that contain the delimiter, and repeat the header where the columns change:\n  {rows}"
                 )
             });
         } else if report.damaged_row_count > 0 {
             report.add_warning(WarningKind::DamagedRows, None, || format!("{counts}:\n  {rows}"));
-        }
-        if let (Some(with_offsets), Some(without_offsets)) = (&self.file_with_offsets, &self.file_without_offsets)
-            && settings.format.time_zone.is_none()
-            && settings.schema.uses_clock()
-        {
-            report.add_error(ImportErrorKind::AmbiguousTime, None, || {
-                format!(
-                    "{with_offsets} has timestamps with a UTC offset and {without_offsets} has local times, so their \
-                     times of day are not comparable; set format.time_zone"
-                )
-            });
         }
     }
 }

@@ -10,6 +10,7 @@ use super::arrays::{convert_to_numbers, convert_to_text};
 use super::container::{Content, DocumentName};
 use super::csv::{CsvSource, TextKind};
 use super::layout::Layout;
+use super::lost_updates::DamagedRow;
 use super::parquet::ParquetFile;
 use super::text::has_invalid_bytes;
 use crate::error::quote_cell;
@@ -20,7 +21,7 @@ use crate::{ImportError, ImportErrorKind, ImportReport, LogFormat};
 pub(crate) const BATCH_ROW_COUNT: usize = 2048;
 
 /// Row indexes are `u32`, which halves the memory that sorting needs.
-const MAX_ROW_COUNT: u64 = 2_000_000_000;
+pub(crate) const MAX_ROW_COUNT: u64 = 2_000_000_000;
 
 /// A file's name, and what its errors count.
 #[derive(Clone)]
@@ -44,7 +45,7 @@ impl FileLabel {
     }
 
     pub fn create_size_error(&self, cause: String) -> ImportError {
-        ImportError::new(ImportErrorKind::TooLarge, format!("{}: {cause}; export a shorter period", self.name))
+        ImportError::from_size_limit(&self.name, cause)
     }
 
     pub fn create_read_error(&self, cause: impl std::fmt::Display) -> ImportError {
@@ -86,16 +87,27 @@ pub(crate) struct Batch {
     pub lines: Vec<u64>,
     /// The lines that were left out.
     pub skipped_rows: Vec<(u64, SkipCause)>,
+    /// What remains of the damaged ones among them, if a file has held values.
+    pub damaged_rows: Vec<DamagedRow>,
 }
 
 impl Batch {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self { layout, columns: BTreeMap::new(), lines: Vec::new(), skipped_rows: Vec::new() }
+        Self { layout, columns: BTreeMap::new(), lines: Vec::new(), skipped_rows: Vec::new(), damaged_rows: Vec::new() }
     }
 
     /// Includes the rows that were left out.
     pub fn count_rows(&self) -> usize {
         self.lines.len() + self.skipped_rows.len()
+    }
+
+    /// Returns the row at `index`, whose time or series is unusable.
+    pub fn extract_damaged_row(&self, index: usize) -> DamagedRow {
+        let format_cell =
+            |column| Some(get_cell(&convert_to_text(&self.columns.get(&column)?.slice(index, 1))?, 0).to_string());
+        let cells: Vec<_> =
+            (0..self.layout.names.len()).map(|column| format_cell(column).unwrap_or_default()).collect();
+        DamagedRow { line: self.lines[index], intact_count: cells.len(), cells }
     }
 
     /// Returns a column as text, if it is stored as text.
@@ -140,6 +152,7 @@ pub(crate) struct Source<'a> {
     pub label: FileLabel,
     /// Whether it starts with [`crate::RECORDED_LOG_PREAMBLE`].
     pub is_recorded: bool,
+    pub is_sheet: bool,
     /// A comma for formats that have no delimiter.
     pub delimiter: u8,
     pub batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,

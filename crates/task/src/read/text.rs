@@ -141,13 +141,15 @@ pub(crate) struct LineReader<'a> {
     pub text: String,
     /// The number of the current line, from 1.
     pub line: u64,
+    /// Whether the input so far ends with a line terminator.
+    pub is_terminated: bool,
 }
 
 impl<'a> LineReader<'a> {
     pub fn new(input: impl BufRead + 'a, encoding: TextEncoding) -> io::Result<Self> {
         let input = LineEndNormalizer { input: encoding.decode_bytes(input)?, follows_return: false };
         let input = BufReader::with_capacity(BUFFER_BYTES, input);
-        Ok(Self { input, lookahead: VecDeque::new(), text: String::new(), line: 0 })
+        Ok(Self { input, lookahead: VecDeque::new(), text: String::new(), line: 0, is_terminated: false })
     }
 
     fn read_input_line(&mut self, buffer: String) -> io::Result<Option<String>> {
@@ -156,7 +158,8 @@ impl<'a> LineReader<'a> {
         if (&mut self.input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
             return Ok(None);
         }
-        if bytes.pop_if(|byte| *byte == b'\n').is_none() && bytes.len() > MAX_LINE_BYTES {
+        self.is_terminated = bytes.pop_if(|byte| *byte == b'\n').is_some() || bytes == [0x1a];
+        if !self.is_terminated && bytes.len() > MAX_LINE_BYTES {
             if (&mut self.input).take(MAX_DAMAGE_BYTES as u64).skip_until(b'\n')? == MAX_DAMAGE_BYTES {
                 let line = self.line + self.lookahead.len() as u64 + 1;
                 return Err(io::Error::other(format!(

@@ -1,5 +1,7 @@
 //! Reduces the spellings of a date and time to those that a list of strptime patterns reads.
 
+use std::collections::HashMap;
+
 use jiff::tz::Offset;
 
 use crate::format::DateOrder;
@@ -31,6 +33,34 @@ const REPLACEMENTS: [(&str, &str); 9] = [
     ("dez", "dec"),
     ("des", "dec"),
 ];
+
+/// Joins the cells of a date column and a time column.
+#[derive(Clone, Default)]
+pub(crate) struct DateJoiner {
+    /// By column. A report may state the date only on each day's first row.
+    previous_dates: HashMap<usize, String>,
+}
+
+impl DateJoiner {
+    pub fn join_cells(&mut self, date_column: usize, date_cell: &str, time_cell: &str) -> String {
+        // Either cell may hold a whole timestamp, as "2024-01-31 00:00" and "1899-12-30 14:05" from a database do.
+        let find_time = |cell: &str| {
+            Some(cell[..cell.find(':')?].trim_end_matches(|character: char| character.is_ascii_digit()).len())
+        };
+        let date = self.previous_dates.entry(date_column).or_default();
+        if date_cell.contains(|character: char| character.is_ascii_digit()) {
+            find_time(date_cell)
+                .map_or(date_cell, |index| date_cell[..index].trim_end_matches([' ', 'T']))
+                .clone_into(date);
+        } else if !date_cell.is_empty() || find_time(time_cell) != Some(0) {
+            return format!("{date_cell} {time_cell}").trim().into();
+        }
+        if time_cell.is_empty() {
+            return date_cell.into();
+        }
+        format!("{date} {}", &time_cell[find_time(time_cell).unwrap_or(0)..]).trim().into()
+    }
+}
 
 pub(super) struct Spelling {
     /// The date and time, without a weekday or a zone.
@@ -105,6 +135,18 @@ pub(super) fn parse_zone(zone: &str) -> Option<Offset> {
     let (hours, minutes) = if digits.len() > 2 { (number / 100, number % 100) } else { (number, 0) };
     let sign = if zone.starts_with('-') { -1 } else { 1 };
     Offset::from_seconds(sign * (3600 * hours + 60 * minutes)).ok().filter(|_| hours <= 14 && minutes < 60)
+}
+
+/// Returns true if `cell` has a word that no timestamp has, as "Average 01.01.2024" or "2024-02-01 Page 1" do.
+pub(super) fn has_non_time_word(cell: &str) -> bool {
+    const MONTHS: &str = "january february march april may june july august september october november december";
+    cell.split_whitespace().enumerate().any(|(index, word)| {
+        let word = word.trim_end_matches([':', '.']);
+        let may_be_zone = index > 0 && (word.len() <= 3 || !word.contains(char::is_lowercase));
+        let word = REPLACEMENTS.iter().fold(word.to_lowercase(), |word, (from, to)| word.replace(from, to));
+        let is_date_word = MONTHS.split(' ').chain(WEEKDAYS).any(|name| name.starts_with(&word));
+        word.chars().all(char::is_alphabetic) && !may_be_zone && !is_date_word
+    })
 }
 
 /// Returns the strptime patterns for a date. Dates with points are always day-first.

@@ -12,14 +12,17 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Timestamp};
 use regex::Regex;
 
-use super::layout::ColumnGroup;
+use super::header_zone::HeaderZone;
+use super::layout::{ColumnGroup, Layout};
 use super::numeric_time::{convert_number, infer_unit_from_magnitude, parse_numeric_timestamp};
 use super::source::{Batch, FileLabel, get_cell};
+use super::swapped_dates::SwapEvidence;
 use super::time_spelling::{
-    AMBIGUOUS_ZONES, Spelling, find_fixed_width_pattern, list_date_patterns, list_time_patterns, parse_zone,
+    AMBIGUOUS_ZONES, DateJoiner, Spelling, find_fixed_width_pattern, list_date_patterns, list_time_patterns, parse_zone,
 };
 use crate::ImportError;
 use crate::format::{DateOrder, TimestampUnit};
+use crate::report::convert_timestamp;
 
 /// The years -4000 to 8000, which leaves room for arithmetic with steps and offsets.
 const MAX_MICROSECONDS: f64 = 1.9e17;
@@ -39,23 +42,36 @@ pub(crate) enum Instant {
     Nonexistent,
 }
 
+impl Instant {
+    pub fn find_earliest_time(self) -> Option<i64> {
+        match self {
+            Self::Unique(time) | Self::Repeated { earlier: time, .. } => Some(time),
+            Self::Nonexistent => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum TimestampError {
     Empty,
     Unrecognized,
     AmbiguousDateOrder,
     AmbiguousZone,
+    AmbiguousHeaderOffset,
+    UnusableHeaderZone,
     TimeWithoutDate,
 }
 
 type ParseResult = Result<Instant, TimestampError>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct TimestampParser {
     /// The zone of local times. Without one, they are read as UTC.
     time_zone: Option<TimeZone>,
     /// The offset that the column's name states, as in "Time (UTC)". It overrides `time_zone`.
-    header_offset: Option<Offset>,
+    header_zone: Option<HeaderZone>,
+    /// The site's names for the time column. One that states an offset confirms it.
+    pub declared_names: Vec<String>,
     step_seconds: f64,
     pub custom_format: Option<String>,
     pub date_order: Option<DateOrder>,
@@ -65,6 +81,8 @@ pub(crate) struct TimestampParser {
     is_pattern_exact: bool,
     /// By the length of the cell.
     failed_search_counts: HashMap<usize, usize>,
+    date_joiner: DateJoiner,
+    pub(super) swap_evidence: SwapEvidence,
     pub has_seen_offset: bool,
     pub has_seen_local_time: bool,
 }
@@ -78,11 +96,51 @@ impl TimestampParser {
         self.has_seen_offset || self.has_seen_local_time
     }
 
-    pub fn set_column_name(&mut self, name: &str) {
-        let name = name.to_lowercase();
-        // "CET" in a header usually means the local time in summer too, so only UTC and its offsets count.
-        let zone = name.find("utc").or(name.find("gmt")).map(|start| name[start..].trim_end_matches([')', ']']));
-        self.header_offset = zone.and_then(parse_zone);
+    fn set_header_zone(&mut self, layout: &Layout, group: &ColumnGroup) {
+        let columns = [group.timestamp].into_iter().chain(group.date);
+        let mut names = columns.flat_map(|column| [layout.names.get(column), layout.units.get(column)]).flatten();
+        self.header_zone = names.find_map(|name| HeaderZone::parse_name(name, self.declared_names.contains(name)));
+    }
+
+    pub fn has_two_digit_year(&self) -> bool {
+        self.pattern.contains("/%y") || self.pattern.contains(".%y")
+    }
+
+    /// Returns true if the site's zone is on daylight saving at `microseconds`, and `offset` is its standard offset.
+    fn is_standard_offset_in_summer(&self, microseconds: i64, offset: Offset) -> bool {
+        let time = Timestamp::UNIX_EPOCH + SignedDuration::from_micros(microseconds);
+        self.time_zone.as_ref().is_some_and(|zone| {
+            let next_offset = || zone.following(time).next().map(|transition| transition.offset());
+            zone.to_offset(time) > offset && next_offset() == Some(offset)
+        })
+    }
+
+    /// Returns the offset of a local time by its column's name, or `None` if `time_zone` applies.
+    fn find_header_offset(&self, local_microseconds: i64) -> Result<Option<Offset>, TimestampError> {
+        let is_summer = |offset| self.is_standard_offset_in_summer(subtract_offset(local_microseconds, offset), offset);
+        let is_site_offset = |offset: Offset, is_standard: bool| {
+            let has_offset = |zone: &TimeZone, days: i64| {
+                let info = zone.to_offset_info(convert_timestamp(local_microseconds + days * 86_400_000_000));
+                // Only the hours of a label such as "+5.5" are parsed.
+                info.offset().seconds() / 3600 == offset.seconds() / 3600 && !(is_standard && info.dst().is_dst())
+            };
+            let zone = self.time_zone.as_ref();
+            zone.is_none_or(|zone| [0, -182, 182, -91, 91].into_iter().any(|days| has_offset(zone, days)))
+        };
+        match self.header_zone {
+            None => Ok(None),
+            Some(HeaderZone::FixedOrStandard(offset)) if is_summer(offset) => {
+                Err(TimestampError::AmbiguousHeaderOffset)
+            }
+            Some(HeaderZone::Fixed(offset) | HeaderZone::FixedOrStandard(offset)) => Ok(Some(offset)),
+            Some(HeaderZone::Standard(offset)) if is_site_offset(offset, true) => Ok(None),
+            Some(HeaderZone::Label(offset)) if is_site_offset(offset, false) => Ok(None),
+            // UTC is no local zone, so it does not contradict the offset.
+            Some(HeaderZone::Label(offset)) if self.time_zone.as_ref().and_then(TimeZone::iana_name) == Some("UTC") => {
+                Ok(Some(offset))
+            }
+            Some(_) => Err(TimestampError::UnusableHeaderZone),
+        }
     }
 
     pub(super) fn parse_column(
@@ -92,11 +150,14 @@ impl TimestampParser {
         label: &FileLabel,
     ) -> Result<Vec<ParseResult>, ImportError> {
         let (column, indexes) = (group.timestamp, 0..batch.lines.len());
-        self.set_column_name(&batch.layout.names[column]);
+        self.set_header_zone(&batch.layout, group);
         if let Some(date_column) = group.date {
             let (dates, times) = (batch.cast_to_text(date_column, label)?, batch.cast_to_text(column, label)?);
-            let join_cells = |index| format!("{} {}", get_cell(&dates, index), get_cell(&times, index));
-            return Ok(indexes.map(|index| self.parse_text(join_cells(index).trim())).collect());
+            let parse_cells = |index| {
+                let text = self.date_joiner.join_cells(date_column, get_cell(&dates, index), get_cell(&times, index));
+                self.parse_text(&text)
+            };
+            return Ok(indexes.map(parse_cells).collect());
         }
         if let Some(values) = batch.columns[&column].as_primitive_opt::<TimestampMicrosecondType>() {
             let is_local = values.timezone().is_none();
@@ -129,13 +190,17 @@ impl TimestampParser {
         if let Some(format) = &self.custom_format {
             let literal_offset = (format.ends_with('Z') || format.ends_with("UTC")).then_some(Offset::UTC);
             return match parse_pattern(format, cell) {
-                Some((date_time, offset)) => self.convert_date_time(date_time, offset.or(literal_offset)),
+                Some((date_time, offset)) => {
+                    self.swap_evidence.record_date(date_time.date(), false);
+                    self.convert_date_time(date_time, offset.or(literal_offset))
+                }
                 // A workbook's date cells arrive as ISO 8601 whatever their display format.
                 None if cell.contains('-') => self.parse_iso_8601(cell).unwrap_or(Err(TimestampError::Unrecognized)),
                 None => Err(TimestampError::Unrecognized),
             };
         }
         if let Some((date_time, _)) = self.is_pattern_exact.then(|| parse_pattern(&self.pattern, cell)).flatten() {
+            self.swap_evidence.record_date(date_time.date(), false);
             return self.convert_date_time(date_time, None);
         }
         if let Some(number) = parse_numeric_timestamp(cell) {
@@ -149,6 +214,7 @@ impl TimestampParser {
         cell.as_bytes().get(..4).filter(|year| year.iter().all(u8::is_ascii_digit))?;
         let pieces = Pieces::parse(cell).ok()?;
         let date_time = pieces.date().to_datetime(pieces.time().unwrap_or(Time::midnight()));
+        self.swap_evidence.record_date(pieces.date(), true);
         let offset = pieces.offset().as_ref().map(PiecesOffset::to_numeric_offset);
         if offset.is_none() && pieces.time_zone_annotation().is_some() {
             let zone = pieces.to_time_zone_with(&TimeZoneDatabase::bundled()).ok()??;
@@ -163,6 +229,7 @@ impl TimestampParser {
             Some((date_time, _)) => date_time,
             None => self.search_patterns(&text, cell)?,
         };
+        self.swap_evidence.record_date(date_time.date(), false);
         if is_end_of_day {
             date_time = date_time.tomorrow().map_err(|_| TimestampError::Unrecognized)?;
         }
@@ -240,7 +307,11 @@ impl TimestampParser {
         let unit = self.unit.unwrap_or_else(|| infer_unit_from_magnitude(number));
         let (microseconds, is_local) =
             convert_number(number, unit, self.step_seconds).ok_or(TimestampError::Unrecognized)?;
-        self.convert_microseconds(microseconds, is_local)
+        let instant = self.convert_microseconds(microseconds, is_local)?;
+        if unit == TimestampUnit::SpreadsheetDays {
+            self.swap_evidence.record_date(Offset::UTC.to_datetime(convert_timestamp(microseconds)).date(), true);
+        }
+        Ok(instant)
     }
 
     /// With `is_local`, `microseconds` counts from 1970-01-01 on the site's clock.
@@ -249,7 +320,7 @@ impl TimestampParser {
         if (microseconds as f64).abs() > MAX_MICROSECONDS {
             return Err(TimestampError::Unrecognized);
         }
-        if let Some(offset) = if is_local { self.header_offset } else { Some(Offset::UTC) } {
+        if let Some(offset) = if is_local { self.find_header_offset(microseconds)? } else { Some(Offset::UTC) } {
             self.has_seen_offset = true;
             return Ok(Instant::Unique(subtract_offset(microseconds, offset)));
         }
@@ -297,13 +368,21 @@ pub(crate) fn find_date_order(cell: &str) -> Option<DateOrder> {
 
 /// Returns true if `cell` contains something like "9:05".
 pub(crate) fn has_clock_time(cell: &str) -> bool {
-    cell.as_bytes().windows(4).any(|bytes| matches!(bytes, [b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9']))
+    // The offset in "Time (UTC+01:00)" is no time of day.
+    let before_offset = &cell[..cell.find("UTC").or(cell.find("GMT")).unwrap_or(cell.len())];
+    // Nor is the one in "Time (+01:00)", where a sign precedes the first digit and a bracket ends the name.
+    let prefix = before_offset.split(|character: char| character.is_ascii_digit()).next().unwrap_or_default();
+    if prefix.ends_with(['+', '-']) && cell.ends_with([')', ']']) {
+        return false;
+    }
+    before_offset.as_bytes().windows(4).any(|bytes| matches!(bytes, [b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9']))
 }
 
 /// A quick test that tells most timestamps from column names.
 #[inline]
 pub(crate) fn resembles_timestamp(cell: &str) -> bool {
-    let starts_with_date = || cell.as_bytes().get(..8).is_some_and(|start| !start.iter().any(u8::is_ascii_alphabetic));
+    let is_date_byte = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphabetic();
+    let starts_with_date = || cell.as_bytes().get(..8).is_some_and(|start| start.iter().all(is_date_byte));
     let is_numeric =
         || cell.contains(|character: char| character.is_ascii_digit()) && !cell.contains(char::is_alphabetic);
     starts_with_date() || has_clock_time(cell) || is_numeric()

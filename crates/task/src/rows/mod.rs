@@ -4,22 +4,30 @@
 mod assembler;
 mod frozen;
 mod history;
+mod poll;
+mod repeated_times;
+mod summands;
+mod zero_runs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::BufRead;
 use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use assembler::{Assembled, Assembler};
 use frozen::{Frozen, FrozenDetector};
-use history::History;
+pub use history::SensorHistory;
+use history::{Chain, History};
 use jiff::Timestamp;
+use repeated_times::RepeatedTimeResolver;
 
 use crate::align::{AlignedRows, align_rows};
-use crate::derive::derive_rows;
+use crate::derive::{derive_fields, derive_rows, derive_running};
 use crate::files::LogFiles;
-use crate::read::{LiveReader, LiveRow, read_files};
+use crate::read::ambiguity::{Purpose, check_ambiguities};
+use crate::read::{LiveReader, LiveRow, find_live_series, read_files, read_log_conventions};
 use crate::report::convert_timestamp;
-use crate::schema::{Field, INVALID, Slot};
+use crate::schema::{Field, INVALID, OUT_OF_RANGE, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
 use crate::{ImportError, ImportReport, PlantAction, PlantConfig, Task};
@@ -35,18 +43,33 @@ pub struct Row {
     pub previous_action: Vec<f32>,
     /// For each action, the value of its `offset_from`, or 0.
     pub action_bases: Vec<f32>,
+    /// The bases under which `previous_action` was last set.
     pub previous_action_bases: Vec<f32>,
     /// NaN in a live row if the reward reads the next row.
     pub reward: f32,
     pub previous_reward: f32,
     /// False also if the task's `running` cannot be evaluated.
     pub is_running: bool,
-    /// Why a required observation, or `running`, is unusable.
+    /// Why a required observation, or `running`, is unusable, or which sensor or meter is frozen.
     pub problem: Option<String>,
     /// The value of each of the task's constraints.
     pub constraints: Vec<f32>,
     /// Describes the first constraint that applies at this plant and is violated or cannot be evaluated.
     pub violation: Option<String>,
+    /// The first sample since the previous row in which the running plant violated a constraint. Only rows that are
+    /// assembled from held values have one.
+    pub earlier_violation: Option<Box<Row>>,
+    /// Whether the previous reward, or one of its inputs, is an unusual 0, as a failed tag gives. Only in live rows.
+    pub has_suspect_zero: bool,
+    /// For each observation, whether the plant lacks it. If not, NaN is a missing or bad reading.
+    pub is_observation_absent: Vec<bool>,
+    pub is_action_absent: Vec<bool>,
+    pub is_constraint_absent: Vec<bool>,
+    /// For each constraint, whether its reading is blank or invalid, as opposed to beyond the range on a bounded side.
+    pub is_constraint_missing: Vec<bool>,
+    /// For each constraint, whether it is absent and a soft sensor gives its value in this row. Such a value never
+    /// sets `violation`. Only live rows have one.
+    pub is_constraint_estimated: Vec<bool>,
 }
 
 /// A column that the task reads from the plant.
@@ -71,21 +94,33 @@ pub fn normalize_column_name(name: &str) -> String {
     crate::read::layout::normalize_name(crate::units::strip_unit(name).unwrap_or(name))
 }
 
+/// Clones share the history of the live rows.
+#[derive(Clone)]
 pub struct RowReader {
-    settings: Settings,
+    settings: Arc<Settings>,
     /// For each field, whether a decision depends on it.
     is_needed: Vec<bool>,
     /// For each field, how many earlier rows it depends on.
     history_step_counts: Vec<usize>,
-    pushed_rows: History,
+    /// Of the pushed values, or of the newest stream.
+    history: Arc<Mutex<History>>,
 }
 
 /// The rows of log files, by series and then by time.
 pub struct RowTable<'a> {
     reader: &'a RowReader,
     rows: AlignedRows,
+    /// The rows and the absent fields as the policy reads them, if it lacks a column that the files have.
+    policy_rows: Option<(Table, Vec<bool>)>,
     frozen_states: Vec<Option<Frozen>>,
     pub report: ImportReport,
+}
+
+/// Rows whose expressions were evaluated with these absent fields.
+#[derive(Clone, Copy)]
+struct DerivedRows<'a> {
+    table: &'a Table,
+    is_absent: &'a [bool],
 }
 
 impl RowTable<'_> {
@@ -96,22 +131,43 @@ impl RowTable<'_> {
     pub fn get_row(&self, index: usize) -> Row {
         let AlignedRows { table, series_names, is_absent, .. } = &self.rows;
         let chain = self.rows.find_chain(index);
-        let row = self.reader.build_row(table, index, chain.rows.start, &series_names[chain.series_index], is_absent);
+        let policy_rows = self.policy_rows.as_ref().map(|(table, is_absent)| DerivedRows { table, is_absent });
+        let (rows, series) = (DerivedRows { table, is_absent }, &series_names[chain.series_index]);
+        let row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series);
         self.reader.add_frozen_problem(row, self.frozen_states[index])
     }
 }
 
 impl RowReader {
     pub fn new(task: &Task, plant: &PlantConfig) -> Result<Self, ImportError> {
-        let settings = Settings::new(task, plant)?;
+        Ok(Self::from_settings(Settings::new(task, plant)?))
+    }
+
+    /// Like [`Self::new`], but a column outside `shared_columns` still counts for `running` and the constraints, as an
+    /// [untrained](Self::set_untrained_columns) one does. Its rows must stay at the site, and its tags are no consent.
+    pub fn create_for_advice(task: &Task, plant: &PlantConfig) -> Result<Self, ImportError> {
+        let mut settings = Settings::new(task, plant)?;
+        settings.restore_condition_columns();
+        let reader = Self::from_settings(settings);
+        reader.set_untrained_columns(&[]);
+        Ok(reader)
+    }
+
+    fn from_settings(settings: Settings) -> Self {
+        let task = &settings.task;
         let is_needed = settings.schema.mark_dependencies(|slot| match slot {
-            Slot::Input(index) => index >= task.inputs.len(),
+            Slot::Input(index) => index >= task.inputs.len() || settings.schema.is_soft_sensor_input(slot),
             Slot::Observation(_) => true,
             Slot::Action(index) => settings.actions[index].limits.has_ramp(),
             Slot::Reward | Slot::Terminal => false,
         });
         let history_step_counts = settings.schema.count_history_steps();
-        Ok(Self { pushed_rows: History::new(&settings), settings, is_needed, history_step_counts })
+        Self {
+            history: Arc::new(Mutex::new(History::new(&settings, SensorHistory::default()))),
+            settings: Arc::new(settings),
+            is_needed,
+            history_step_counts,
+        }
     }
 
     /// Returns one entry for each of the task's actions.
@@ -136,20 +192,59 @@ impl RowReader {
         &self.settings.time_zone
     }
 
-    /// Returns the value columns that the task reads, in task order.
-    pub fn list_tags(&self) -> Vec<Tag> {
-        self.list_tags_and_constants(&BTreeMap::new())
+    /// Returns the time before which rows describe other equipment.
+    pub fn get_equipment_change_time(&self) -> Option<Timestamp> {
+        self.settings.equipment_change_time
     }
 
-    /// Like [`Self::list_tags`], with an entry for each of the plant's `constants` too.
-    pub fn list_tags_and_constants(&self, constants: &BTreeMap<String, f64>) -> Vec<Tag> {
-        let Settings { schema, fields, actions, .. } = &self.settings;
+    fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no thread panics while it holds the history")
+    }
+
+    pub fn get_sensor_history(&self) -> SensorHistory {
+        self.lock_history().get_sensor_history(&self.settings)
+    }
+
+    /// Continues from `history` in the next stream or pushed values. Call it before their first row.
+    pub fn set_sensor_history(&self, history: SensorHistory) {
+        self.lock_history().restore_sensors(history, &self.settings);
+    }
+
+    /// Makes later rows lack the columns `names`, as the log of the policy did ([`crate::Log::absent_columns`]). Their
+    /// readings then count only for `running` and the constraints, and only where they are valid. Withheld columns are
+    /// always among them.
+    pub fn set_untrained_columns(&self, names: &[String]) {
+        let mut history = self.lock_history();
+        let is_untrained = |field: &Field| field.is_withheld || names.contains(&field.name);
+        history.is_untrained = self.settings.schema.fields.iter().map(is_untrained).collect();
+        history.update_absent_fields(&self.settings);
+    }
+
+    /// Returns why `value`, in the plant's unit, is no reading of `tag`. An unused tag has no bounds.
+    pub fn check_reading(&self, tag: &str, value: f64) -> Result<(), String> {
+        self.settings.find_tag_fields(tag).try_for_each(|(field, settings)| {
+            match settings.decode_number(field, value) {
+                decoded if decoded.is_finite() => Ok(()),
+                OUT_OF_RANGE => Err(format!("{value} is outside the task's range for {}", field.name)),
+                _ => Err(format!("{value} marks a missing reading")),
+            }
+        })
+    }
+
+    /// Returns the value columns that the task reads, in task order.
+    pub fn list_tags(&self) -> Vec<Tag> {
+        self.list_tags_including(|_| false)
+    }
+
+    /// Like [`Self::list_tags`], with an entry too for each constant or derived column whose name `is_included` accepts.
+    pub fn list_tags_including(&self, is_included: impl Fn(&str) -> bool) -> Vec<Tag> {
+        let Settings { schema, fields, actions, .. } = &*self.settings;
         let is_in_reward = schema.mark_dependencies(|slot| slot == Slot::Reward);
         let is_in_others = schema.mark_dependencies(|slot| match slot {
-            Slot::Input(index) => index >= self.settings.task.inputs.len(),
+            Slot::Input(index) => index >= self.settings.task.inputs.len() || schema.is_soft_sensor_input(slot),
             _ => slot != Slot::Reward,
         });
-        let is_supplied = |field: &Field| field.expression.is_none() || constants.contains_key(&field.name);
+        let is_supplied = |field: &Field| field.expression.is_none() || is_included(&field.name);
         let tags = schema.fields.iter().enumerate().filter(|(_, field)| is_supplied(field)).map(|(index, field)| Tag {
             column: field.name.clone(),
             tag: fields[index].tag.clone(),
@@ -164,7 +259,7 @@ impl RowReader {
 
     /// Returns the actions that are not absent at a plant with the tags that `has_tag` accepts.
     pub fn list_present_actions(&self, has_tag: impl Fn(&str) -> bool) -> Vec<&PlantAction> {
-        let Settings { schema, fields, actions, .. } = &self.settings;
+        let Settings { schema, fields, actions, .. } = &*self.settings;
         let is_absent = schema.mark_absent_fields(|index| !has_tag(&fields[index].tag));
         let indexes = (0..actions.len()).filter(|&index| !is_absent[schema.find_field_index(Slot::Action(index))]);
         indexes.map(|index| &actions[index]).collect()
@@ -172,7 +267,7 @@ impl RowReader {
 
     /// Returns the tags that the task's constraint with `constraint_index` reads.
     pub fn list_constraint_tags(&self, constraint_index: usize) -> Vec<&str> {
-        let Settings { schema, fields, .. } = &self.settings;
+        let Settings { schema, fields, .. } = &*self.settings;
         let is_needed = schema.mark_dependencies(|slot| slot == schema.constraint_slots[constraint_index]);
         let indexes = schema.get_logged_fields().map(|(index, _)| index);
         indexes.filter(|&index| is_needed[index]).map(|index| fields[index].tag.as_str()).collect()
@@ -181,14 +276,26 @@ impl RowReader {
     /// Reads log files or directories. They may lack the columns that only training needs, but must have a row.
     pub fn read_files(&self, paths: &[impl AsRef<Path>]) -> Result<RowTable<'_>, ImportError> {
         let settings = &self.settings;
-        let mut rows = align_rows(read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed)?, settings);
+        let mut rows = align_rows(
+            read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed, Purpose::Advice)?,
+            settings,
+        )?;
         let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
-        let new_detector = FrozenDetector::new(settings);
+        derive_running(&mut rows, settings);
+        let is_untrained = self.lock_history().is_untrained.clone();
+        let new_detector = FrozenDetector::new(settings, BTreeMap::new());
         for chains in rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
             let mut detector = new_detector.clone();
             let series_rows = chains.iter().flat_map(|chain| chain.rows.clone());
-            frozen_states.extend(series_rows.map(|row| detector.push_row(&rows.table, row, settings)));
+            frozen_states
+                .extend(series_rows.map(|row| detector.push_row(&mut rows.table, row, &is_untrained, settings)));
         }
+        let is_absent = settings.schema.mark_absent_fields(|index| rows.is_absent[index] || is_untrained[index]);
+        let policy_rows = (is_absent != rows.is_absent).then(|| {
+            let mut table = rows.table.clone();
+            rows.chains.iter().for_each(|chain| derive_fields(&mut table, chain.rows.clone(), settings, &is_absent));
+            (table, is_absent)
+        });
         derive_rows(&mut rows, settings);
         let report = std::mem::take(&mut rows.report).check_errors()?;
         if rows.table.count_rows() == 0 {
@@ -196,30 +303,41 @@ impl RowReader {
             let message = format!("{} has no usable row among {}: {cause}", rows.log_name, report.row_count);
             return Err(ImportError::new(crate::ImportErrorKind::NoTransitions, message));
         }
-        Ok(RowTable { reader: self, rows, frozen_states, report })
+        Ok(RowTable { reader: self, rows, policy_rows, frozen_states, report })
     }
 
-    /// Returns each row of CSV or JSON Lines as soon as it is complete, or why a line is unreadable.
+    /// Returns each row of CSV or JSON Lines as soon as it is complete, or why a line is unreadable. As in
+    /// [`Self::push_values`], the setpoints and the reward that a row arrives with are those of the previous step.
     pub fn follow_stream<'a>(
         &'a self,
         input: impl BufRead + 'a,
     ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
-        let (settings, mut history) = (&self.settings, History::new(&self.settings));
-        let mut assembler = Assembler::new(settings, &self.is_needed);
+        let settings = &self.settings;
+        self.lock_history().clear_rows(settings);
+        let (mut resolver, mut assembler) =
+            (RepeatedTimeResolver::default(), Assembler::new(settings, &self.is_needed));
         let lines = LiveReader::open_stream(input, settings, &self.is_needed)?;
         let assembled = lines.map(Some).chain([None]).flat_map(move |line| match line {
-            Some(Ok(rows)) => rows.into_iter().flat_map(|row| assembler.push_line(row)).map(Ok).collect(),
+            Some(Ok(mut rows)) => {
+                rows.iter_mut().for_each(|row| resolver.resolve_line(row, Timestamp::now(), settings));
+                rows.into_iter().flat_map(|row| assembler.push_line(row)).map(Ok).collect()
+            }
             Some(Err(cause)) => vec![Err(cause)],
             None => assembler.finish_rows().into_iter().map(Ok).collect(),
         });
+        let mut violations = HashMap::new();
         Ok(assembled.filter_map(move |assembled| match assembled {
             Ok(Assembled::Row(row)) => {
-                let (chain, frozen) = history.derive_chain(&row, settings);
-                let row = self.build_row(&chain, chain.count_rows() - 1, 0, &row.series, &history.is_absent);
-                Some(Ok(self.add_frozen_problem(row, frozen)))
+                Some(Ok(Row { earlier_violation: violations.remove(&row.series), ..self.push_live_row(&row) }))
+            }
+            Ok(Assembled::Sample(sample)) => {
+                if !violations.contains_key(&sample.series) {
+                    violations.extend(self.find_held_violation(sample).map(|row| (row.series.clone(), Box::new(row))));
+                }
+                None
             }
             Ok(Assembled::LateValues(line)) => {
-                history.add_late_values(&line, settings);
+                self.lock_history().add_late_values(&line, settings);
                 None
             }
             Err(cause) => Some(Err(cause)),
@@ -227,7 +345,15 @@ impl RowReader {
     }
 
     fn add_frozen_problem(&self, row: Row, frozen: Option<Frozen>) -> Row {
-        Row { problem: row.problem.or_else(|| Some(frozen?.describe_problem(&self.settings))), ..row }
+        Row { problem: frozen.map(|frozen| frozen.describe_problem(&self.settings)).or(row.problem), ..row }
+    }
+
+    /// Fails if the site's log needs a unit, a time zone or a series that [`Self::push_values`] would not apply.
+    pub fn check_log_conventions(&self) -> Result<(), ImportError> {
+        let mut rows = read_log_conventions(&self.settings);
+        check_ambiguities(&mut rows, &self.settings, Purpose::Control);
+        rows.report.errors.extend(find_live_series(&rows.series_names, &self.settings).err());
+        rows.report.check_errors().map(drop)
     }
 
     /// Returns the row of one sample. `values` are by tag and in the plant's units, and NaN is a bad reading. Tags
@@ -235,23 +361,45 @@ impl RowReader {
     ///
     /// A sample is taken before its step's decision, so its setpoints and reward are those of the previous step.
     pub fn push_values(&mut self, timestamp: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
+        self.push_live_row(&self.decode_values(timestamp.as_microsecond(), series, values))
+    }
+
+    fn decode_values(&self, microseconds: i64, series: &str, values: &[(&str, f64)]) -> LiveRow {
         let mut table = Table::new(&self.settings.schema);
-        table.push_row(timestamp.as_microsecond());
+        table.push_row(microseconds);
         for &(tag, value) in values {
             for (field, settings) in self.settings.find_tag_fields(tag) {
-                let value = if value.is_nan() { INVALID } else { settings.decode_number(field, value) };
+                let decoded = if value.is_nan() { INVALID } else { settings.decode_number(field, value) };
+                let value =
+                    settings.invalidate_unbounded_side(field, decoded, settings.conversion.convert_value(value));
                 table.set_value(0, field.slot, value);
             }
         }
-        let row = LiveRow { table, series: series.into(), later_timestamp: None, is_partial: false };
-        self.pushed_rows.complete_previous_row(&row, &self.settings);
-        let (chain, frozen) = self.pushed_rows.derive_chain(&row, &self.settings);
-        let row = self.build_row(&chain, chain.count_rows() - 1, 0, series, &self.pushed_rows.is_absent);
-        self.add_frozen_problem(row, frozen)
+        LiveRow { table, series: series.into(), later_timestamp: None, is_partial: false, prorated_sum: None }
     }
 
-    /// The rows of `table` from `chain_start` to `row` are one step apart.
-    fn build_row(&self, table: &Table, row: usize, chain_start: usize, series: &str, is_absent: &[bool]) -> Row {
+    fn push_live_row(&self, row: &LiveRow) -> Row {
+        let mut history = self.lock_history();
+        let Chain { table, policy_table, frozen, has_suspect_zero } = history.derive_chain(row, &self.settings);
+        let policy_rows =
+            policy_table.as_ref().map(|table| DerivedRows { table, is_absent: &history.is_absent_for_policy });
+        let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
+        let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
+        history.set_implicit_ramp_origins(&mut result, &self.settings);
+        self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen)
+    }
+
+    /// The rows from `chain_start` to `row` are one step apart. `policy_rows` are the same rows without the untrained
+    /// columns, if there are any.
+    fn build_row(
+        &self,
+        plant_rows: DerivedRows,
+        policy_rows: Option<DerivedRows>,
+        row: usize,
+        chain_start: usize,
+        series: &str,
+    ) -> Row {
+        let table = plant_rows.table;
         let schema = &self.settings.schema;
         let mut result = Row {
             timestamp: convert_timestamp(table.timestamps[row]),
@@ -263,6 +411,14 @@ impl RowReader {
             ..Row::default()
         };
         for (index, field) in schema.fields.iter().enumerate() {
+            // A sensor that the policy was derived without can still stop it.
+            let has_veto = || {
+                let value = plant_rows.table.get_value(row, field.slot);
+                (Some(field.slot) == schema.running_slot || schema.constraint_slots.contains(&field.slot))
+                    && !plant_rows.is_absent[index]
+                    && (value.is_finite() || value == OUT_OF_RANGE)
+            };
+            let DerivedRows { table, is_absent } = policy_rows.filter(|_| !has_veto()).unwrap_or(plant_rows);
             let replace_marker =
                 |value: f64| if value.is_finite() && !is_absent[index] { value as f32 } else { f32::NAN };
             let stored_value = table.get_value(row, field.slot);
@@ -280,12 +436,14 @@ impl RowReader {
             match field.slot {
                 Slot::Observation(_) => {
                     result.observation.push(value);
+                    result.is_observation_absent.push(is_absent[index]);
                     if value.is_nan() && !field.is_optional {
                         result.problem.get_or_insert_with(explain_marker);
                     }
                 }
                 Slot::Action(_) => {
                     result.action.push(value);
+                    result.is_action_absent.push(is_absent[index]);
                     result.previous_action.push(get_previous_value());
                 }
                 Slot::Reward => (result.reward, result.previous_reward) = (value, get_previous_value()),
@@ -297,7 +455,11 @@ impl RowReader {
                 }
                 slot if schema.constraint_slots.contains(&slot) => {
                     let (min, max) = self.settings.constraint_bounds[result.constraints.len()];
-                    result.constraints.push(value);
+                    let is_estimated = is_absent[index] && stored_value.is_finite();
+                    result.constraints.push(if is_estimated { stored_value as f32 } else { value });
+                    result.is_constraint_absent.push(is_absent[index]);
+                    result.is_constraint_missing.push(stored_value.is_nan() || stored_value == INVALID);
+                    result.is_constraint_estimated.push(is_estimated);
                     if !is_absent[index] && !(min..=max).contains(&value) {
                         result.violation.get_or_insert_with(|| match value {
                             _ if value < min => format!("{} is {value}, below its minimum of {min}", field.name),

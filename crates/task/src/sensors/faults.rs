@@ -5,22 +5,24 @@
 
 use std::ops::Range;
 
-use super::statistics::{Run, Statistics, can_rest, is_switched_off};
+use super::frozen::{
+    FROZEN_ROW_COUNT, MeterTimeout, NoisyRun, is_cumulative, is_regularly_constant, is_restart, is_switched_off,
+    is_weather,
+};
+use super::statistics::{Run, Statistics};
 use crate::WarningKind;
 use crate::align::AlignedRows;
-use crate::expression::Term;
 use crate::schema::{Field, Slot};
 use crate::settings::Settings;
 
 /// A change is abrupt when it is this many times the column's mean change per step.
-const JUMP_FACTOR: f64 = 10.0;
+pub(crate) const JUMP_FACTOR: f64 = 10.0;
 /// A column that jumps to 0 for more of its rows belongs to equipment that is switched off.
-const MAX_OUTAGE_FRACTION: f64 = 0.2;
-/// A sensor that rests this often, and at least once in [`REGULAR_REST_ROW_COUNT`] rows, does so in normal operation.
-const REGULAR_REST_COUNT: usize = 10;
-const REGULAR_REST_ROW_COUNT: usize = 1000;
+pub(crate) const MAX_OUTAGE_FRACTION: f64 = 0.2;
+/// A reading before a gap of at most this many steps still shows that a 0 after it is abrupt.
+const MAX_RESTART_STEP_COUNT: i64 = 12;
 /// A meter's increase is a replacement or a misreading when it is this many times its median increase.
-const METER_JUMP_FACTOR: f64 = 200.0;
+pub(crate) const METER_JUMP_FACTOR: f64 = 200.0;
 /// A meter that rests for this many steps and then jumps was frozen and is catching up.
 const METER_REST_ROW_COUNT: usize = 12;
 /// A reward is a spike when it is this many times its usual range outside that range.
@@ -56,20 +58,24 @@ fn sort_sample(values: impl Iterator<Item = f64>) -> Vec<f64> {
     sample
 }
 
+/// `runs` must be sorted and disjoint.
+fn find_run(runs: &[Range<usize>], row: usize) -> Option<&Range<usize>> {
+    runs.get(runs.partition_point(|run| run.end <= row)).filter(|run| run.contains(&row))
+}
+
 impl FaultFinder<'_> {
     pub fn find_faults(&self) -> Vec<Fault> {
         let field = self.get_field();
         let mut faults = Vec::new();
-        if field.slot == Slot::Reward && self.statistics.is_measurement() {
+        let is_measurement = self.statistics.summarize_changes().is_measurement();
+        if field.slot == Slot::Reward && is_measurement {
             faults.extend(self.find_reward_spikes());
         }
         if self.settings.is_sensor(field) {
-            match self.find_meter_resets() {
-                Some(resets) => faults.push(resets),
-                None if self.statistics.is_measurement() => {
-                    faults.extend(self.find_frozen_runs().into_iter().chain(self.find_outages()))
-                }
-                None => {}
+            match self.find_meter_faults() {
+                Some(meter_faults) => faults.extend(meter_faults),
+                None => faults
+                    .extend(self.find_frozen_runs().into_iter().chain(self.find_outages().filter(|_| is_measurement))),
             }
         }
         faults.retain(|fault| !fault.rows.is_empty());
@@ -93,40 +99,67 @@ impl FaultFinder<'_> {
 
     fn find_frozen_runs(&self) -> Option<Fault> {
         let (field, statistics) = (self.get_field(), self.statistics);
+        let changes = statistics.summarize_changes();
+        let frozen_row_count = changes.find_frozen_row_count(field, self.settings)?;
         let is_explained = |run: &Run| {
-            statistics.is_zero(run.value)
-                || can_rest(field, run.value, statistics.max - statistics.min)
-                || self.repeats_action(run)
+            let usable_row = (run.start_row + run.row_count / 2..).find(|&row| self.get_value(row).is_finite());
+            run.reading_count < frozen_row_count
+                || usable_row.is_some_and(|row| changes.can_rest(field, &self.rows.table, row, self.settings))
                 || self.is_switched_off(run)
         };
         let candidates: Vec<_> = statistics.long_runs.iter().filter(|run| !is_explained(run)).collect();
         let get_series = |run: &Run| self.rows.find_chain(run.start_row).series_index;
-        let mut runs = Vec::<&Run>::new();
+        let mut runs = Vec::<Run>::new();
         for series_runs in candidates.chunk_by(|first, second| get_series(first) == get_series(second)) {
             let values = self.rows.find_series_rows(series_runs[0].start_row).map(|row| self.get_value(row));
             let values = values.filter(|value| value.is_finite());
             let extremes = [values.clone().fold(f64::MAX, f64::min), values.clone().fold(f64::MIN, f64::max)]
                 .map(|extreme| (extreme, values.clone().filter(|&value| value == extreme).count()));
             // Equipment at its limit gives the series' extreme value, and does so more than once.
-            let is_saturated =
-                |run: &Run| extremes.iter().any(|&(value, count)| value == run.value && count > run.row_count);
-            runs.extend(series_runs.iter().filter(|run| !is_saturated(run)));
+            let is_saturated = |run: &Run| {
+                !is_weather(field, self.settings)
+                    && extremes.iter().any(|&(value, count)| value == run.value && count > run.reading_count)
+            };
+            runs.extend(series_runs.iter().copied().filter(|run| !is_saturated(run)));
         }
+        self.create_frozen_fault(&runs)
+    }
+
+    fn find_frozen_meter_runs(&self) -> Option<Fault> {
+        let mut runs = Vec::new();
+        for chains in self.rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
+            let (mut timeout, mut run, mut step_count) = (MeterTimeout::default(), Run::default(), 0);
+            for row in self.rows.find_series_rows(chains[0].rows.start) {
+                let (value, is_stopped) = (self.get_value(row), self.rows.table.is_stopped(row, &self.settings.schema));
+                if run.row_count > 0 && value == run.value && !is_stopped {
+                    (run.row_count, step_count) = (row + 1 - run.start_row, step_count + 1);
+                } else if value.is_finite() {
+                    runs.extend(timeout.is_exceeded(step_count).then_some(run));
+                    if run.row_count > 0 && value > run.value {
+                        timeout.record_interval(step_count + 1);
+                    }
+                    (run, step_count) = (Run { start_row: row, row_count: 1, value, ..Run::default() }, 0);
+                }
+            }
+            runs.extend(timeout.is_exceeded(step_count).then_some(run));
+        }
+        runs.retain(|run| !self.is_switched_off(run));
+        // A run's first reading is still real.
+        runs.iter_mut().for_each(|run| (run.start_row, run.row_count) = (run.start_row + 1, run.row_count - 1));
+        self.create_frozen_fault(&runs)
+    }
+
+    fn create_frozen_fault(&self, runs: &[Run]) -> Option<Fault> {
         let Run { value, row_count, .. } = runs.first()?;
+        // Gaps and missing readings split one fault into several runs.
+        let faults = runs.chunk_by(|first, second| first.value == second.value && second.jump == 0.0);
+        let run_count = faults.filter(|runs| runs[0].row_count >= FROZEN_ROW_COUNT).count();
         Some(Fault {
             kind: WarningKind::FrozenSensor,
             description: format!("stays at {} for {row_count} steps from", *value as f32),
             rows: runs.iter().map(|run| run.get_rows()).collect(),
-            is_dropped: runs.len() < REGULAR_REST_COUNT.max(self.rows.table.count_rows() / REGULAR_REST_ROW_COUNT),
+            is_dropped: !is_regularly_constant(run_count, self.rows.table.count_rows()),
         })
-    }
-
-    /// Returns true if the run has the value of a setpoint, as a setpoint's readback or a tight control loop does.
-    fn repeats_action(&self, run: &Run) -> bool {
-        let get_setpoint = |field: &Field| self.rows.table.get_value(run.start_row + run.row_count / 2, field.slot);
-        self.settings
-            .list_setpoint_fields()
-            .any(|field| (get_setpoint(field) - run.value).abs() <= 1e-4 * run.value.abs())
     }
 
     /// Returns true if the plant is not running during `run`, or a setpoint goes to 0 or its minimum as it starts.
@@ -137,8 +170,19 @@ impl FaultFinder<'_> {
             let is_off = |row: usize| is_switched_off(field, table, row);
             rows.any(|row| is_off(row) && (row == self.rows.find_chain(row).rows.start || !is_off(row - 1)))
         };
-        self.settings.schema.running_slot.is_some_and(|slot| table.get_value(middle_row, slot) == 0.0)
-            || self.settings.list_setpoint_fields().any(goes_off)
+        table.is_stopped(middle_row, &self.settings.schema) || self.settings.list_setpoint_fields().any(goes_off)
+    }
+
+    /// Returns the distance of `run` from the previous reading, also across the short gap of a logger's restart.
+    fn measure_jump(&self, run: &Run) -> f64 {
+        let (table, series_index) = (&self.rows.table, self.rows.find_chain(run.start_row).series_index);
+        let min_time = table.timestamps[run.start_row] - MAX_RESTART_STEP_COUNT * self.settings.step_microseconds;
+        let mut rows = (0..run.start_row).rev().take_while(|&row| {
+            self.rows.find_chain(row).series_index == series_index
+                && table.timestamps[row] >= min_time
+                && !table.is_terminal(row)
+        });
+        rows.find(|&row| self.get_value(row).is_finite()).map_or(0.0, |row| (self.get_value(row) - run.value).abs())
     }
 
     fn find_outages(&self) -> Option<Fault> {
@@ -153,8 +197,9 @@ impl FaultFinder<'_> {
         let is_outage = |run: &&Run| {
             run.jump > threshold && !continues_smoothly(run) && !self.rows.table.is_terminal(run.start_row)
         };
-        let unexplained_runs =
-            self.statistics.zero_runs.iter().filter(|run| run.jump > 0.0 && !self.is_switched_off(run));
+        let zero_runs: Vec<_> =
+            self.statistics.zero_runs.iter().map(|run| Run { jump: self.measure_jump(run), ..*run }).collect();
+        let unexplained_runs = zero_runs.iter().filter(|run| run.jump > 0.0 && !self.is_switched_off(run));
         let (runs, ordinary_runs): (Vec<&Run>, Vec<_>) = unexplained_runs.partition(is_outage);
         // Where smaller drops to 0 are more common, the large ones are only their tail.
         if ordinary_runs.iter().filter(|run| run.jump > 0.3 * threshold).count() > 2 * runs.len() {
@@ -163,7 +208,7 @@ impl FaultFinder<'_> {
         let Run { value, jump, .. } = runs.first()?;
         let reading =
             if *value == 0.0 { fields[self.field_index].conversion.invert_value(0.0) as f32 + 0.0 } else { 0.0 };
-        let zero_row_count: usize = self.statistics.zero_runs.iter().map(|run| run.row_count).sum();
+        let zero_row_count: usize = self.statistics.zero_runs.iter().map(|run| run.reading_count).sum();
         Some(Fault {
             kind: WarningKind::OutageZeros,
             description: format!(
@@ -175,29 +220,77 @@ impl FaultFinder<'_> {
         })
     }
 
-    /// Returns the largest number of steps over which one expression compares the column with itself.
-    fn count_difference_steps(&self) -> usize {
-        let count_steps = |field: &Field| {
-            let offsets = field.get_terms().iter().filter_map(|term| match *term {
-                Term::Lag { slot, step_count } if slot == self.get_field().slot => Some(step_count + 1),
-                Term::Next { slot } if slot == self.get_field().slot => Some(0),
-                _ => None,
-            });
-            Some(offsets.clone().max()? - offsets.min()?)
-        };
-        self.settings.schema.fields.iter().filter_map(count_steps).max().unwrap_or(0)
-    }
-
-    /// Returns `None` unless the column is a meter: the task uses its differences, and it almost never decreases.
-    fn find_meter_resets(&self) -> Option<Fault> {
-        let step_count = Some(self.count_difference_steps()).filter(|&count| count > 0)?;
-        let changes = sort_sample(self.sample_rows().map(|row| self.get_value(row) - self.get_value(row - 1)));
-        let decrease_count = changes.partition_point(|&change| change < 0.0);
-        let increases = &changes[changes.partition_point(|&change| change <= 0.0)..];
-        if increases.len() <= 4 * decrease_count || decrease_count > 2.max(increases.len() / 20) {
+    /// Returns `None` unless the column is a meter: the task uses its differences, and it almost never decreases
+    /// while it is not frozen.
+    fn find_meter_faults(&self) -> Option<Vec<Fault>> {
+        let step_count =
+            Some(self.settings.schema.count_difference_steps(self.get_field().slot)).filter(|&count| count > 0)?;
+        let (increases, ..) = self.sample_changes(&[]);
+        // The median increase would be noise if the meter is frozen on most rows.
+        let noisy_runs = self.find_noisy_runs(*increases.get(increases.len() * 9 / 10)?);
+        let (increases, decrease_count, restart_count) = self.sample_changes(&noisy_runs);
+        // A steady, noisy measurement is one long run, and its few other changes say nothing.
+        let min_increase_count = if noisy_runs.is_empty() { 1 } else { FROZEN_ROW_COUNT };
+        // A counter that restarts every day can rise on only a few steps in between, but a switch rises once.
+        let restarts =
+            increases.len() > 2 * restart_count && is_cumulative(increases.len(), decrease_count - restart_count);
+        if increases.len() < min_increase_count || !(restarts || is_cumulative(increases.len(), decrease_count)) {
             return None;
         }
-        let median_increase = increases[increases.len() / 2];
+        let resets = self.find_meter_resets(step_count, increases[increases.len() / 2], &noisy_runs);
+        let noise = noisy_runs.first().cloned().map(|rows| Fault {
+            kind: WarningKind::FrozenSensor,
+            description: format!("stays near {} for {} steps from", self.get_value(rows.start) as f32, rows.len()),
+            rows: noisy_runs,
+            is_dropped: true,
+        });
+        Some([resets].into_iter().chain(self.find_frozen_meter_runs()).chain(noise).collect())
+    }
+
+    /// Returns a sorted sample of the increases, its number of decreases, and how many of those are restarts. Of each
+    /// run, only the start counts.
+    fn sample_changes(&self, noisy_runs: &[Range<usize>]) -> (Vec<f64>, usize, usize) {
+        let rows = self.sample_rows().filter(|&row| find_run(noisy_runs, row).is_none_or(|run| run.start == row));
+        let pairs: Vec<_> = rows.map(|row| (row, self.get_value(row - 1), self.get_value(row))).collect();
+        let mut changes = sort_sample(pairs.iter().map(|(_, previous, value)| value - previous));
+        let increases = changes.split_off(changes.partition_point(|&change| change <= 0.0));
+        let usual_increase = increases.get(increases.len() * 9 / 10).copied().unwrap_or(0.0);
+        let restarts = pairs.iter().filter(|&&(row, previous, value)| {
+            is_restart(previous, value, usual_increase)
+                || is_restart(previous, value, f64::INFINITY) && self.is_first_decrease_of_day(row)
+        });
+        (increases, changes.partition_point(|&change| change < 0.0), restarts.count())
+    }
+
+    /// A daily counter's first step can have any consumption, whereas a level that drains falls more often.
+    fn is_first_decrease_of_day(&self, row: usize) -> bool {
+        const SHORTEST_DAY_MICROSECONDS: i64 = 23 * 3600 * 1_000_000;
+        let timestamps = &self.rows.table.timestamps;
+        let is_recent = |&other: &usize| timestamps[row] - timestamps[other] < SHORTEST_DAY_MICROSECONDS;
+        let mut earlier_rows = (self.rows.find_series_rows(row).start + 1..row).rev().take_while(is_recent);
+        !earlier_rows.any(|other| self.get_value(other) < self.get_value(other - 1))
+    }
+
+    /// Returns the rows of each frozen [`NoisyRun`], in order.
+    fn find_noisy_runs(&self, usual_increase: f64) -> Vec<Range<usize>> {
+        let mut runs = Vec::<Range<usize>>::new();
+        for chains in self.rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
+            let (mut run, mut start_row, mut previous) = (NoisyRun::default(), 0, f64::NAN);
+            let readings = self.rows.find_series_rows(chains[0].rows.start).map(|row| (row, self.get_value(row)));
+            for (row, value) in readings.filter(|(_, value)| value.is_finite()) {
+                if !run.record_change(previous, value, usual_increase) {
+                    start_row = row;
+                } else if run.is_frozen() {
+                    runs.pop_if(|rows| rows.start == start_row);
+                    runs.push(start_row..row + 1);
+                }
+                previous = value;
+            }
+        }
+        runs
+    }
+
+    fn find_meter_resets(&self, step_count: usize, median_increase: f64, noisy_runs: &[Range<usize>]) -> Fault {
         let (mut rows, mut description) = (Vec::new(), None);
         for chain in &self.rows.chains {
             let readings = chain.rows.clone().map(|row| (row, self.get_value(row)));
@@ -214,7 +307,8 @@ impl FaultFinder<'_> {
                 let catches_up = is_isolated
                     && rest_row_count >= METER_REST_ROW_COUNT
                     && rate > 0.2 * median_increase * rest_row_count as f64;
-                if rate < 0.0 || catches_up || is_isolated && rate > METER_JUMP_FACTOR * median_increase {
+                let is_reset = rate < 0.0 && find_run(noisy_runs, row).is_none();
+                if is_reset || catches_up || is_isolated && rate > METER_JUMP_FACTOR * median_increase {
                     description.get_or_insert_with(|| {
                         format!(
                             "goes from {} to {}, as a meter that is reset or misread, at",
@@ -234,12 +328,7 @@ impl FaultFinder<'_> {
                 (previous_row, previous, previous_rate) = (row, value, rate);
             }
         }
-        Some(Fault {
-            kind: WarningKind::MeterReset,
-            rows,
-            description: description.unwrap_or_default(),
-            is_dropped: true,
-        })
+        Fault { kind: WarningKind::MeterReset, rows, description: description.unwrap_or_default(), is_dropped: true }
     }
 
     fn find_reward_spikes(&self) -> Option<Fault> {

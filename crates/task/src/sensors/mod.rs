@@ -1,10 +1,12 @@
 //! Summarizes each column for the report, and marks the values that are probably not real as invalid.
 
 mod faults;
+pub(crate) mod frozen;
 mod statistics;
 
 use faults::{Fault, FaultFinder};
-pub(crate) use statistics::{FROZEN_ROW_COUNT, can_rest, is_measurement, is_switched_off};
+pub(crate) use faults::{JUMP_FACTOR, MAX_OUTAGE_FRACTION, METER_JUMP_FACTOR};
+use frozen::FROZEN_ROW_COUNT;
 use statistics::{Statistics, compute_statistics};
 
 use crate::align::AlignedRows;
@@ -57,6 +59,9 @@ fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
     let row_count: usize = fault.rows.iter().map(ExactSizeIterator::len).sum();
     let outcome = if fault.is_dropped {
         fault.rows.iter().cloned().flatten().for_each(|row| rows.table.set_value(row, field.slot, INVALID));
+        if fault.kind == WarningKind::FrozenSensor && is_current(rows, field, fault) {
+            rows.report.frozen_columns.push(name.clone());
+        }
         let table = if field.expression.is_none() { format!("format.columns.{name}") } else { "format".into() };
         format!("are dropped; if they are real, set {table}.keep_suspect_values = true")
     } else {
@@ -71,10 +76,23 @@ fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
     });
 }
 
+/// Returns true if a series that reaches the end of the log has no usable value of `field` after `fault`.
+fn is_current(rows: &AlignedRows, field: &Field, fault: &Fault) -> bool {
+    const MAX_SERIES_DELAY_MICROSECONDS: i64 = 86_400_000_000;
+    let end_time = rows.table.timestamps.iter().copied().max().unwrap_or(0);
+    fault.rows.iter().any(|fault_rows| {
+        let end_row = rows.find_series_rows(fault_rows.start).end;
+        end_time - rows.table.timestamps[end_row - 1] <= MAX_SERIES_DELAY_MICROSECONDS
+            && !(fault_rows.end..end_row).any(|row| rows.table.get_value(row, field.slot).is_finite())
+    })
+}
+
 fn check_variation(rows: &mut AlignedRows, settings: &Settings, field: &Field, statistics: &Statistics) {
     let (AlignedRows { table, report, .. }, name) = (rows, &field.name);
     let Statistics { change_count, step_count, min, max, .. } = *statistics;
-    if settings.is_sensor(field) && change_count == 0 && step_count >= FROZEN_ROW_COUNT {
+    // An input may be a price.
+    let is_measured = !matches!(field.slot, Slot::Input(_)) || settings.schema.count_difference_steps(field.slot) > 0;
+    if settings.is_sensor(field) && is_measured && change_count == 0 && step_count >= FROZEN_ROW_COUNT {
         let format_message = || format!("{name} never changes within a series; if it is a sensor, it is frozen");
         report.add_warning(WarningKind::FrozenSensor, Some(name), format_message);
     }

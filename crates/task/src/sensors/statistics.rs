@@ -2,35 +2,22 @@
 
 use std::ops::Range;
 
+use super::frozen::{ChangeStatistics, FROZEN_ROW_COUNT};
 use crate::ColumnReport;
 use crate::align::AlignedRows;
-use crate::schema::{Field, INVALID, Slot};
-use crate::table::Table;
+use crate::schema::{INVALID, Slot};
 
-/// Six hours of five-minute steps.
-pub(crate) const FROZEN_ROW_COUNT: usize = 72;
 /// All fields of this many rows stay in the cache while they are scanned one field at a time.
 const BLOCK_ROW_COUNT: usize = 1024;
 
-/// Returns true if a value changes as often as a measurement, even a coarse one. A flag or a tariff mostly rests.
-pub(crate) fn is_measurement(change_count: usize, step_count: usize) -> bool {
-    10 * change_count >= step_count.max(FROZEN_ROW_COUNT)
-}
-
-/// Returns true if `value` is 0 or close to a bound, where a process can rest. `span` is the range of its readings.
-pub(crate) fn can_rest(field: &Field, value: f64, span: f64) -> bool {
-    value == 0.0 || (value - field.min).min(field.max - value) <= 0.01 * span
-}
-
-pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bool {
-    [0.0, setpoint.min].contains(&table.get_value(row, setpoint.slot))
-}
-
-/// Consecutive rows of a chain with one value.
+/// Rows of a series whose readings have one value. It continues across gaps and unusable values.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Run {
     pub start_row: usize,
     pub row_count: usize,
+    /// The rows with a usable value, and the steps between two of them.
+    pub reading_count: usize,
+    pub step_count: usize,
     pub value: f64,
     /// The distance from the value before it, or 0 if that is unknown.
     pub jump: f64,
@@ -58,7 +45,9 @@ pub(super) struct Statistics {
     /// What a reading of 0 in the plant's unit is in the task's.
     plant_zero: f64,
     current_run: Run,
-    /// The runs of at least [`FROZEN_ROW_COUNT`] rows.
+    /// Whether the previous row is one step earlier, and usable.
+    has_predecessor: bool,
+    /// The runs of at least [`FROZEN_ROW_COUNT`] readings.
     pub long_runs: Vec<Run>,
     /// The runs at 0 in the task's or the plant's unit.
     pub zero_runs: Vec<Run>,
@@ -72,14 +61,21 @@ pub(super) fn compute_statistics(rows: &AlignedRows, columns: &[(Slot, f64)]) ->
     };
     let mut all_statistics: Vec<_> = columns.iter().map(create_statistics).collect();
     let mut values = Vec::new();
-    for chain in &rows.chains {
+    for (index, chain) in rows.chains.iter().enumerate() {
         for start in chain.rows.clone().step_by(BLOCK_ROW_COUNT) {
             for (statistics, &(slot, _)) in all_statistics.iter_mut().zip(columns) {
                 rows.table.copy_values(start..chain.rows.end.min(start + BLOCK_ROW_COUNT), slot, &mut values);
                 statistics.add_block(start, &values);
             }
         }
-        all_statistics.iter_mut().for_each(|statistics| statistics.start_run(Run::default()));
+        let continues = rows.chains.get(index + 1).is_some_and(|next| next.series_index == chain.series_index)
+            && !rows.table.is_terminal(chain.rows.end - 1);
+        for statistics in &mut all_statistics {
+            statistics.has_predecessor = false;
+            if !continues {
+                statistics.start_run(Run::default());
+            }
+        }
     }
     all_statistics
 }
@@ -147,23 +143,25 @@ impl Statistics {
                     INVALID => &mut self.counts.invalid_count,
                     _ => &mut self.counts.out_of_range_count,
                 } += 1;
-                self.start_run(Run::default());
+                self.has_predecessor = false;
                 continue;
             }
             self.usable_count += 1;
             self.sum += value;
             self.min = if value < self.min { value } else { self.min };
             self.max = if value > self.max { value } else { self.max };
-            let Run { row_count, value: previous, .. } = self.current_run;
-            self.step_count += usize::from(row_count > 0);
-            if row_count > 0 && value == previous {
-                self.current_run.row_count += 1;
+            let (previous, is_step) = (self.current_run.value, std::mem::replace(&mut self.has_predecessor, true));
+            self.step_count += usize::from(is_step);
+            let run = &mut self.current_run;
+            if run.reading_count > 0 && value == previous {
+                run.row_count = (row + 1).saturating_sub(run.start_row);
+                (run.reading_count, run.step_count) = (run.reading_count + 1, run.step_count + usize::from(is_step));
                 continue;
             }
-            let jump = if row_count > 0 { (value - previous).abs() } else { 0.0 };
-            self.start_run(Run { start_row: row, row_count: 1, value, jump });
-            self.change_count += usize::from(row_count > 0);
-            if row_count > 0 && !self.is_zero(value) && !self.is_zero(previous) {
+            let jump = if is_step { (value - previous).abs() } else { 0.0 };
+            self.start_run(Run { start_row: row, row_count: 1, reading_count: 1, step_count: 0, value, jump });
+            self.change_count += usize::from(is_step);
+            if is_step && !self.is_zero(value) && !self.is_zero(previous) {
                 self.smooth_change_count += 1;
                 self.smooth_change_sum += jump;
             }
@@ -173,7 +171,7 @@ impl Statistics {
     #[inline(always)]
     fn start_run(&mut self, run: Run) {
         let ended_run = std::mem::replace(&mut self.current_run, run);
-        if ended_run.row_count >= FROZEN_ROW_COUNT {
+        if ended_run.reading_count >= FROZEN_ROW_COUNT {
             self.long_runs.push(ended_run);
         }
         if self.is_zero(ended_run.value) && ended_run.row_count > 0 {
@@ -185,10 +183,12 @@ impl Statistics {
         self.smooth_change_sum / self.smooth_change_count as f64
     }
 
-    /// Counts at most [`FROZEN_ROW_COUNT`] steps of each run, so that a sensor that froze for good is still one.
-    pub fn is_measurement(&self) -> bool {
-        let constant_step_count: usize = self.long_runs.iter().map(|run| run.row_count - FROZEN_ROW_COUNT).sum();
-        is_measurement(self.change_count, self.step_count - constant_step_count)
+    pub fn summarize_changes(&self) -> ChangeStatistics {
+        let Self { step_count, change_count, min, max, .. } = *self;
+        let constant_step_count: usize =
+            self.long_runs.iter().map(|run| (run.step_count + 1).saturating_sub(FROZEN_ROW_COUNT)).sum();
+        let change_sum = self.compute_mean_change() * change_count as f64;
+        ChangeStatistics { step_count: step_count - constant_step_count, change_count, change_sum, min, max }
     }
 
     pub fn create_report(&self, name: &str) -> ColumnReport {

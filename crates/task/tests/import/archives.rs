@@ -1,4 +1,4 @@
-//! Directories and archives. `tests/test_logs.py` reads workbooks.
+//! Directories and archives. `tests/test_exports.py` reads workbooks, and archives from other writers.
 
 use std::io::{Cursor, Write};
 use std::os::unix::fs::symlink;
@@ -74,5 +74,5 @@ fn expansion_is_bounded() {
     assert_refused(compress_gzip(format!("{CLEAN_CSV}{padding}")), "", &["over 200 times"]);
     let workbook = compress_zip(&[("[Content_Types].xml", b""), ("xl/sharedStrings.xml", padding.as_bytes())]);
     assert_refused(workbook, "", &["over 200 times"]);
-    assert_refused((0..4).fold(CLEAN_CSV.as_bytes().to_vec(), |bytes, _| compress_gzip(bytes)), "", &["nested"]);
+    assert_refused((0..6).fold(CLEAN_CSV.as_bytes().to_vec(), |bytes, _| compress_gzip(bytes)), "", &["nested"]);
 }

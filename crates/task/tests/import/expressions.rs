@@ -23,6 +23,7 @@ fn operators_follow_the_usual_precedence() {
         ("1 + -outdoor_temperature ** 2", -8.0),
         ("2 * -(load - 6)^2", -8.0),
         ("-2^2 * load", -32.0),
+        ("(5 < load) * (load <= 9) == max(load > 9, load >= 8)", 1.0),
         ("load / -2 * 3", -12.0),
         ("load^-1", 0.125),
         ("load - 2 - 1 + 3 - -1", 9.0),
@@ -82,6 +83,9 @@ fn invalid_expressions_are_refused() {
         ("lag(load, 0)", "between 1 and"),
         ("lag(load + 1, 2)", "column name"),
         ("square(load)", "\"square\" is unknown"),
+        ("5 < load <= 9", "chains comparisons"),
+        ("max(0, (5 >= load + 1 == 1))", "chains comparisons"),
+        ("* load 2", "not a valid"),
     ];
     let malformed = ["", "(load", "load +", "load load", "2 load", "max(1, 2, 3)", "max(load)", "load $ 2", "1,5"];
     for (expression, expected) in cases.into_iter().chain(malformed.map(|expression| (expression, "not a valid"))) {

@@ -60,9 +60,36 @@ fn a_recorded_log_has_its_own_syntax_and_wins_over_an_export() {
                   1403241000;setpoint;80;1\n1403241000;reward;-0,25;1\n1403241005;load;7;1\n";
     let recorded = format!("{RECORDED_LOG_PREAMBLE}\n{}", select_cells(1..4, &ALL_COLUMNS).replace("timestamp", "Tid"));
     let format = "encoding = 'utf-16le'\ndecimal_mark = ','\ntimestamp_format = '%d%m%y%H%M'\n\
-                  quality_column = 'q'\ngood_quality = [1]\ncolumns.timestamp = 'Tid'";
+                  quality_column = 'q'\ngood_quality = [1]\ncolumns.timestamp = 'Tid'\ntime_zone = 'UTC'";
     let mut files = [export.encode_utf16().flat_map(u16::to_le_bytes).collect(), recorded.into_bytes()];
     assert_eq!(import_files(TASK, &files, format).unwrap().0, build_clean_log());
     files.reverse();
     assert_eq!(import_files(TASK, &files, format).unwrap().0, build_clean_log());
+}
+
+#[test]
+fn a_name_over_several_statistics_is_refused_unless_its_column_is_no_extreme() {
+    let create_csv = |labels: &str| {
+        let text = transform_lines(|lines| lines.iter_mut().for_each(|line| line.push_str(",0,0")));
+        text.replace("reward\n", &format!("reward,,\n,,,,{labels}\n"))
+    };
+    assert_refused(create_csv("Min,Avg,Max"), "", &["\"reward\" spans several statistics in line 2"]);
+    for labels in ["Min [h],Avg [h],Max [h]", "Min value,Avg value,Max value", "Min.,Mittel,Max."] {
+        assert_refused(create_csv(labels), "", &["\"reward\" spans several statistics in line 2"]);
+    }
+    assert_clean(create_csv("Avg,Min,Max"), "");
+    let text = CLEAN_CSV.replace(",-0.25", ",0,-0.25,0").replace(",-0.5", ",0,-0.5,0");
+    let text = text.replace(",-1\n", ",0,-1,0\n").replace(",-2\n", ",0,-2,0\n");
+    assert_clean(text.replace("reward\n", ",reward,\n,,,,Min,Avg,Max\n"), "");
+}
+
+#[test]
+fn the_unit_min_before_an_unnamed_column_is_no_minimum() {
+    for labels in ["min,Status", "min,min"] {
+        let text = transform_lines(|lines| lines.iter_mut().for_each(|line| line.push_str(",0")));
+        assert_clean(
+            text.replace("reward,0\n", "reward\n").replace("reward\n", &format!("reward,\n,,,,{labels}\n")),
+            "",
+        );
+    }
 }

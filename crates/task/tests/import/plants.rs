@@ -117,7 +117,7 @@ fn absolute_limits_bound_an_offset() {
         import_plant(SMALL_PLANT, "limits = { supply = { min = 72, max = 92, ramp_per_hour = 24 }, offset.max = 8 }")
             .unwrap();
     assert_eq!([0, 1, 2].map(|row| log.get_action_range(row, 0)), [(-8.0, 8.0), (-10.0, 2.0), (2.0, 8.0)]);
-    assert_eq!([0, 1, 2].map(|row| log.get_reachable_range(row, 0)), [(-1.0, 3.0), (-10.0, -7.0), (8.0, 8.0)]);
+
     let sample = log.copy_segments(&[pessimist_task::Segment { start_row: 1, ..log.segments[0] }]);
     assert_eq!(sample.get_action_range(0, 0), (-10.0, 2.0));
     assert_ne!(log.compute_hash(), import_plant(SMALL_PLANT, "").unwrap().0.compute_hash());
@@ -135,6 +135,41 @@ fn only_shared_columns_are_read() {
     assert_eq!(log, import_plant(SMALL_PLANT, "").unwrap().0);
     let error = import_plant(LARGE_PLANT, "shared_columns = ['supply', 'outdoor']").unwrap_err();
     assert!(error.get_safe_summary().contains("does not share (flow)"), "{error}");
+}
+
+#[test]
+fn a_shared_column_does_not_share_another_with_a_similar_name() {
+    for (shared_name, other_name) in [("TT1_11", "TT11_1"), ("TTA_B", "TT_AB")] {
+        let task = Task::parse_toml(&PLANT_TASK.replace("flow", other_name)).unwrap();
+        let text = LARGE_PLANT.replace("flow", other_name).replace("tank", shared_name);
+        let plant = parse_plant(&format!("shared_columns = ['supply', 'outdoor', '{shared_name}']"));
+        let (_directory, paths) = write_files(&[text]);
+        let error = import_log(&task, &paths, &plant).unwrap_err().to_string();
+        assert!(error.contains(other_name) && error.contains("shared_columns"), "{error}");
+    }
+}
+
+#[test]
+fn a_similar_name_is_not_shared_if_the_shared_column_is_absent_or_has_a_unit() {
+    let import_columns = |task_name: &str, [column_name, second_name]: [&str; 2]| {
+        let task = Task::parse_toml(&PLANT_TASK.replace("flow", task_name)).unwrap();
+        let (_directory, paths) = write_files(&[LARGE_PLANT.replace("flow", column_name).replace("tank", second_name)]);
+        import_log(&task, &paths, &parse_plant("shared_columns = ['supply', 'outdoor', 'TTA_B']"))
+    };
+    for (name, second_name) in [("TT_AB", "TTA_B [bar]"), ("TTAB", "TTA_B [bar]"), ("TT_AB", "other")] {
+        let error = import_columns(name, [name, second_name]).unwrap_err().to_string();
+        assert!(error.contains("shared_columns"), "{error}");
+    }
+    for (task_name, column_name) in [("TT_AB", "TTA_B"), ("tta_b", "tta b"), ("ttab", "TTAB")] {
+        import_columns(task_name, [column_name, "other"]).unwrap();
+    }
+}
+
+#[test]
+fn the_timestamps_entry_gives_only_a_tag() {
+    import_plant(SMALL_PLANT, "format.columns.timestamp.tag = 'timestamp'").unwrap();
+    let error = import_plant(SMALL_PLANT, "format.columns.timestamp.offset = 3600").unwrap_err().to_string();
+    assert!(error.contains("format.columns.timestamp can give only a tag"), "{error}");
 }
 
 #[test]

@@ -9,31 +9,67 @@ use crate::headers::select_cells;
 use crate::plants::{CONSTANTS, LARGE_PLANT, PLANT_TASK, SMALL_PLANT};
 use crate::support::*;
 
-fn create_reader(task: &str, config: &str) -> RowReader {
+pub fn create_reader(task: &str, config: &str) -> RowReader {
     RowReader::new(&Task::parse_toml(task).unwrap(), &toml::from_str(config).unwrap()).unwrap()
 }
 
-/// Also checks that the same text as a live stream gives the same states.
-#[track_caller]
-fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
+pub fn read_file_rows(reader: &RowReader, text: &str) -> Vec<Row> {
     let (_directory, paths) = write_files(&[text]);
     let table = reader.read_files(&paths).unwrap();
-    let rows: Vec<_> = (0..table.count_rows()).map(|index| table.get_row(index)).collect();
-    let live_rows: Vec<_> = reader.follow_stream(text.as_bytes()).unwrap().map(Result::unwrap).collect();
-    assert_eq!(describe_states(&live_rows), describe_states(&rows));
+    (0..table.count_rows()).map(|index| table.get_row(index)).collect()
+}
+
+pub fn read_live_rows(reader: &RowReader, text: &str) -> Vec<Row> {
+    reader.follow_stream(text.as_bytes()).unwrap().map(Result::unwrap).collect()
+}
+
+/// Moves the setpoints in the wide CSV `text` up by one row.
+fn shift_setpoint_columns(reader: &RowReader, text: &str) -> String {
+    let mut lines: Vec<Vec<_>> = text.lines().map(|line| line.split(',').collect()).collect();
+    for tag in reader.list_tags().iter().filter(|tag| tag.is_setpoint) {
+        if let Some(column) = lines[0].iter().position(|name| *name == tag.tag) {
+            (2..lines.len()).for_each(|line| lines[line - 1][column] = lines[line][column]);
+        }
+    }
+    lines.iter().map(|cells| cells.join(",") + "\n").collect()
+}
+
+/// Also checks that the same text as a live stream gives the same states. There, a row's own setpoints and reward are
+/// the previous step's, so they are compared with those of the file's same row.
+#[track_caller]
+pub fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
+    let rows = read_file_rows(reader, text);
+    let is_reward_logged = reader.list_tags().iter().any(|tag| tag.is_reward);
+    let shift_outcome = |(index, row): (usize, &Row)| {
+        let has_predecessor = rows[..index].last().is_some_and(|previous| previous.series == row.series)
+            && row.previous_action.iter().chain([&row.previous_reward]).any(|value| !value.is_nan());
+        let mut expected = row.clone();
+        if has_predecessor {
+            expected.previous_action = row.action.clone();
+            expected.previous_reward = row.reward;
+        }
+        expected
+    };
+    let expected = match is_reward_logged {
+        true => rows.iter().enumerate().map(shift_outcome).collect(),
+        // A derived reward may read the setpoints.
+        false => read_file_rows(reader, &shift_setpoint_columns(reader, text)),
+    };
+    assert_eq!(describe_states(&read_live_rows(reader, text)), describe_states(&expected));
     rows
 }
 
 /// Returns what is known before each row's decision, as text so that NaN compares equal.
 fn describe_states(rows: &[Row]) -> Vec<String> {
-    rows.iter().map(|row| format!("{:?}", Row { action: Vec::new(), reward: 0.0, ..row.clone() })).collect()
+    let select_state = |row: &Row| Row { action: Vec::new(), reward: 0.0, has_suspect_zero: false, ..row.clone() };
+    rows.iter().map(|row| format!("{:?}", select_state(row))).collect()
 }
 
-fn list_problems(rows: &[Row]) -> Vec<&str> {
+pub fn list_problems(rows: &[Row]) -> Vec<&str> {
     rows.iter().map(|row| row.problem.as_deref().unwrap_or_default()).collect()
 }
 
-fn convert_to_long_layout(text: &str) -> String {
+pub fn convert_to_long_layout(text: &str) -> String {
     let (header, body) = text.split_once('\n').unwrap();
     let lines = body.lines().flat_map(|line| {
         let (timestamp, values) = line.split_once(',').unwrap();
@@ -81,9 +117,17 @@ fn a_stream_may_send_values_only_when_they_change() {
 }
 
 #[test]
-fn pushed_setpoints_belong_to_the_previous_step() {
+fn live_setpoints_belong_to_the_previous_step() {
     let mut reader = create_reader(&add_observation("lag(setpoint, 1)"), "");
-    let expected = describe_states(&read_rows(&reader, CLEAN_CSV));
+    let expected = describe_states(&read_file_rows(&reader, CLEAN_CSV));
+    let format_line = |step: usize| {
+        let ([temperature, load, ..], [.., setpoint, reward]) = (ROWS[step], ROWS[step.saturating_sub(1)]);
+        format!("\n{},{temperature},{load},{setpoint},{reward}", START_SECONDS + 300 * step as i64)
+    };
+    let stream = format!("{HEADER}{}", (0..4).map(format_line).collect::<String>());
+    for text in [convert_to_long_layout(&stream), stream] {
+        assert_eq!(describe_states(&read_live_rows(&reader, &text)), expected);
+    }
     let push_row = |step: usize| {
         let ([temperature, load, ..], [.., setpoint, reward]) = (ROWS[step], ROWS[step.saturating_sub(1)]);
         let values: Vec<_> =
@@ -91,6 +135,75 @@ fn pushed_setpoints_belong_to_the_previous_step() {
         reader.push_values(jiff::Timestamp::from_second(START_SECONDS + 300 * step as i64).unwrap(), "", &values)
     };
     assert_eq!(describe_states(&[0, 1, 2, 3].map(push_row)), expected);
+}
+
+#[test]
+fn a_live_ramp_never_starts_from_an_earlier_rows_setpoint() {
+    let reader = create_reader(TASK, "limits.setpoint.ramp_per_hour = 12");
+    for cell in ["1000", "Bad", ""] {
+        let rows = read_live_rows(&reader, &format!("{HEADER}\n0,1,900,80,0\n300,1,900,{cell},0\n"));
+        let cause = reader.get_actions()[0].limit_value(&rows[1], 80.0).unwrap_err();
+        assert!(cause.contains("current value is unknown"), "{cause}");
+    }
+}
+
+#[test]
+fn a_live_ramp_on_an_absolute_setpoint_counts_the_change_of_its_base() {
+    let task = r#"
+        name = "offset"
+        step_seconds = 300
+        discount = 0.9
+        observations = [{ name = "outdoor", min = -40, max = 40 }]
+        actions = [{ name = "offset", min = -15, max = 15, offset_from = "90 - outdoor", setpoint = "supply" }]
+    "#;
+    let reader = create_reader(task, "limits.supply.ramp_per_hour = 12");
+    let rows = read_live_rows(&reader, "timestamp,outdoor,offset\n0,0,0\n300,4,2\n");
+    // The supply in force is 90 + 2, and the base is now 86.
+    assert_eq!([-15.0, 15.0].map(|value| reader.get_actions()[0].limit_value(&rows[1], value)), [Ok(5.0), Ok(7.0)]);
+}
+
+#[test]
+fn a_live_step_gets_the_rewards_of_all_its_rows() {
+    let lines: String = (0..6).map(|minute| format!("\n{},1,900,80,-{minute}", 60 * minute)).collect();
+    for (aggregation, expected) in [("sum", -15.0), ("mean", -3.0)] {
+        let reader = create_reader(TASK, &format!("format.reward_aggregation = '{aggregation}'"));
+        assert_eq!(read_live_rows(&reader, &format!("{HEADER}{lines}"))[5].previous_reward, expected);
+    }
+}
+
+#[test]
+fn a_live_sum_with_a_missing_summand_is_unknown() {
+    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'");
+    for line in ["", "\n120,1,900,80,"] {
+        let text =
+            format!("{HEADER}\n0,1,900,80,-1\n60,1,900,80,-1{line}\n180,1,900,80,-1\n240,1,900,80,-1\n300,1,900,80,-1");
+        let row = read_live_rows(&reader, &text).pop().unwrap();
+        assert!(row.previous_reward.is_nan() && row.reward.is_nan(), "{row:?}");
+    }
+}
+
+const OFFSET_TASK: &str = r#"
+    name = "offset"
+    step_seconds = 300
+    discount = 0.9
+    observations = [{ name = "outdoor", min = -40, max = 40 }]
+    actions = [{ name = "offset", min = -15, max = 15, offset_from = "90 - outdoor", setpoint = "supply" }]
+    constraints = [{ name = "heat", expression = "outdoor", max = 30 }]
+"#;
+
+#[test]
+fn a_reading_beyond_the_range_counts_only_on_a_bounded_side() {
+    let reader = create_reader(OFFSET_TASK, "");
+    let rows = read_rows(&reader, "timestamp,outdoor,offset\n0,0,0\n300,-9999,0\n600,Bad,0\n900,50,0\n");
+    assert_eq!(rows.iter().map(|row| row.is_constraint_missing[0]).collect::<Vec<_>>(), [false, true, true, false]);
+}
+
+#[test]
+fn a_held_absolute_setpoint_does_not_follow_its_base() {
+    let reader = create_reader(OFFSET_TASK, "limits.supply.ramp_per_hour = 12");
+    let rows = read_live_rows(&reader, "timestamp,outdoor,offset\n0,0,0\n60,4,0\n");
+    let supply = rows[1].action_bases[0] + reader.get_actions()[0].hold_setpoint(&rows[1], 0.0).unwrap();
+    assert!((supply - 90.0).abs() <= 1.0, "the absolute setpoint moved within the step, to {supply}");
 }
 
 fn list_setpoints(reader: &RowReader, text: &str, action_index: usize, value: f32) -> Vec<String> {
@@ -241,11 +354,25 @@ fn coverage_ignores_spikes_and_copies_no_logged_value() {
         Coverage::from_log(&builder.build_log())
     };
     assert_eq!(summarize_site(0.0).to_values(), [-0.125, 511.875, 10.125, 512.125]);
-    let fleet = Coverage::compute_union(&[summarize_site(0.0), summarize_site(-8.0)]).unwrap();
-    let fleet = Coverage::from_json(&fleet.to_json(), 2).unwrap();
-    let find_index = |observation: [f32; 2]| fleet.find_unseen_value(&observation).map(|(index, ..)| index);
+    let coverage = Coverage::from_json(&summarize_site(-8.0).to_json(), 2).unwrap();
+    let find_index = |observation: [f32; 2]| coverage.find_unseen_value(&observation).map(|(index, ..)| index);
     assert_eq!(
-        [[-8.0, 512.0], [10.0, 512.0], [12.0, 512.0], [0.0, 4000.0]].map(find_index),
+        [[-8.0, 512.0], [2.0, 512.0], [3.0, 512.0], [0.0, 4000.0]].map(find_index),
         [None, None, Some(0), Some(1)]
     );
+}
+
+/// See `journal/bug-partial-reward-sum-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the partial sum passed for the step's reward")]
+fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
+    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'");
+    let [complete_sum, partial_sum] = [None, Some(2770)].map(|lost_seconds| {
+        let times = (0..10).flat_map(|step| [0, 10, 70, 170].map(|offset| 300 * step + offset)).chain([3000]);
+        let times = times.filter(|&seconds| Some(seconds) != lost_seconds);
+        let lines: String = times.map(|seconds| format!("\n{seconds},1,900,80,-1")).collect();
+        read_live_rows(&reader, &format!("{HEADER}{lines}")).pop().unwrap().previous_reward
+    });
+    assert_eq!(complete_sum, -4.0);
+    assert!(partial_sum.is_nan(), "the partial sum passed for the step's reward: {partial_sum}");
 }

@@ -137,8 +137,8 @@ fn damage_to_most_rows_is_an_error() {
 
 #[test]
 fn all_problems_are_reported_together() {
-    let text = CLEAN_CSV.replace(HEADER, "timestamp,outdoor_temperature [°F],heat,setpoint [K],cost");
-    let expected_parts = ["is in °F", "is in K", "\"load\" is missing", "\"reward\" is missing", "date_order"];
+    let text = CLEAN_CSV.replace(HEADER, "timestamp,outdoor_temperature [°R],heat,setpoint [kW],cost");
+    let expected_parts = ["is in \"°R\"", "is in \"kW\"", "\"load\" is missing", "\"reward\" is missing", "date_order"];
     assert_refused(text.replace("2024-03-14T", "03/04/2024 "), "", &expected_parts);
     assert_refused(CLEAN_CSV, "time_zone = 'x'\nencoding = 'y'\ncolumns.load.unit = 'z'", &["\"x\"", "\"y\"", "\"z\""]);
 }
@@ -259,4 +259,11 @@ fn header_search_stops_after_one_mebibyte() {
     let title_line = "a".repeat(300 << 10) + "\n";
     assert_clean(title_line.repeat(3) + CLEAN_CSV, "");
     assert_refused(title_line.repeat(4) + CLEAN_CSV, "", &["\"timestamp\" is missing"]);
+}
+
+#[test]
+fn full_width_digits_give_the_same_values() {
+    let text = CLEAN_CSV.replace("1200.5", "１２００．５").replace("-2.5", "－２．５").replace("81.5", "８1.５");
+    assert_eq!(text.chars().filter(|character| !character.is_ascii()).count(), 12);
+    assert_clean(text, "");
 }

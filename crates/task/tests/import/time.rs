@@ -253,3 +253,106 @@ fn local_and_utc_times_need_a_zone_if_the_task_reads_the_clock() {
     let (log, _) = import_files(&task, &files, BERLIN).unwrap();
     assert_eq!([log.get_observation(0)[2], log.get_observation(4)[2]], [11.0, 10.0]);
 }
+
+#[test]
+fn a_time_zone_is_required_only_where_it_changes_a_result() {
+    let local = CLEAN_CSV.replace('Z', "");
+    let assert_zone_error = |message: String, cause: &str| {
+        assert!(message.contains(cause) && message.contains("set format.time_zone"), "{message}");
+    };
+    assert_clean(&local, "");
+    import_files(TASK, &[&local, &CLEAN_CSV.replace("14T", "16T")], "").unwrap();
+    let error = import_files(TASK, &[&local, &CLEAN_CSV.replace("T10", "T11")], "").unwrap_err();
+    assert_zone_error(error.to_string(), "log1.csv has timestamps with one");
+
+    let create_gap = |date| create_indexed_csv(["01:50", "01:55", "03:00"].map(|time| format!("{date} {time}")));
+    import_file(create_gap("2024-03-30"), "").unwrap();
+    for format in ["", "hold_seconds = 7200"] {
+        assert_zone_error(import_file(create_gap("2024-03-31"), format).unwrap_err().to_string(), "daylight saving");
+    }
+
+    let (_directory, paths) = write_files(&[&local]);
+    let create_reader = |task: &str, keys| crate::rows::create_reader(task, &format!("logs = {paths:?}\n{keys}"));
+    let read_live_row =
+        |task: &str| create_reader(task, "").follow_stream(CLEAN_CSV.as_bytes()).unwrap().next().unwrap();
+    read_live_row(TASK).unwrap();
+    assert_zone_error(
+        read_live_row(&crate::expressions::add_observation("hour_of_day")).unwrap_err(),
+        "standard input",
+    );
+    assert_zone_error(create_reader(TASK, "has_trial = true").read_files(&paths).err().unwrap().to_string(), "trial");
+    assert_zone_error(create_reader(TASK, "").check_log_conventions().unwrap_err().to_string(), "recorded in UTC");
+    create_reader(TASK, "has_trial = true\nformat.time_zone = 'UTC'").check_log_conventions().unwrap();
+}
+
+#[test]
+fn an_offset_applies_from_any_part_of_the_time_columns_name() {
+    let rows = create_indexed_csv(["2024-07-01 12:00", "2024-07-01 12:05"]);
+    let import_hour = |csv: String, format: &str| {
+        let result = import_file(csv, &format!("{BERLIN}\n{format}")).map_err(|error| error.to_string());
+        result.map(|(_, report)| report.first_timestamp.unwrap().as_second() / 3600 % 24)
+    };
+    let import_name = |name: &str| {
+        import_hour(rows.replace("timestamp", &format!("\"{name}\"")), &format!("columns.timestamp = '{name}'"))
+    };
+    for (names, expected_hour) in [
+        (&["UTC Date/Time", "UTC-Zeit", "timestamp_utc_start", "Time (UTC) Start", "Time (UTC, ISO)"][..], 12),
+        (&["timeUtcStart", "UTCDATE", "timestamputc", "timegmt", "Dutch meter time (GMT)"], 12),
+        (&["Time (+01:00)", "Time [+0100]", "UTC+1 time", "Time (UTC + 1h)", "time_utc_plus_1"], 11),
+        (&["Time (UTC−05:00)", "Time (GMT-5, end)"], 17),
+        (&["Dutch time", "time_mgmt", "OUTCOME_TIME", "Time (t-1)", "Time (UTC+1/+2)", "Time (UTC+1/UTC+2)"], 10),
+        (&["Time (UTC+01:00) Brussels, Copenhagen", "Time (UTC+01:00) Berlin", "Time (UTC+1 with DST)"], 10),
+    ] {
+        for name in names {
+            assert_eq!(import_name(name), Ok(expected_hour), "{name}");
+        }
+    }
+    for name in ["Time (UTC+5.5)", "Time (UTC+25)", "Time (UTC - 5 min)", "Time (UTC+02:00) Helsinki, Kyiv"] {
+        assert!(import_name(name).unwrap_err().contains("column's name"), "{name}");
+    }
+    let split_rows = rows.replace("timestamp", "Date (UTC),timestamp").replace("-01 ", "-01,");
+    assert_eq!(import_hour(split_rows, "date_column = 'Date'"), Ok(12));
+    assert_eq!(import_hour(rows.replacen('\n', "\n[UTC],°C,kW,°C,\n", 1), ""), Ok(12));
+}
+
+/// Returns the UTC hour of 12:00 on the first day of `month`, in the time column `name`.
+fn import_noon_hour(name: &str, zone: &str, month: u8) -> i64 {
+    let rows = create_indexed_csv(["2024-07-01 12:00", "2024-07-01 12:05"]).replace("-07-", &format!("-{month:02}-"));
+    let format = format!("time_zone = '{zone}'\ncolumns.timestamp = '{name}'");
+    let (_, report) = import_file(rows.replace("timestamp", &format!("\"{name}\"")), &format).unwrap();
+    report.first_timestamp.unwrap().as_second() / 3600 % 24
+}
+
+#[test]
+fn a_label_of_the_site_zone_is_no_fixed_offset() {
+    for (name, zone, expected_hours) in [
+        ("Time (GMT Standard Time)", "Europe/London", [12, 11]),
+        ("Time (UTC+00:00) Dublin, Edinburgh", "Europe/Dublin", [12, 11]),
+        ("Time (GMT/IST)", "Europe/Dublin", [12, 11]),
+        ("Time (UTC+01:00) Wien", "Europe/Vienna", [11, 10]),
+        ("Time (UTC+1, CET/CEST)", "Europe/Berlin", [11, 10]),
+        ("Time (Europe/Berlin +01:00)", "Europe/Berlin", [11, 10]),
+        ("Time (GMT+02:00) Europe/Berlin", "Europe/Berlin", [11, 10]),
+        ("Local time (UTC+1) start", "Europe/Berlin", [11, 10]),
+        ("Time (UTC converted to local)", "Europe/Berlin", [11, 10]),
+        ("Time (00:00 -23:59)", "Europe/Berlin", [11, 10]),
+        ("Time (GMT-05:00) Eastern Time", "America/New_York", [17, 16]),
+        ("Time (UTC+5.5)", "Asia/Kolkata", [6, 6]),
+    ] {
+        assert_eq!([1, 7].map(|month| import_noon_hour(name, zone, month)), expected_hours, "{name}");
+    }
+}
+
+/// Open: see `journal/bug-zone-label-read-as-fixed-offset.md`.
+#[test]
+#[should_panic(expected = "misread names: 4")]
+fn a_zone_applies_among_unknown_words() {
+    let cases = [
+        ("UTC at the gateway", "Europe/Berlin", 12),
+        ("Time (Etc/GMT-1)", "Europe/Berlin", 11),
+        ("Time (local, not UTC)", "Europe/Berlin", 10),
+        ("Time (BST/GMT)", "Europe/London", 11),
+    ];
+    let misread_count = cases.iter().filter(|(name, zone, hour)| import_noon_hour(name, zone, 7) != *hour).count();
+    assert!(misread_count == 0, "misread names: {misread_count}");
+}

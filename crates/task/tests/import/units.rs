@@ -1,5 +1,8 @@
 //! Units that files state.
 
+use pessimist_task::import_log;
+
+use crate::rows::{create_reader, read_rows};
 use crate::support::*;
 
 /// Returns the clean log with its load in MW under `header`, and `suffix` after each load.
@@ -11,7 +14,7 @@ fn create_megawatt_log(header: &str, suffix: &str) -> String {
 }
 
 #[test]
-fn a_stated_unit_is_refused_until_the_site_declares_one_and_is_then_converted() {
+fn a_stated_unit_is_converted_whatever_the_site_declares() {
     let headers = [
         "load [MW]",
         "load (mw)",
@@ -32,7 +35,7 @@ fn a_stated_unit_is_refused_until_the_site_declares_one_and_is_then_converted() 
         create_megawatt_log("load,load_unit", ",MW"),
     ]);
     for text in texts {
-        assert_refused(&text, "", &["load is in", "format.columns.load.unit"]);
+        assert_clean(&text, "");
         assert_clean(&text, "columns.load.unit = 'MW'");
         assert_clean(&text, "columns.load.unit = 'kW'");
     }
@@ -40,9 +43,10 @@ fn a_stated_unit_is_refused_until_the_site_declares_one_and_is_then_converted() 
 
 #[test]
 fn a_unit_in_a_mapped_tag_is_not_ignored() {
-    for tag in ["Network demand in MW", "QE7_MW", "QE7 MW avg"] {
-        assert_refused(create_megawatt_log(tag, ""), &format!("columns.load = '{tag}'"), &["load is in MW"]);
+    for tag in ["Network demand in MW", "QE7_MW"] {
+        assert_clean(create_megawatt_log(tag, ""), &format!("columns.load = '{tag}'"));
     }
+    assert_refused(create_megawatt_log("QE7 MW avg", ""), "columns.load = 'QE7 MW avg'", &["load is in MW if"]);
     let text = CLEAN_CSV.replace("setpoint", "Boiler_F");
     assert_refused(&text, "columns.setpoint = 'Boiler_F'", &["setpoint is in F"]);
     assert_clean(&text, "columns.setpoint = { tag = 'Boiler_F', unit = 'degC' }");
@@ -68,13 +72,93 @@ fn unknown_and_contradictory_units_are_refused() {
 #[test]
 fn units_may_change_between_files_and_rows() {
     let files = [CLEAN_CSV.into(), create_megawatt_log("load [MW]", "").replace("14T", "15T")];
-    let (log, _) = import_files(TASK, &files, "columns.load.unit = 'kW'").unwrap();
+    let (log, _) = import_files(TASK, &files, "").unwrap();
     assert_eq!(list_loads(&log), ROWS.map(|row| row[1]).repeat(2));
     assert_eq!(import_file(files.concat(), "columns.load.unit = 'kW'").unwrap().0, log);
 
     let long = "timestamp,tag,value,UOM\n0,load,2,MW\n300,load,900,kW\n0,setpoint,80,°C\n0,reward,-1,\n\
                 0,outdoor_temperature [°F],50,\n300,outdoor_temperature,7,\n";
-    assert_refused(long, "", &["load is in MW", "outdoor_temperature is in °F"]);
-    let (log, _) = import_file(long, "columns = { load.unit = 'kW', outdoor_temperature.unit = 'degC' }").unwrap();
+    let (log, _) = import_file(long, "").unwrap();
     assert_eq!(log.observations, [10.0, 2000.0, 7.0, 900.0]);
+}
+
+#[test]
+fn a_unit_is_required_for_values_and_limits_that_could_be_in_either() {
+    let stated = create_megawatt_log("load [MW]", "");
+    let error = import_files(TASK, &[&stated, &create_megawatt_log("load", "").replace("14T", "15T")], "").unwrap_err();
+    assert!(error.to_string().contains("values that state none is ambiguous"), "{error}");
+
+    let (_directory, paths) =
+        write_files(&["timestamp,outdoor_temperature,load,setpoint [℉],reward\n0,1,1,212,0\n300,1,1,212,0"]);
+    let import_config = |config: &str| import_log(&parse_task(), &paths, &toml::from_str(config).unwrap());
+    assert_eq!(import_config("").unwrap().0.actions, [100.0; 2]);
+    assert!(import_config("limits.setpoint.max = 212").unwrap_err().to_string().contains("its [limits] is ambiguous"));
+    assert!(create_reader(TASK, "").read_files(&paths).err().unwrap().to_string().contains("the advice for it"));
+}
+
+#[test]
+fn live_values_without_a_unit_are_refused_if_the_log_is_converted() {
+    let (_directory, paths) = write_files(&[create_megawatt_log("load", " MW")]);
+    let config = format!("logs = {paths:?}\n");
+    let reader = create_reader(TASK, &config);
+    assert_eq!(read_rows(&reader, &create_megawatt_log("load [MW]", ""))[0].observation[1], ROWS[0][1]);
+    let cause = reader.follow_stream(CLEAN_CSV.as_bytes()).unwrap().next().unwrap().unwrap_err();
+    assert!(cause.contains("format.columns.load.unit"), "{cause}");
+    assert!(reader.check_log_conventions().unwrap_err().to_string().contains("format.columns.load.unit"));
+    create_reader(TASK, &(config + "format.columns.load.unit = 'MW'")).check_log_conventions().unwrap();
+}
+
+#[test]
+fn a_row_of_units_applies_from_any_line_above_its_header() {
+    let plain = create_megawatt_log("load", "");
+    let description = "Description,Outdoor air,Heat,Supply target,Margin";
+    for units in ["Unit,°C,MW,°C,", "Eng. Units:,,MW", ",,MW,,", "Yksikkö,°C,MW,°C,EUR"] {
+        for separator in [description, "", "Minimum,-40,0,50,-9\nExported by SCADA"] {
+            assert_clean(format!("Plant 1\n{units}\n{separator}\n{plain}"), "");
+        }
+    }
+    assert_clean(format!("Unit,°C,MW,°C,\nType,F,F,F,F\n{plain}"), "");
+    let first_export = crate::headers::select_cells(0..1, &[0, 3, 2, 1, 4]);
+    assert_clean(format!("{first_export}Unit,°C,MW,°C,\n{description}\n{plain}"), "");
+    for other in ["Type,F,F,F,F", "Building,C,F,K,W", "Rating,,MW,,,45", "Energy unit,MWh", "Note,heat,in,MW,only"] {
+        assert_clean(format!("{other}\n{description}\n{CLEAN_CSV}"), "");
+    }
+}
+
+#[test]
+fn metadata_above_the_header_is_no_row_of_units() {
+    for preamble in [
+        "Tag,setpoint\nUnit,°F\nTag,load\nUnit,kW\n",
+        "Tag,setpoint\nUnit,°F\nRange,0,200\nTag,load\nUnit,kW\nRange,0,100",
+        "Tag,load,,,\nUnit,kW,,,\n,,,,",
+        "Tag,Unit,,,\nload,kW,,,\ngrid,MW,,,\n,,,,",
+        "Energy unit,MWh,,,\nExported by,SCADA,,,",
+        "Energy unit,,MWh,,\n",
+        "Power,kW,Energy,MWh,\n",
+        "Units:,kW,°C\n",
+        "Units:,kW,°C,,\n",
+        "Unit,F,,,\nFrom,March,To,April,",
+    ] {
+        assert_clean(format!("{preamble}\n{CLEAN_CSV}"), "");
+    }
+    assert_clean(format!("Unit,°C,W,°C,\nExported as,°C,MW,°C,\n{}", create_megawatt_log("load", "")), "");
+}
+
+/// Returns the load that 0.5 in the second column is read as.
+fn import_second_column(preamble: &str) -> f64 {
+    let rows = [0, 300].map(|seconds| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds)).concat();
+    let csv = format!("{preamble}\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}");
+    list_loads(&import_file(csv, "").unwrap().0)[0].into()
+}
+
+#[test]
+fn a_single_unit_applies_above_a_row_of_descriptions() {
+    assert_eq!(import_second_column("Unit,MW,,,\nDescription,Heat,Outdoor air,Supply target,"), 500.0);
+}
+
+/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
+#[test]
+#[should_panic(expected = "the unit is ignored")]
+fn a_single_unit_applies_above_an_empty_line() {
+    assert_eq!(import_second_column("Unit,MW,,,\n"), 500.0, "the unit is ignored");
 }

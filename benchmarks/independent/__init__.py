@@ -1,0 +1,1 @@
+"""A district heating simulator that shares no code with the product."""

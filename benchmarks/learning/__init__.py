@@ -1,0 +1,1 @@
+"""The first-night benchmark of the learner."""

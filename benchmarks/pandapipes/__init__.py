@@ -1,0 +1,1 @@
+"""District heating plants whose networks pandapipes solves."""

@@ -1,0 +1,1 @@
+"""Times nights of a fleet whose nodes and agents run on any number of machines."""

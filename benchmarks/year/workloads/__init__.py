@@ -1,0 +1,1 @@
+"""An adapter for each simulator. Each module defines `Fleet`, its `Workload`."""

@@ -1,0 +1,127 @@
+//! Predicts the reward under the plant's own controller from the disturbances, corrected for stored energy.
+
+use pessimist_task::Log;
+use pessimist_task::statistics::{compute_mean, compute_quantile};
+use serde::{Deserialize, Serialize};
+
+use super::{RECENT_ROW_COUNT, subsample_rows};
+use crate::covariates::Covariates;
+use crate::regression::{compute_dot, fit_robustly};
+use crate::settings::HOURS_PER_DAY;
+use crate::trial::{ObservationScale, partition_observations};
+
+/// Residuals are relative to the predicted cost, but to at least this fraction of the mean cost.
+const MIN_RELATIVE_COST: f64 = 0.7;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CostReference {
+    covariates: Covariates,
+    coefficients: Vec<f64>,
+    /// The reward per unit of increase of a controlled observation, with its index. It is constant, so it sums to 0
+    /// over any cycle and cannot hide a lasting loss.
+    storage_values: Vec<(usize, f64)>,
+    /// The mean absolute reward per step.
+    pub mean_cost: f64,
+    /// The mean relative residual of the own controller's newest rows.
+    pub bias: f64,
+    /// The upper quartile of the absolute hourly relative residuals, which past faults hardly move.
+    pub hourly_error: f64,
+    /// The median absolute change of the mean relative residual from one day to the next.
+    pub daily_error: f64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Residual {
+    /// The predicted reward minus the actual one, as a fraction of the step's predicted cost.
+    pub relative_loss: f64,
+    /// The step's predicted cost as a fraction of the mean cost.
+    pub relative_cost: f64,
+    /// The effect on `relative_loss` of doubling the prices.
+    pub bias_weight: f64,
+}
+
+impl CostReference {
+    /// Returns `None` if the own controller's reward is always 0.
+    pub(super) fn from_log(
+        log: &Log,
+        own_rows: &[usize],
+        scales: &[ObservationScale],
+        steps_per_hour: f64,
+    ) -> Option<Self> {
+        let get_example = |row: usize| (log.get_observation(row), f64::from(log.rewards[row]));
+        let examples: Vec<_> = subsample_rows(own_rows).into_iter().map(get_example).collect();
+        let mean_cost =
+            Some(compute_mean(examples.iter().map(|example| example.1.abs()))).filter(|&cost| cost > 0.0)?;
+        let covariates = Covariates::new(&examples, scales);
+        let coefficients =
+            fit_robustly(examples.iter().map(|&(state, reward)| (covariates.list_extended_features(state), reward)));
+        let mut reference = Self {
+            covariates,
+            coefficients,
+            storage_values: Vec::new(),
+            mean_cost,
+            bias: 0.0,
+            hourly_error: 0.0,
+            daily_error: 0.0,
+        };
+
+        // The policy's rows count too, since its setpoints move stored energy most.
+        let hour_step_count = steps_per_hour as usize;
+        let list_hours = |segment: &pessimist_task::Segment| {
+            (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
+        };
+        let hours: Vec<_> =
+            log.segments.iter().flat_map(list_hours).rev().take(RECENT_ROW_COUNT / hour_step_count).collect();
+        reference.fit_storage_values(log, &hours, hour_step_count, partition_observations(scales).1);
+
+        let compute_loss = |row: usize| {
+            let states = [row, row + 1].map(|row| log.get_observation(row));
+            reference.compute_residual(states, log.rewards[row].into()).relative_loss
+        };
+        let hourly_losses: Vec<_> =
+            hours.iter().map(|&start| compute_mean((start..start + hour_step_count).map(compute_loss))).collect();
+        let deviations = hourly_losses.chunks(HOURS_PER_DAY as usize).flat_map(|day| {
+            let median = compute_quantile(day.iter().copied(), 0.5);
+            day.iter().map(move |loss| (loss - median).abs())
+        });
+        let hourly_error = compute_quantile(deviations, 0.75);
+        let daily_losses: Vec<_> =
+            hourly_losses.chunks(HOURS_PER_DAY as usize).map(|day| compute_mean(day.iter().copied())).collect();
+        let daily_error = compute_quantile(daily_losses.windows(2).map(|days| (days[1] - days[0]).abs()), 0.5);
+        let newest_rows = own_rows.iter().rev().take(HOURS_PER_DAY as usize * hour_step_count);
+        let bias = compute_quantile(newest_rows.map(|&row| compute_loss(row)), 0.5);
+        Some(Self { bias, hourly_error, daily_error, ..reference })
+    }
+
+    /// Regresses the change of the residual from hour to hour, which a lasting saving does not affect.
+    fn fit_storage_values(&mut self, log: &Log, hours: &[usize], hour_step_count: usize, controlled: Vec<usize>) {
+        let describe_hour = |&start: &usize| {
+            let [first, last] = [start, start + hour_step_count].map(|row| log.get_observation(row));
+            let compute_residual = |row| f64::from(log.rewards[row]) - self.predict_reward(log.get_observation(row));
+            let changes: Vec<_> = controlled.iter().map(|&index| f64::from(last[index] - first[index])).collect();
+            (changes, (start..start + hour_step_count).map(compute_residual).sum::<f64>())
+        };
+        let examples: Vec<_> = hours.iter().map(describe_hour).collect();
+        let differences = examples.windows(2).map(|pair| {
+            (pair[0].0.iter().zip(&pair[1].0).map(|(left, right)| left - right).collect(), pair[0].1 - pair[1].1)
+        });
+        self.storage_values = controlled.iter().copied().zip(fit_robustly(differences)).collect();
+    }
+
+    fn predict_reward(&self, observation: &[f32]) -> f64 {
+        compute_dot(&self.covariates.list_extended_features(observation), &self.coefficients)
+    }
+
+    /// `states` are the observations before and after the step that earned `reward`.
+    pub fn compute_residual(&self, [state, next_state]: [&[f32]; 2], reward: f64) -> Residual {
+        let prediction = self.predict_reward(state);
+        let stored: f64 =
+            self.storage_values.iter().map(|&(index, value)| value * f64::from(next_state[index] - state[index])).sum();
+        let cost = prediction.abs().max(MIN_RELATIVE_COST * self.mean_cost);
+        Residual {
+            relative_loss: (prediction + stored - reward) / cost,
+            relative_cost: cost / self.mean_cost,
+            bias_weight: prediction.abs() / cost,
+        }
+    }
+}

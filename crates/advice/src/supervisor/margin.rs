@@ -1,0 +1,223 @@
+//! One bound of a constraint: its buffer, its violation budget, and a barrier for the actions that move it at once.
+
+use serde::{Deserialize, Serialize};
+
+use super::unreadable::UnreadableTracker;
+use super::{Bound, Grant};
+use crate::calibration::ConstraintProfile;
+use crate::settings::{HOURS_PER_DAY, Settings};
+
+/// Hours of violation: 0.08 percentage points of a year.
+const BUDGET_HOURS: f64 = 7.0;
+/// The fraction of the time that may be violated beyond the own controller's logged rate.
+const REFILL_RATE: f64 = 0.0006;
+/// The own controller's violations cluster in one season, so the budget also holds those of this many hours.
+const SEASON_HOURS: f64 = 2000.0;
+/// Frequent violations in one season must not excuse new ones in another.
+const MAX_OWN_RATE: f64 = 0.005;
+/// The buffer in multiples of [`ConstraintProfile::hourly_change`], and its increase when the budget is spent.
+const BUFFER_FACTOR: f64 = 0.3;
+const BUFFER_GROWTH: f64 = 2.5;
+/// The trust region's growth slows by the exponential of this as the budget is spent, so violations become rarer.
+const GROWTH_SLOWDOWN: f64 = 3.0;
+/// Without a barrier, the buffer is at least this fraction of the own controller's distance.
+const MIN_BUFFER_FRACTION: f64 = 0.1;
+/// With a barrier, it is at least this multiple of the barrier's prediction error.
+const STEP_ERROR_FACTOR: f64 = 2.0;
+/// The trust region grows at its full rate from this many buffers and this fraction of the own controller's distance.
+const AMPLE_CLEARANCE: f64 = 4.0;
+const AMPLE_FRACTION: f64 = 0.5;
+/// The barrier keeps this many buffers of distance, so that it acts before the trust region shrinks.
+const BARRIER_CLEARANCE: f64 = 1.6;
+/// One step uses at most this fraction of the distance beyond that, since readings and sensitivities are noisy.
+const APPROACH_FRACTION: f64 = 0.3;
+/// An action with this fraction of the strongest action's effect is fully responsible for the distance.
+const FULL_ATTRIBUTION_SHARE: f64 = 0.3;
+/// The barrier controls an action whose unit moves the distance by this fraction of its hourly change.
+const MIN_CONTROL_FRACTION: f64 = 0.2;
+/// The time constant, over the own controller's steps, of the distance that the log does not explain.
+const DRIFT_MEMORY_HOURS: f64 = 3.0;
+/// The weight that a response keeps at each change of the dither.
+const RESPONSE_RETENTION: f64 = 0.997;
+/// The self-normalized correlation with the dither from which a response counts.
+const MIN_RESPONSE_SCORE: f64 = 3.7;
+
+/// Sums for an instrumental-variable estimate of an action's effect within one step. The dither is the instrument.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Response {
+    effect_sum: f64,
+    effect_square_sum: f64,
+    action_sum: f64,
+}
+
+impl Response {
+    fn get_sensitivity(&self) -> f64 {
+        let is_clear = self.effect_sum.abs() > MIN_RESPONSE_SCORE * self.effect_square_sum.sqrt();
+        if is_clear && self.action_sum > 0.0 { self.effect_sum / self.action_sum } else { 0.0 }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Margin {
+    /// A soft sensor errs on the safe side, so the own controller often exceeds its bound. Only the barrier uses it.
+    pub is_estimated: bool,
+    /// The latest distance to the bound, which is negative in a violation.
+    distance: Option<f64>,
+    /// A moving average of the distance under the own controller.
+    own_distance: Option<f64>,
+    /// A moving average of how far the own controller's distance exceeds the largest that is usual in the log.
+    #[serde(default)]
+    excess_distance: f64,
+    /// The mean absolute change within a step that the actions do not explain.
+    step_error: f64,
+    buffer: f64,
+    /// This bound's part of the violation budget, which all constraints share.
+    pub spent_fraction: f64,
+    responses: Vec<Response>,
+    #[serde(default)]
+    pub unreadable: UnreadableTracker,
+    /// The steps of violation that the latest row reveals by having no valid reading.
+    #[serde(default)]
+    pub unreadable_violation_count: usize,
+}
+
+impl Margin {
+    /// `changes` holds the change of each action and of its dither in the step that led to `distance`.
+    pub fn observe_response(&mut self, distance: f64, changes: impl ExactSizeIterator<Item = (f64, f64)>) {
+        let Some(previous_distance) = self.distance else { return };
+        self.responses.resize_with(changes.len(), Response::default);
+        let mut error = distance - previous_distance;
+        for (response, (action_change, dither_change)) in self.responses.iter_mut().zip(changes) {
+            error -= response.get_sensitivity() * if action_change.is_finite() { action_change } else { 0.0 };
+            let effect = (distance - previous_distance) * dither_change;
+            if dither_change != 0.0 && (effect + action_change).is_finite() {
+                response.effect_sum = RESPONSE_RETENTION * response.effect_sum + effect;
+                response.effect_square_sum = RESPONSE_RETENTION.powi(2) * response.effect_square_sum + effect * effect;
+                response.action_sum = RESPONSE_RETENTION * response.action_sum + action_change * dither_change;
+            }
+        }
+        if error.is_finite() {
+            self.step_error += (1.0 - RESPONSE_RETENTION) * (error.abs() - self.step_error);
+        }
+    }
+
+    /// `responsibility` is the fraction of a violation that is charged to the offsets.
+    pub fn observe_distance(
+        &mut self,
+        settings: &Settings,
+        profile: &ConstraintProfile,
+        distance: f64,
+        responsibility: f64,
+    ) {
+        let violation_count = usize::from(distance < 0.0 && !self.is_estimated) + self.unreadable_violation_count;
+        let charge = responsibility * violation_count as f64;
+        let own_rate = profile.violation_rate.min(MAX_OWN_RATE);
+        let capacity = (BUDGET_HOURS + SEASON_HOURS * own_rate) * settings.steps_per_hour;
+        self.spent_fraction = (self.spent_fraction + (charge - REFILL_RATE - own_rate) / capacity).max(0.0);
+        let has_barrier = (0..self.responses.len()).any(|index| self.controls_action(settings, profile, index));
+        let min_buffer = match has_barrier {
+            true => STEP_ERROR_FACTOR * self.step_error,
+            false => MIN_BUFFER_FRACTION * self.own_distance.unwrap_or(0.0),
+        };
+        self.buffer =
+            min_buffer.max(BUFFER_FACTOR * profile.hourly_change) * (1.0 + BUFFER_GROWTH * self.spent_fraction);
+        self.distance = distance.is_finite().then_some(distance);
+    }
+
+    /// Returns the part of a distance that may be a sensor's drift. The excess counts up to twice, since a drift goes
+    /// on until the own controller next acts.
+    fn estimate_drift(&self) -> f64 {
+        let own_distance = self.own_distance.unwrap_or(0.0).max(0.0);
+        let excess = self.excess_distance.clamp(0.0, own_distance);
+        excess + excess.min(0.5 * (own_distance - excess))
+    }
+
+    fn get_trusted_distance(&self) -> Option<f64> {
+        self.distance.map(|distance| distance - self.estimate_drift())
+    }
+
+    /// Returns the distance in multiples of the buffer.
+    pub fn get_clearance(&self) -> f64 {
+        if self.unreadable_violation_count > 0 {
+            return 0.0;
+        }
+        self.get_trusted_distance().map_or(f64::INFINITY, |distance| distance / self.buffer.max(f64::MIN_POSITIVE))
+    }
+
+    /// Counts the latest distance as the own controller's. The log shows up to `usual_distance` in such conditions.
+    pub fn record_own_distance(&mut self, settings: &Settings, usual_distance: Option<f64>) {
+        if let Some(distance) = self.distance {
+            let excess = usual_distance.map_or(0.0, |usual_distance| distance - usual_distance);
+            self.excess_distance += settings.compute_gain(DRIFT_MEMORY_HOURS) * (excess - self.excess_distance);
+            let own_distance = self.own_distance.get_or_insert(distance);
+            *own_distance += settings.compute_gain(HOURS_PER_DAY) * (distance - *own_distance);
+        }
+    }
+
+    /// Growth slows as the offsets use up the own controller's distance, since their effect may be delayed. What the
+    /// barrier could withdraw from `offsets` does not count as used.
+    pub fn get_growth_factor(&self, offsets: &[f64]) -> f64 {
+        let ample_distance = (AMPLE_CLEARANCE * self.buffer).max(AMPLE_FRACTION * self.own_distance.unwrap_or(0.0));
+        let reversible = (-self.predict_change(offsets)).max(0.0);
+        self.get_trusted_distance()
+            .map_or(1.0, |distance| (distance + reversible - self.buffer) / (ample_distance - self.buffer))
+            .min(1.0)
+            * (-GROWTH_SLOWDOWN * self.spent_fraction).exp()
+    }
+
+    /// Returns how far a small distance limits the trust region of an action, from 0 to 1. It does not if the barrier
+    /// controls the action, or the log shows that the action hardly matters.
+    pub fn get_attribution(&self, settings: &Settings, profile: &ConstraintProfile, action_index: usize) -> f64 {
+        let effects = profile.effects.iter().zip(&settings.units).map(|(effect, unit)| effect.abs() * unit);
+        let share = effects.clone().nth(action_index).map_or(1.0, |effect| effect / effects.fold(0.0, f64::max));
+        if self.controls_action(settings, profile, action_index) {
+            0.0
+        } else {
+            (share / FULL_ATTRIBUTION_SHARE).powi(2).min(1.0)
+        }
+    }
+
+    /// Returns whether the action moves the distance at once, and by much compared with its usual changes.
+    pub fn controls_action(&self, settings: &Settings, profile: &ConstraintProfile, action_index: usize) -> bool {
+        let sensitivity = self.responses.get(action_index).map_or(0.0, Response::get_sensitivity);
+        sensitivity.abs() * settings.units[action_index] > MIN_CONTROL_FRACTION * profile.hourly_change
+    }
+
+    pub fn predict_change(&self, action_changes: &[f64]) -> f64 {
+        self.responses.iter().zip(action_changes).map(|(response, change)| response.get_sensitivity() * change).sum()
+    }
+
+    /// Scales the harmful offsets toward 0, as far as the next step's predicted distance needs, and returns whether
+    /// that can keep the bound. For a measured distance it then uses the trust region's other side, since a slower
+    /// action may be the cause. The dither goes last, since a barrier that cancelled it would hide a stuck sensor.
+    pub fn apply_barrier(&self, grants: &mut [Grant], offsets_in_force: &[f64], bound: Bound) -> bool {
+        let Some(distance) = self.get_trusted_distance() else { return true };
+        let sensitivities: Vec<_> = self.responses.iter().map(Response::get_sensitivity).collect();
+        let sum_effects = |grants: &[Grant], get_effect: fn(f64, &Grant) -> f64| -> f64 {
+            sensitivities.iter().zip(grants).map(|(&sensitivity, grant)| get_effect(sensitivity, grant)).sum()
+        };
+        let dither_effect = sum_effects(grants, |sensitivity, grant| sensitivity * grant.dither);
+        let max_dither_effect = sum_effects(grants, |sensitivity, grant| sensitivity.abs() * grant.amplitude);
+        let harm = sum_effects(grants, |sensitivity, grant| (-sensitivity * grant.offset).max(0.0));
+        let offset_effect = sum_effects(grants, |sensitivity, grant| sensitivity * grant.offset);
+        let prediction = distance - self.predict_change(offsets_in_force) + offset_effect + dither_effect;
+        let target = BARRIER_CLEARANCE * self.buffer + max_dither_effect + dither_effect;
+        let deficit = target.max(distance - APPROACH_FRACTION * (distance - target)) - prediction;
+        let reserve = sum_effects(grants, |sensitivity, grant| sensitivity * grant.get_headroom(sensitivity));
+        let reserve_fraction =
+            f64::from(!self.is_estimated) * ((deficit - harm) / reserve.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+        for (&sensitivity, grant) in sensitivities.iter().zip(grants).filter(|_| deficit > 0.0) {
+            if sensitivity * grant.offset < 0.0 {
+                (grant.offset, grant.bound) = ((1.0 - deficit / harm).max(0.0) * grant.offset, Some(bound));
+            }
+            if reserve_fraction * sensitivity != 0.0 {
+                grant.offset += reserve_fraction * grant.get_headroom(sensitivity);
+                grant.bound = Some(bound);
+            }
+            if sensitivity * grant.dither < 0.0 && prediction + harm < self.buffer {
+                (grant.dither, grant.bound) = (0.0, Some(bound));
+            }
+        }
+        prediction + harm >= 0.0
+    }
+}

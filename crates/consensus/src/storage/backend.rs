@@ -1,0 +1,114 @@
+//! A redb backend that detects any change of a page while the file is open.
+//!
+//! redb verifies its page checksums only when it opens a file. A flipped bit in a key or an inner page would hide rows
+//! from then on, which no checksum of a row can show.
+
+use std::fs::File;
+use std::io;
+use std::ops::Bound;
+use std::sync::{Mutex, MutexGuard};
+
+use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
+
+const PAGE_BYTES: usize = 4096;
+
+#[derive(Debug)]
+pub struct VerifyingBackend {
+    file: FileBackend,
+    /// The CRC-32 of each page as it was last written, or first read by the integrity check at the opening.
+    checksums: Mutex<Vec<Option<u32>>>,
+}
+
+impl VerifyingBackend {
+    pub fn new(file: File) -> Self {
+        Self { file: FileBackend::new(file), checksums: Mutex::default() }
+    }
+
+    fn lock_checksums(&self) -> MutexGuard<'_, Vec<Option<u32>>> {
+        self.checksums.lock().expect("no holder panics")
+    }
+
+    /// Calls `visit` with the stored and the current checksum of each page in `bytes`. Only the header is a partial page.
+    fn visit_pages(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        mut visit: impl FnMut(&mut Option<u32>, Option<u32>) -> io::Result<()>,
+    ) -> Result<(), BackendError> {
+        let (start, end) = (offset as usize, offset as usize + bytes.len());
+        for index in start / PAGE_BYTES..end.div_ceil(PAGE_BYTES) {
+            let page = (index * PAGE_BYTES).checked_sub(start).and_then(|first| bytes.get(first..first + PAGE_BYTES));
+            let checksum = page.map(crc32fast::hash);
+            let mut checksums = self.lock_checksums();
+            if checksums.len() <= index {
+                checksums.resize(index + 1, None);
+            }
+            visit(&mut checksums[index], checksum).map_err(BackendError::Io)?;
+        }
+        Ok(())
+    }
+}
+
+impl StorageBackend for VerifyingBackend {
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.file.read(offset, out)?;
+        self.visit_pages(offset, out, |stored, current| match current {
+            Some(current) if *stored.get_or_insert(current) != current => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the page at offset {offset} fails its checksum"),
+            )),
+            _ => Ok(()),
+        })
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.file.write(offset, data)?;
+        self.visit_pages(offset, data, |stored, current| {
+            *stored = current;
+            Ok(())
+        })
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.file.set_len(length)?;
+        self.lock_checksums().truncate(length as usize / PAGE_BYTES);
+        Ok(())
+    }
+
+    fn len(&self) -> Result<u64, BackendError> {
+        self.file.len()
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.file.sync_data()
+    }
+
+    fn close(&self) -> Result<(), BackendError> {
+        self.file.close()
+    }
+
+    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.try_lock_range(start, end)
+    }
+
+    fn try_lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.try_lock_shared_range(start, end)
+    }
+
+    fn lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.lock_range(start, end)
+    }
+
+    fn lock_shared_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.lock_shared_range(start, end)
+    }
+
+    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<(), BackendError> {
+        self.file.unlock_range(start, end)
+    }
+
+    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
+        self.file.query_lock_range(start, end)
+    }
+}

@@ -1,0 +1,103 @@
+//! Reads each poll's inputs, and detects a stale feed.
+//!
+//! A gateway that has lost its controller keeps serving the last values, often with a good status and new timestamps.
+
+use std::time::Instant;
+
+use jiff::{SignedDuration, Timestamp};
+
+use crate::config::ControlConfig;
+use crate::connection::{Connection, Reading};
+
+/// Below the smallest offset of a time zone from UTC, and above a controller's usual drift.
+const MAX_CLOCK_DIFFERENCE_SECONDS: f64 = 600.0;
+
+pub struct Poll<'a> {
+    pub now: Result<Timestamp, String>,
+    /// From the request for `now` until the last sensor was read.
+    pub read_duration: SignedDuration,
+    /// Why `control.enable` forbids the policy's setpoints.
+    pub disable_cause: Option<String>,
+    pub readings: Vec<(&'a str, Reading)>,
+}
+
+pub struct InputReader<'a, C: Connection> {
+    config: &'a ControlConfig<C>,
+    /// The latest value of `control.clock` or, without that tag, of each sensor.
+    latest_values: Vec<Option<f64>>,
+    change_time: Instant,
+}
+
+impl<'a, C: Connection> InputReader<'a, C> {
+    pub fn new(config: &'a ControlConfig<C>) -> Self {
+        Self { config, latest_values: Vec::new(), change_time: Instant::now() }
+    }
+
+    pub async fn read_inputs(&mut self, connection: &mut C) -> anyhow::Result<Poll<'a>> {
+        let ControlConfig { clock, enable, read, setpoint_tags, .. } = self.config;
+        let (start_time, mut read_duration) = (Instant::now(), SignedDuration::ZERO);
+        let now = match clock {
+            Some(point) => (connection.read_points(&[point], false).await?.remove(0))
+                .and_then(|seconds| self.check_clock(seconds))
+                .map_err(|cause| format!("control.clock: {cause}")),
+            None => Ok(Timestamp::now()),
+        };
+        let disable_cause = match enable {
+            Some(point) => match connection.read_points(&[point], false).await?.remove(0) {
+                Ok(1.0) => None,
+                Ok(_) => Some("control.enable is not 1".into()),
+                Err(cause) => Some(format!("control.enable: {cause}")),
+            },
+            None => None,
+        };
+        let mut readings = Vec::new();
+        // A setpoint may be constant for months, and may echo this service's writes, so it says nothing about staleness.
+        for are_sensors in [true, false] {
+            let entries = read.iter().filter(|(tag, _)| setpoint_tags.contains(*tag) != are_sensors);
+            let (tags, points): (Vec<_>, Vec<_>) = entries.map(|(tag, point)| (tag.as_str(), point)).unzip();
+            let mut values = connection.read_points(&points, are_sensors).await?;
+            if are_sensors {
+                read_duration = start_time.elapsed().try_into()?;
+            }
+            if are_sensors && clock.is_none() {
+                self.check_sensors(&mut values);
+            }
+            readings.extend(tags.into_iter().zip(values));
+        }
+        Ok(Poll { now, read_duration, disable_cause, readings })
+    }
+
+    /// Returns for how long none of the `readings` has had a new value.
+    fn measure_constant_seconds(&mut self, readings: &[Reading]) -> f64 {
+        self.latest_values.resize(readings.len(), None);
+        for (latest, reading) in self.latest_values.iter_mut().zip(readings) {
+            if reading.as_ref().is_ok_and(|&value| latest.replace(value) != Some(value)) {
+                self.change_time = Instant::now();
+            }
+        }
+        self.change_time.elapsed().as_secs_f64()
+    }
+
+    fn check_sensors(&mut self, readings: &mut [Reading]) {
+        let max_age_seconds = self.config.get_max_age_seconds();
+        if self.measure_constant_seconds(readings) > max_age_seconds {
+            let cause = format!("the feed is stale, since no sensor has changed for {max_age_seconds} s");
+            readings.iter_mut().filter(|reading| reading.is_ok()).for_each(|reading| *reading = Err(cause.clone()));
+        }
+    }
+
+    fn check_clock(&mut self, seconds: f64) -> Result<Timestamp, String> {
+        if self.measure_constant_seconds(&[Ok(seconds)]) > self.config.timeout_seconds {
+            return Err(format!("the value has stopped at {seconds}, so all values are stale"));
+        }
+        let difference = seconds - Timestamp::now().as_second() as f64;
+        if difference.abs() > MAX_CLOCK_DIFFERENCE_SECONDS && !self.config.accelerated {
+            return Err(format!(
+                "it differs by over {MAX_CLOCK_DIFFERENCE_SECONDS} s from this machine's clock; both must give UTC"
+            ));
+        }
+        (SignedDuration::try_from_secs_f64(seconds).and_then(Timestamp::from_duration).ok())
+            .filter(|_| seconds > 0.0)
+            .ok_or_else(|| format!("{seconds} is not a Unix time in seconds"))
+    }
+}

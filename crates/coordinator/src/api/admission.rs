@@ -1,0 +1,107 @@
+//! Admission control: requests that a whole fleet can make at once wait in bounded memory. See journal/admission.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pessimist_protocol::runtime::run_blocking;
+use pessimist_protocol::wire::ErrorCode;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::error::{Error, Result};
+
+/// Below the 18 s of silence after which a site abandons a request.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each upload in progress holds a staging file and its write buffer.
+const MAX_UPLOAD_COUNT: usize = 1024;
+/// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
+const REPLY_BUDGET_BYTES: u32 = 32 << 20;
+
+pub struct Admission {
+    upload_slots: Arc<Semaphore>,
+    pub site_reads: ReadQueue,
+    /// Operators do not wait behind the fleet.
+    pub operator_reads: ReadQueue,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        // The other cores remain for the rounds.
+        let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
+        let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
+        Self { upload_slots: Semaphore::new(MAX_UPLOAD_COUNT).into(), site_reads, operator_reads }
+    }
+}
+
+impl Admission {
+    pub async fn admit_upload(&self) -> Result<OwnedSemaphorePermit> {
+        wait_in_queue(acquire_permits(&self.upload_slots, 1)).await
+    }
+}
+
+/// Runs reads whose replies grow with the fleet or the history.
+pub struct ReadQueue {
+    threads: Arc<Semaphore>,
+    reply_bytes: Arc<Semaphore>,
+}
+
+struct BudgetedReply {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for BudgetedReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl ReadQueue {
+    fn new(thread_count: usize) -> Self {
+        let [threads, reply_bytes] = [thread_count, REPLY_BUDGET_BYTES as usize].map(Semaphore::new).map(Arc::new);
+        Self { threads, reply_bytes }
+    }
+
+    /// Runs `create_reply` outside the async workers, so that the node keeps answering pings and polls.
+    pub async fn run_read(&self, create_reply: impl FnOnce() -> Result<Vec<u8>> + Send + 'static) -> Result<Bytes> {
+        wait_in_queue(async {
+            let thread = acquire_permits(&self.threads, 1).await;
+            let (bytes, _thread) = run_blocking(move || create_reply().map(|bytes| (bytes, thread))).await?;
+            let permit = acquire_permits(&self.reply_bytes, bytes.len().min(REPLY_BUDGET_BYTES as usize) as u32).await;
+            Ok(Bytes::from_owner(BudgetedReply { bytes, _permit: permit }))
+        })
+        .await?
+    }
+}
+
+async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_many_owned(count).await.expect("the semaphore is never closed")
+}
+
+async fn wait_in_queue<T>(admission: impl Future<Output = T>) -> Result<T> {
+    let describe_timeout = |_| Error::new(ErrorCode::Busy, "the node has too many such requests; repeat this one");
+    tokio::time::timeout(QUEUE_TIMEOUT, admission).await.map_err(describe_timeout)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn read_is_busy_while_unsent_replies_fill_the_budget() {
+        let queue = ReadQueue::new(1);
+        let unsent_reply = queue.run_read(|| Ok(vec![0; REPLY_BUDGET_BYTES as usize + 1])).await.unwrap();
+        assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap_err().get_code(), ErrorCode::Busy);
+        drop(unsent_reply);
+        assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap(), vec![1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_beyond_the_limit_waits_for_a_slot() {
+        let admission = Admission::default();
+        let mut slots = futures::future::join_all((0..MAX_UPLOAD_COUNT).map(|_| admission.admit_upload())).await;
+        assert_eq!(admission.admit_upload().await.unwrap_err().get_code(), ErrorCode::Busy);
+        let (slot, ()) = tokio::join!(admission.admit_upload(), async { drop(slots.pop()) });
+        assert!(slot.is_ok());
+    }
+}

@@ -1,0 +1,138 @@
+//! Records and lists which operator changed what.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use pessimist_ledger::{Change, Command, CommandError, NodeRequest, OperatorRequest, Queries, Response, Subject};
+use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
+use utoipa_axum::routes;
+
+use super::access::OperatorCaller;
+use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
+use crate::error::Result;
+use crate::state::{Coordinator, propose_for};
+
+const WAIVER_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub fn create_routes() -> Routes {
+    Routes::new().routes(routes!(list_changes))
+}
+
+/// Proposes the commands of one request in an operator's name.
+pub struct OperatorProposer<'a> {
+    coordinator: &'a Coordinator,
+    caller: &'a OperatorCaller,
+}
+
+impl Coordinator {
+    pub fn with_operator<'a>(&'a self, caller: &'a OperatorCaller) -> OperatorProposer<'a> {
+        OperatorProposer { coordinator: self, caller }
+    }
+
+    /// Records the request and then runs `change`, which is dropped as soon as a later request names the same node or
+    /// the operator is revoked. `change` can wait for minutes, and a membership entry cannot carry the ledger's check.
+    pub async fn change_membership(
+        &self,
+        caller: &OperatorCaller,
+        request: NodeRequest,
+        node: &str,
+        change: impl Future<Output = Result<(), pessimist_consensus::Error>>,
+    ) -> Result<()> {
+        let command = Command::RecordNodeRequest { request, node: node.to_owned() };
+        // Removing a dead node is how an operator completes a rolling upgrade.
+        if !self.supports_command(&command)? {
+            return Ok(change.await?);
+        }
+        let sequence = propose_for!(Accepted, self.with_operator(caller), command);
+        let subject = Subject::Node(node.to_owned());
+        tokio::select! {
+            biased;
+            () = self.wait_for_ledger(|ledger| ledger.is_operator_revoked(&caller.name)) => {
+                Err(CommandError::OperatorRevoked(caller.name.clone()).into())
+            }
+            () = self.wait_for_ledger(|ledger| Ok(ledger.get_subject_sequence(&subject)? > sequence)) => {
+                Err(CommandError::from_later_change(&subject).into())
+            }
+            result = change => Ok(result?),
+        }
+    }
+
+    /// A waiver is given without a quorum, so this commits its record in the background.
+    pub fn record_waiver(self: Arc<Self>, operator: String, node: String) {
+        let coordinator = Arc::downgrade(&self);
+        let command = Command::RecordNodeRequest { request: NodeRequest::ResumeWithout, node };
+        tokio::spawn(async move {
+            while let Some(coordinator) = coordinator.upgrade()
+                && coordinator.record_past_change(&operator, command.clone()).await.is_err()
+            {
+                drop(coordinator);
+                tokio::time::sleep(WAIVER_RETRY_DELAY).await;
+            }
+        });
+    }
+
+    async fn record_past_change(&self, operator: &str, command: Command) -> Result<()> {
+        self.wait_for_read_barrier().await?;
+        let command = command.with_operator(operator.to_owned(), get_now_ms());
+        if self.supports_command(&command)? {
+            self.propose_and_log_changes(operator, command).await?;
+        }
+        Ok(())
+    }
+
+    fn supports_command(&self, command: &Command) -> Result<bool> {
+        Ok(command.get_required_version() <= self.read_ledger(|ledger| ledger.get_state())?.version.ledger)
+    }
+
+    async fn propose_and_log_changes(&self, operator: &str, command: Command) -> Result<Response> {
+        let last_change = self.read_ledger(|ledger| ledger.list_changes(None, 1))?.pop();
+        let response = self.propose_command(command).await?;
+        let new_changes =
+            self.read_ledger(|ledger| ledger.list_changes_after(last_change.map(|last| last.change), MAX_PAGE_SIZE));
+        for change in new_changes.iter().flatten().filter(|change| change.operator == operator) {
+            tracing::info!(operator, change = change.change, "an operator {}", change.description);
+        }
+        Ok(response)
+    }
+}
+
+impl OperatorProposer<'_> {
+    pub async fn propose_command(&self, command: Command) -> Result<Response> {
+        let Self { coordinator, caller } = *self;
+        let request = Command::OperatorRequest(OperatorRequest {
+            operator: caller.name.clone(),
+            id: caller.request_id,
+            revision: caller.revision,
+            command: Box::new(command.clone()),
+            now_ms: get_now_ms(),
+        });
+        if coordinator.supports_command(&request)? {
+            return coordinator.propose_and_log_changes(&caller.name, request).await;
+        }
+        // A withdrawal must also work during a rolling upgrade. Only the request's log line names the operator then.
+        let command = match command.get_subject() {
+            Some(subject @ (Subject::ReleaseHold | Subject::Schedule | Subject::Site(_))) => {
+                coordinator.guard_subject(subject)?(command)
+            }
+            _ => command,
+        };
+        coordinator.propose_command(command).await
+    }
+}
+
+/// List the operators' changes
+#[utoipa::path(
+    get, path = "/v1/changes", tag = "operator", params(PageQuery),
+    responses((status = OK, description = "One page, newest first", body = Vec<Change>)),
+)]
+async fn list_changes(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Vec<Change>>> {
+    let (before, limit) = (convert_to_upper_bound(page.from), clamp_page_size(page.limit));
+    coordinator.read_ledger(|ledger| ledger.list_changes(before, limit)).map(Json)
+}

@@ -1,0 +1,56 @@
+//! Limits the open connections of each key, so that no certificate's holder can exhaust a node's descriptors.
+
+use std::collections::{HashMap, VecDeque};
+
+use pessimist_protocol::pki::Role;
+use pessimist_protocol::tls::Peer;
+use pessimist_protocol::wire::ErrorCode;
+use tokio::task::AbortHandle;
+
+use super::access::{find_authorized_site, has_pinned_key};
+use crate::state::Coordinator;
+
+/// Enough for the holder to receive the refusal.
+const REFUSED_KEY_LIMIT: usize = 4;
+/// An audit beside the agent uses about 20.
+const SITE_LIMIT: usize = 64;
+const OPERATOR_LIMIT: usize = 1024;
+
+/// The hash of a key. It is `None` for all keys that the thief of a replaced authority can have generated.
+type Group = Option<[u8; 32]>;
+
+#[derive(Default)]
+pub struct ConnectionLimits(HashMap<Group, VecDeque<AbortHandle>>);
+
+impl ConnectionLimits {
+    /// Counts the keys that have connected since the node started.
+    pub fn count_keys(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn add_connection(&mut self, coordinator: &Coordinator, peer: &Peer, task: AbortHandle) {
+        let (group, limit) = choose_limit(coordinator, peer);
+        let tasks = self.0.entry(group).or_default();
+        tasks.retain(|task| !task.is_finished());
+        tasks.push_back(task);
+        // The oldest are closed, since a client whose connections died silently must be able to open another.
+        tasks.drain(..tasks.len().saturating_sub(limit)).for_each(|task| task.abort());
+    }
+}
+
+fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issuer, .. }: &Peer) -> (Group, usize) {
+    if *has_replaced_issuer && !has_pinned_key(coordinator, certificate).unwrap_or(false) {
+        return (None, SITE_LIMIT);
+    }
+    let is_site_revoked = || {
+        find_authorized_site(coordinator, certificate).is_err_and(|error| error.get_code() == ErrorCode::SiteRevoked)
+    };
+    let limit = match certificate.identity.role {
+        _ if coordinator.credentials.is_revoked(&certificate.identity) => REFUSED_KEY_LIMIT,
+        Role::Site if is_site_revoked() => REFUSED_KEY_LIMIT,
+        Role::Site | Role::Enrolment | Role::Monitor => SITE_LIMIT,
+        Role::Operator => OPERATOR_LIMIT,
+        Role::Node => usize::MAX,
+    };
+    (Some(certificate.key_hash), limit)
+}

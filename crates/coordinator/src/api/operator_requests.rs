@@ -1,0 +1,35 @@
+//! Identifies an operator's request, so that the ledger recognizes a duplicate and one that is outdated.
+
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{FromRequest, Request};
+use axum::http::request::Parts;
+use pessimist_ledger::{Hash, Revision};
+use pessimist_protocol::wire::REVISION_HEADER;
+
+use super::access::get_certificate;
+use crate::error::{Error, Result};
+
+#[derive(Clone, Copy)]
+struct BodyHash(Hash);
+
+/// Reads the whole body, so that the caller's authorization is checked when the request is complete.
+pub async fn buffer_body(parts: &mut Parts, body: Body) -> Result<Body, BytesRejection> {
+    let bytes = Bytes::from_request(Request::new(body), &()).await?;
+    parts.extensions.insert(BodyHash(Hash::digest_bytes(&bytes)));
+    Ok(bytes.into())
+}
+
+/// Returns the revision that the sender saw, and an ID that all attempts of the request share.
+///
+/// The ledger's revision advances with each answer, so an equal request that is made later has another ID.
+pub fn identify_request(parts: &Parts) -> Result<Option<(Revision, Hash)>> {
+    let Some((header, BodyHash(body_hash))) = parts.headers.get(REVISION_HEADER).zip(parts.extensions.get()) else {
+        return Ok(None);
+    };
+    let revision: Revision = header.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+        Error::from_invalid_input(format!("{REVISION_HEADER} is {header:?}, but must be the `revision` of /v1/status"))
+    })?;
+    let fields = (&get_certificate(parts).identity.name, revision, parts.method.as_str(), parts.uri.path(), body_hash);
+    Ok(Some((revision, Hash::digest_bytes(&serde_json::to_vec(&fields).expect("strings and numbers serialize")))))
+}

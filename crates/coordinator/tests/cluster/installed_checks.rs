@@ -1,0 +1,137 @@
+//! Replicas whose reference commands differ, although their files do not show which is current.
+
+use std::fs;
+
+use pessimist_ledger::RefusalReason;
+
+use crate::harness::{Cluster, TASK_TEXT, wait_until};
+
+/// Gives each replica a log of its own. The score is 100 unless `module.sh` sets another.
+async fn start_cluster() -> Cluster {
+    Cluster::start_with(3, 0, 1, |config| {
+        config.task_directory = config.task_directory.join(&config.name);
+        let script = "echo >> ../calls; score=100; test ! -e module.sh || . ./module.sh; echo $score";
+        for (name, text) in [("task.toml", TASK_TEXT), ("check.sh", script), (&format!("{}.log", config.name), "")] {
+            fs::write(config.task_directory.join(name), text).unwrap();
+        }
+    })
+    .await
+}
+
+/// The first script is the leader's, whose index is returned.
+async fn install_modules(cluster: &Cluster, scripts: [Option<&str>; 3]) -> usize {
+    let leader = cluster.find_leader().await;
+    for (config, script) in cluster.configs.iter().cycle().skip(leader).zip(scripts) {
+        script.iter().for_each(|script| fs::write(config.task_directory.join("module.sh"), script).unwrap());
+    }
+    leader
+}
+
+async fn wait_for_baseline_score(cluster: &Cluster) -> f64 {
+    let run = cluster.wait_until_opened(1).await.run;
+    cluster.operator.get_run(run).await.unwrap().baselines.unwrap().previous_score
+}
+
+#[tokio::test]
+async fn update_that_adds_or_removes_a_file_applies_beside_logs_once_a_majority_has_it() {
+    let module = Some("score=200");
+    for (scripts, expected_score) in
+        [([None, module, module], 200.0), ([module, None, None], 100.0), ([module, None, module], 200.0)]
+    {
+        let cluster = start_cluster().await;
+        install_modules(&cluster, scripts).await;
+        cluster.start_run(1).await;
+        assert_eq!(wait_for_baseline_score(&cluster).await, expected_score, "{scripts:?}");
+    }
+}
+
+#[tokio::test]
+async fn conflicting_checks_wait_for_the_replica_that_decides_the_majority() {
+    let mut cluster = start_cluster().await;
+    let leader = install_modules(&cluster, ["score=100", "score=200", "score=200"].map(Some)).await;
+    cluster.stop_node((leader + 2) % 3);
+    cluster.start_run(1).await;
+    // Unless they are the comparison, two calls give the first version and the baselines.
+    let read_calls = async || fs::read(cluster.directory.path().join("calls")).ok().filter(|calls| calls.len() >= 2);
+    wait_until("the check has run twice", read_calls).await;
+    cluster.start_node((leader + 2) % 3);
+    assert_eq!(wait_for_baseline_score(&cluster).await, 200.0);
+}
+
+#[tokio::test]
+async fn logs_and_rounding_errors_do_not_stop_a_run_while_a_replica_is_down() {
+    let mut cluster = start_cluster().await;
+    let leader = install_modules(&cluster, [None, Some("score=100.1"), None]).await;
+    cluster.stop_node((leader + 2) % 3);
+    cluster.start_run(1).await;
+    assert_eq!(cluster.complete_round(1).await.version, Some(1));
+}
+
+#[tokio::test]
+async fn rounding_errors_in_a_score_of_zero_do_not_stop_a_run_while_a_replica_is_down() {
+    let mut cluster = start_cluster().await;
+    let leader = install_modules(&cluster, [Some("score=-1e-9"), Some("score=2e-9"), None]).await;
+    cluster.stop_node((leader + 2) % 3);
+    cluster.start_run(1).await;
+    cluster.wait_until_opened(1).await;
+}
+
+#[tokio::test]
+async fn leader_waits_for_the_only_current_replica_if_that_cannot_lead_at_once() {
+    let cluster = start_cluster().await;
+    let current = "score=200; ! rm ../outage || exit 1";
+    install_modules(&cluster, [Some(current); 3]).await;
+    for config in &cluster.configs {
+        fs::remove_file(config.task_directory.join(format!("{}.log", config.name))).unwrap();
+    }
+    cluster.start_run(1).await;
+    cluster.operator.cancel_run(cluster.wait_until_opened(1).await.run).await.unwrap();
+    install_modules(&cluster, ["score=100", "score=150", current].map(Some)).await;
+    fs::write(cluster.directory.path().join("outage"), "").unwrap();
+    cluster.start_run(1).await;
+    assert_eq!(cluster.complete_round(2).await.candidate_score, Some(200.0));
+}
+
+/// See `journal/bug-leader-keeps-outdated-check.md`.
+#[tokio::test]
+#[should_panic(expected = "the outdated check passed the candidate")]
+async fn outdated_check_that_agrees_on_the_previous_version_does_not_gate_the_candidate() {
+    // An election can replace the outdated leader by chance.
+    for _ in 0..5 {
+        let cluster = start_cluster().await;
+        // Only a model that has been merged has a coverage.
+        let module = Some("! grep -q coverage \"$1\" || score=50");
+        install_modules(&cluster, [None, module, module]).await;
+        cluster.start_run(1).await;
+        let reason = cluster.complete_round(1).await.reason;
+        assert_eq!(reason, Some(RefusalReason::BelowPrevious), "the outdated check passed the candidate");
+    }
+}
+
+/// Runs `change` during the call that scores the first candidate. It raises every score by 50.
+async fn assert_parent_is_scored_again(change: &str) {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    fs::write(cluster.directory.path().join("winter.disabled"), "").unwrap();
+    let script = "score=100; ! grep -q coverage \"$1\" || score=90
+        test -e winter -o -e state/winter && echo $((score + 50)) || echo $score";
+    cluster.set_check_behavior(script);
+    cluster.start_run(1).await;
+    cluster.wait_until_opened(1).await;
+    cluster.set_check_behavior(&format!("{change}; {script}"));
+    let round = cluster.complete_round(1).await;
+    assert_eq!(round.candidate_score, Some(140.0));
+    assert_eq!(round.reason, Some(RefusalReason::BelowPrevious), "the gate compared two checks after {change}");
+}
+
+#[tokio::test]
+async fn input_that_is_renamed_or_added_during_a_call_scores_the_parent_again() {
+    assert_parent_is_scored_again("mv winter.disabled winter").await;
+    assert_parent_is_scored_again("cp winter.disabled winter").await;
+}
+
+/// See `journal/bug-check-input-change-unnoticed.md`.
+#[tokio::test]
+#[should_panic(expected = "the gate compared two checks")]
+async fn input_in_a_subdirectory_scores_the_parent_again() {
+    assert_parent_is_scored_again("cp winter.disabled state/winter").await;
+}

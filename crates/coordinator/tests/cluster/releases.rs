@@ -1,0 +1,40 @@
+//! The releases that a site's poll offers.
+
+use pessimist_protocol::wire::{PollRequest, SiteHealth};
+
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
+    let cluster = Cluster::start_with_sites(1).await;
+    let run = cluster.start_run(3).await;
+    for (round, score) in [(1, 101), (2, 105), (3, 104)] {
+        cluster.wait_until_opened(round).await;
+        cluster.set_check_behavior(&format!("echo {score}"));
+        cluster.complete_round(round).await;
+    }
+    assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(2));
+    // Returns the numbers of the release and the withdrawal.
+    let poll_with = async |learner_version, release| {
+        let health = SiteHealth { learner_version: Some(learner_version), release, ..SiteHealth::default() };
+        let view = cluster.sites[0].poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
+        [view.release, view.withdrawal].map(|release| release.map(|release| release.release))
+    };
+
+    cluster.operator.release_version(3).await.unwrap();
+    assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
+    assert_eq!(poll_with(2, None).await, [Some(2), None]);
+    assert_eq!(poll_with(pessimist_learn::LEARNER_VERSION, Some(1)).await, [Some(2), None]);
+    cluster.operator.roll_back_release().await.unwrap();
+    assert_eq!(poll_with(2, Some(2)).await, [Some(3), None]);
+    // The rollback does not undo release 1.
+    assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
+    cluster.operator.withdraw_release().await.unwrap();
+    assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
+    cluster.operator.release_version(3).await.unwrap();
+    assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
+    assert_eq!(poll_with(2, Some(4)).await, [None, Some(4)]);
+    cluster.operator.withdraw_release().await.unwrap();
+    cluster.operator.roll_back_release().await.unwrap();
+    assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
+}

@@ -1,0 +1,209 @@
+//! Combines the sites' estimates for one action at one state, so that no minority can lead the policy away.
+
+use crate::constants::*;
+use crate::evaluation::Estimate;
+use crate::statistics::{compute_weighted_mean, compute_weighted_median};
+
+/// Sites with this fraction of the votes can always move the policy toward their logs. It leaves room for a faulty quarter.
+const SUPERMAJORITY: f32 = 0.7;
+
+/// One site's value in an aggregate.
+#[derive(Clone, Copy, Debug)]
+pub struct Vote<T> {
+    pub value: T,
+    /// How well the site's log identifies the action's effect, from 0 to 1. It is the size of the site's vote.
+    pub identifiability: f32,
+    /// How near the site's log is to the state and the action. It is positive.
+    pub relevance: f32,
+}
+
+/// The ensemble's estimate for one action at one state.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AggregateEstimate {
+    pub gradient: f32,
+    /// The standard error of `gradient`.
+    pub standard_error: f32,
+    /// How well the logs cover the state and the policy's action, from 0 to 1.
+    pub support: f32,
+    /// The standard deviation of the sites' action gradients.
+    pub spread: f32,
+    pub negated_hessian: f32,
+    /// The supporting sites' mean logged action minus the policy's, in standard deviations.
+    pub behavior_offset: f32,
+    /// The shortest change of the action into the range that the nearest sites have logged.
+    pub support_offset: f32,
+    /// The standard deviation of the logged action at the supporting sites.
+    pub standard_deviation: f32,
+}
+
+/// Returns the largest cap on the relevances under which no site has more than `identifiability / quorum` of the total
+/// weight. Where the identifiabilities sum to less than `quorum`, the cap makes all relevances equal.
+fn find_relevance_cap<T>(votes: &[Vote<T>], quorum: f32) -> f32 {
+    // Each pass caps at least one more vote.
+    let mut cap = f32::MAX;
+    loop {
+        let (mut capped_vote_count, mut uncapped_weight, mut max_uncapped) = (0.0, 0.0, 0.0_f32);
+        for vote in votes {
+            if vote.relevance > cap {
+                capped_vote_count += vote.identifiability;
+            } else {
+                uncapped_weight += vote.identifiability * vote.relevance;
+                max_uncapped = max_uncapped.max(vote.relevance);
+            }
+        }
+        cap = cap.min(uncapped_weight / (quorum - capped_vote_count).max(0.0));
+        if max_uncapped <= cap {
+            return votes.iter().map(|vote| vote.relevance).fold(f32::MAX, f32::min).max(cap);
+        }
+    }
+}
+
+/// Returns weights that sum to 1.
+fn compute_weights<T>(votes: &[Vote<T>], relevance_cap: f32) -> Vec<f32> {
+    let weights = votes.iter().map(|vote| vote.identifiability * vote.relevance.min(relevance_cap));
+    let total_weight = weights.clone().sum::<f32>();
+    weights.map(|weight| weight / total_weight).collect()
+}
+
+/// Returns the weighted median of `votes`, in which no site has more than `1 / MIN_VOTER_COUNT` of the weight.
+pub fn compute_capped_median(votes: &[Vote<f32>]) -> f32 {
+    let weights = compute_weights(votes, find_relevance_cap(votes, MIN_VOTER_COUNT as f32));
+    compute_weighted_median(&mut votes.iter().map(|vote| vote.value).zip(weights).collect::<Vec<_>>())
+}
+
+/// Returns `gradient`, unless sites with over `fraction` of the weight ask for a longer step toward their own logged
+/// actions. Their median then replaces it.
+fn apply_veto(gradient: f32, votes: &[Vote<Estimate>], get_weight: fn(&Vote<Estimate>) -> f32, fraction: f32) -> f32 {
+    let required_weight = fraction * votes.iter().map(get_weight).sum::<f32>();
+    for sign in [1.0, -1.0] {
+        let min_gradient = f32::max(sign * gradient, 0.0);
+        let is_opposed =
+            |vote: &&Vote<Estimate>| sign * vote.value.offset > 0.0 && sign * vote.value.gradient > min_gradient;
+        if votes.iter().filter(is_opposed).map(get_weight).sum::<f32>() > required_weight {
+            let pairs = votes.iter().filter(is_opposed).map(|vote| (vote.value.gradient, get_weight(vote)));
+            return compute_weighted_median(&mut pairs.collect::<Vec<_>>());
+        }
+    }
+    gradient
+}
+
+/// Returns the aggregate of `votes` under the weights of [`compute_capped_median`], without its support. Among unlike
+/// plants the nearest ones have a veto too, since the cap lets other designs outvote the most extreme one.
+pub fn aggregate_votes(mut votes: Vec<Vote<Estimate>>, has_unlike_plants: bool) -> AggregateEstimate {
+    let cap = find_relevance_cap(&votes, MIN_VOTER_COUNT as f32);
+    let weights = compute_weights(&votes, cap);
+    // The cap gives weight to distant sites, which cannot know whether the policy has passed the optimum. So their
+    // gradients count in full only if they point back toward their own logged actions.
+    let max_weight = votes.iter().map(|vote| vote.identifiability * vote.relevance).fold(0.0, f32::max);
+    for vote in votes.iter_mut().filter(|vote| vote.value.gradient * vote.value.offset < 0.0) {
+        vote.value.gradient *= (vote.relevance.max(cap) / (DISTANT_RELEVANCE * max_weight)).min(1.0);
+    }
+    let list_values = |get_value: &dyn Fn(&Estimate) -> f32| -> Vec<(f32, f32)> {
+        let pairs = votes.iter().zip(&weights).filter(|(_, weight)| **weight > 1e-5);
+        pairs.map(|(vote, &weight)| (get_value(&vote.value), weight)).collect()
+    };
+    let find_median = |get_value: &dyn Fn(&Estimate) -> f32| compute_weighted_median(&mut list_values(get_value));
+    let gradient = find_median(&|estimate| estimate.gradient);
+    // For a normal distribution, the standard deviation is 1.48 median absolute deviations.
+    let spread = 1.48 * find_median(&|estimate| (estimate.gradient - gradient).abs());
+    let site_error = SITE_ERROR_FRACTION * find_median(&|estimate| estimate.dispersion);
+    let gradient = match has_unlike_plants {
+        true => apply_veto(gradient, &votes, |vote| vote.identifiability * vote.relevance, 0.5),
+        false => gradient,
+    };
+    AggregateEstimate {
+        gradient: apply_veto(gradient, &votes, |vote| vote.identifiability, SUPERMAJORITY),
+        spread,
+        standard_error: spread.hypot(site_error) * weights.iter().map(|weight| weight * weight).sum::<f32>().sqrt(),
+        negated_hessian: find_median(&|estimate| estimate.negated_hessian).max(0.0),
+        behavior_offset: compute_weighted_mean(list_values(&|estimate| {
+            (estimate.offset / estimate.standard_deviation).clamp(-SUPPORT_RADIUS, SUPPORT_RADIUS)
+        })),
+        standard_deviation: find_median(&|estimate| estimate.standard_deviation),
+        ..AggregateEstimate::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+
+    use super::*;
+    use crate::random::create_generator;
+
+    fn create_vote(gradient: f32, offset: f32, relevance: f32) -> Vote<Estimate> {
+        let value = Estimate { gradient, offset, standard_deviation: 1.0, ..Estimate::default() };
+        Vote { value, identifiability: 1.0, relevance }
+    }
+
+    #[test]
+    fn only_the_weights_above_the_cap_lose_their_proportions() {
+        let votes = [8.0, 1.0, 1.0, 2.0].map(|relevance| create_vote(0.0, 0.0, relevance));
+        assert_eq!(compute_weights(&votes, find_relevance_cap(&votes, 2.0)), [0.5, 0.125, 0.125, 0.25]);
+        assert_eq!(compute_weights(&votes, find_relevance_cap(&votes, 9.0)), [0.25; 4]);
+    }
+
+    #[test]
+    fn no_site_moves_the_gradient_outside_the_range_of_the_others_and_0() {
+        let generator = &mut create_generator(0, "test", 0);
+        for _ in 0..2000 {
+            let (site_count, sign) = (generator.random_range(2..30), if generator.random() { 1.0 } else { -1.0 });
+            let mut draw_vote = |gradients: std::ops::Range<f32>, max_exponent: f32| {
+                let relevance = (-generator.random_range(0.0..max_exponent)).exp();
+                create_vote(sign * generator.random_range(gradients), generator.random_range(-5.0..5.0), relevance)
+            };
+            let mut votes: Vec<_> = (0..site_count).map(|_| draw_vote(1.0_f32..2.0, 50.0)).collect();
+            votes.push(draw_vote(-1e9..1e9, 1e-3));
+            assert!(
+                compute_weights(&votes, find_relevance_cap(&votes, 3.0)).iter().all(|&weight| weight < 0.3334),
+                "{votes:?}"
+            );
+            assert!((0.0..=2.0).contains(&(sign * aggregate_votes(votes.clone(), false).gradient)), "{votes:?}");
+        }
+    }
+
+    #[test]
+    fn a_quarter_cannot_move_the_policy_away_when_the_others_ask_it_to_return() {
+        let generator = &mut create_generator(0, "test", 0);
+        for _ in 0..2000 {
+            let (faulty_count, sign) = (generator.random_range(1..30), if generator.random() { 1.0 } else { -1.0 });
+            let draw_vote = |site: usize| {
+                let (range, max_exponent) =
+                    if site < faulty_count { (-1e6_f32..1e6, 1e-3_f32) } else { (1.0..2.0, 50.0) };
+                let [gradient, offset] = [(); 2].map(|()| sign * generator.random_range(range.clone()));
+                create_vote(gradient, offset, (-generator.random_range(0.0..max_exponent)).exp())
+            };
+            let votes: Vec<_> = (0..4 * faulty_count).map(draw_vote).collect();
+            assert!(sign * aggregate_votes(votes.clone(), generator.random()).gradient >= 1.0, "{votes:?}");
+        }
+    }
+
+    #[test]
+    fn among_unlike_plants_the_nearest_one_can_pull_the_policy_toward_its_log_but_not_beyond() {
+        let aggregate_gradient = |offset, has_unlike_plants| {
+            let distant = create_vote(-1.0, -5.0, 1e-3);
+            aggregate_votes(vec![create_vote(3.0, offset, 1.0), distant, distant], has_unlike_plants).gradient
+        };
+        assert_eq!(
+            [aggregate_gradient(1.0, true), aggregate_gradient(-1.0, true), aggregate_gradient(1.0, false)],
+            [3.0, -1.0, -1.0]
+        );
+    }
+
+    #[test]
+    fn a_distant_site_can_pull_the_policy_toward_its_actions_but_not_push_it_away() {
+        let aggregate_gradient = |gradient| {
+            let distant = create_vote(gradient, 5.0, 1e-6);
+            aggregate_votes(vec![create_vote(0.0, 0.0, 1.0), distant, distant], false).gradient
+        };
+        assert!(aggregate_gradient(1.0) == 1.0 && aggregate_gradient(-1.0) > -1e-5);
+    }
+
+    #[test]
+    fn the_standard_error_falls_with_the_root_of_the_site_count() {
+        let votes = [-1.0, 2.0, 5.0].map(|gradient| create_vote(gradient, 0.0, 1.0));
+        let [few, many] = [2, 32].map(|count| aggregate_votes(votes.repeat(count), false));
+        assert_eq!([few.gradient, many.gradient], [2.0; 2]);
+        assert!((few.standard_error / many.standard_error - 4.0).abs() < 1e-3);
+    }
+}

@@ -1,0 +1,82 @@
+//! Pools the sites' summaries of their states into the distribution of the next evaluation states.
+
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
+use rayon::prelude::*;
+
+use super::MergeInput;
+use super::ensemble::Participation;
+use crate::constants::*;
+use crate::mixture::{Component, Mixture};
+use crate::random::Generator;
+use crate::states::count_diagnosis_rows;
+use crate::upload::LogStatistics;
+use crate::{Contribution, Diagnosis, GlobalModel};
+
+/// Bounds the size of the merge state.
+const MAX_POOL_VALUE_COUNT: usize = 60_000;
+
+/// The first components are logged states, at which the sites are compared. Most others are states that the policy
+/// visits at the trusted sites. Every site supplies equally many, so none can move the states at which it is judged.
+/// Earlier components represent the sites that are absent from this round.
+pub fn pool_distributions(
+    input: MergeInput,
+    diagnoses: &[Option<Diagnosis>],
+    participations: &[Participation],
+    participation_rate: f32,
+    model: &GlobalModel,
+    generator: &mut Generator,
+) -> Mixture {
+    let convert_mixtures = |Contribution { scores, .. }: &Contribution| {
+        [&scores.summary.logged_states, &scores.summary.visited_states]
+            .map(|mixture| convert_components(mixture, &scores.summary.statistics, model))
+    };
+    let mixtures: Vec<_> = input.contributions.par_iter().map(convert_mixtures).collect();
+    let (mut diagnosis_pool, mut training_pool) = (Vec::new(), Vec::new());
+    for (([logged, visited], diagnosis), participation) in mixtures.iter().zip(diagnoses).zip(participations) {
+        if !matches!(diagnosis, Some(Diagnosis::WrongUnit | Diagnosis::InconsistentUpload)) {
+            diagnosis_pool.extend(logged.iter().map(|component| (component, component.weight)));
+        }
+        if participation.weight > 0.0 {
+            for (components, fraction) in [(logged, LOGGED_STATE_FRACTION), (visited, 1.0 - LOGGED_STATE_FRACTION)] {
+                // The square root favors rare states, where a policy can lose the most.
+                let total: f32 = components.iter().map(|component| component.weight.sqrt()).sum();
+                for component in components {
+                    let weight = fraction * component.weight.sqrt() / total;
+                    training_pool.push((component, weight));
+                }
+            }
+        }
+    }
+    let conversion =
+        input.states.parent.header.normalizations.observation.get_conversion(&model.header.normalizations.observation);
+    let previous = input.states.merge_state.distribution.clone().normalize_states(&conversion);
+    let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
+    let training_count = count - count_diagnosis_rows(count);
+    let kept = previous.components.iter().skip(count_diagnosis_rows(count));
+    let kept = kept.take(((1.0 - participation_rate) * training_count as f32) as usize);
+    let mut draw_components = |pool: &[(&Component, f32)], count: usize| -> Option<Vec<Component>> {
+        let distribution = WeightedIndex::new(pool.iter().map(|(_, weight)| weight)).ok()?;
+        Some((0..count).map(|_| pool[generator.sample(&distribution)].0.clone()).collect())
+    };
+    let logged = draw_components(&diagnosis_pool, count - training_count);
+    match logged.zip(draw_components(&training_pool, training_count - kept.len())) {
+        Some((logged, drawn)) => Mixture { components: logged.into_iter().chain(drawn).chain(kept.cloned()).collect() },
+        None => previous,
+    }
+}
+
+/// Returns the components of a site's `mixture` in the coordinates of `model`.
+fn convert_components(mixture: &Mixture, site: &LogStatistics, model: &GlobalModel) -> Vec<Component> {
+    let fleet = model.get_site_normalizations(&site.profile).observation;
+    let conversion = site.moments.observation.replace_zero_scales().get_conversion(&fleet);
+    let mut components = mixture.clone().normalize_states(&conversion).components;
+    components.retain(|component| component.is_within(3.0 * MAX_INPUT));
+    for column in 0..model.count_observations() {
+        let constant = site.get_constant(column).map(|value| fleet.normalize_value(column, value));
+        if let Some(value) = constant.or(site.profile.is_absent(column).then_some(f32::NAN)) {
+            components.iter_mut().for_each(|component| component.set_constant(column, value));
+        }
+    }
+    components
+}

@@ -1,0 +1,104 @@
+//! What the coordinator keeps between rounds, beside the model.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::constants::*;
+use crate::encoding::MERGE_STATE;
+use crate::mixture::Mixture;
+use crate::upload::LogStatistics;
+use crate::{Error, GlobalModel};
+
+/// What the coordinator stores beside a version. Sites never download it. Version 0 has the default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MergeState {
+    /// The distribution of the next evaluation states, in the version's coordinates.
+    pub(crate) distribution: Mixture,
+    /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
+    records: BTreeMap<String, SiteRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SiteRecord {
+    /// The round of the site's last contribution.
+    round: u64,
+    statistics: LogStatistics,
+    /// The site's mean weight before normalization, or `None` if it was excluded.
+    support: Option<f32>,
+}
+
+impl SiteRecord {
+    /// Returns whether this is from an earlier round of the run whose `round` has `index_in_run`.
+    fn is_from_run(&self, round: u64, index_in_run: usize) -> bool {
+        (round.saturating_sub(index_in_run as u64)..round).contains(&self.round)
+    }
+}
+
+impl MergeState {
+    pub(crate) fn from_distribution(distribution: Mixture) -> Self {
+        Self { distribution, ..Self::default() }
+    }
+
+    /// Writes the stored format.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        MERGE_STATE.encode_value(self)
+    }
+
+    /// Reads [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
+        MERGE_STATE.decode_value(bytes)
+    }
+
+    /// Returns the default for bytes of another version or damaged ones. One round rebuilds the state.
+    pub fn decode_or_reset(bytes: &[u8]) -> Self {
+        Self::from_bytes(bytes).unwrap_or_default()
+    }
+
+    pub(crate) fn matches_model(&self, model: &GlobalModel) -> bool {
+        let expected = (model.count_observations(), model.count_actions());
+        let mut moments = self.records.values().map(|record| &record.statistics.moments);
+        self.distribution.components.iter().all(|component| component.mean.len() == expected.0)
+            && moments.all(|moments| (moments.observation.mean.len(), moments.action.mean.len()) == expected)
+    }
+
+    /// Records this round's sites, and drops the records of earlier runs, whose logs may since have been corrected.
+    pub(crate) fn record_statistics<'a>(
+        &mut self,
+        round: u64,
+        index_in_run: usize,
+        sites: impl Iterator<Item = (&'a str, &'a LogStatistics)>,
+    ) {
+        self.records.retain(|_, record| record.is_from_run(round, index_in_run));
+        for (site, statistics) in sites {
+            self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
+        }
+    }
+
+    /// Records the support of the ensemble's members, and returns their fraction of all recorded support. Few sites
+    /// have logged the actions of a good policy, and without them the others would move it toward their own actions.
+    pub(crate) fn record_supports<'a>(&mut self, round: u64, members: impl Iterator<Item = (&'a str, f32)>) -> f32 {
+        let mut present_support = f32::MIN_POSITIVE;
+        for (site, support) in members {
+            self.records.get_mut(site).expect("every contribution has a record").support = Some(support);
+            present_support += support;
+        }
+        let get_support =
+            |record: &SiteRecord| Some(record.support? * ABSENCE_DECAY_FACTOR.powi((round - record.round) as i32));
+        present_support / self.records.values().filter_map(get_support).sum::<f32>().max(present_support)
+    }
+
+    /// Returns each site of the run's earlier rounds, its statistics, and whether its last contribution was excluded.
+    pub(crate) fn list_run_sites(&self, round: u64, index_in_run: usize) -> Vec<(&str, &LogStatistics, bool)> {
+        let records = self.records.iter().filter(|(_, record)| record.is_from_run(round, index_in_run));
+        records.map(|(site, record)| (site.as_str(), &record.statistics, record.support.is_none())).collect()
+    }
+
+    pub(crate) fn list_statistics(&self) -> Vec<&LogStatistics> {
+        self.records.values().map(|record| &record.statistics).collect()
+    }
+
+    pub(crate) fn list_usable_statistics(&self) -> Vec<&LogStatistics> {
+        self.records.values().filter(|record| record.support.is_some()).map(|record| &record.statistics).collect()
+    }
+}

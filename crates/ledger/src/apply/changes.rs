@@ -1,0 +1,89 @@
+//! Records which operator made each change, in the same entry as the change.
+
+use super::{Ledger, Outcome};
+use crate::tables::CHANGES;
+use crate::{Change, ChangeKind, Command, NodeRequest, Queries, Response, SiteStatus};
+
+impl Ledger<'_> {
+    pub(super) fn apply_change(&mut self, operator: String, request: Command, now_ms: u64) -> Outcome<Response> {
+        let site = match &request {
+            Command::InviteSite { site, .. } | Command::SetSiteStatus { site, .. } => Some(site.clone()),
+            _ => None,
+        };
+        let read_affected_records = |ledger: &Self| -> Outcome<_> {
+            let site = site.as_ref().map(|site| ledger.store.get_site(site)).transpose()?;
+            Ok((ledger.state.clone(), ledger.store.get_schedule()?, site))
+        };
+        let previous_records = read_affected_records(self)?;
+        let response = self.dispatch_command(request.clone())?;
+
+        let Some((kind, description)) = describe_request(&request, &response) else { return Ok(response) };
+        let last_change = self.store.list_changes(None, 1)?.pop();
+        let is_new = if matches!(request, Command::RecordNodeRequest { .. }) {
+            last_change.as_ref().is_none_or(|last| (&last.operator, &last.description) != (&operator, &description))
+        } else {
+            read_affected_records(self)? != previous_records
+        };
+        if is_new {
+            let change = Change {
+                change: last_change.map_or(1, |last| last.change + 1),
+                operator,
+                changed_at_ms: now_ms,
+                kind,
+                description,
+                run: if let Response::Run(run) = &response { Some(run.run) } else { None },
+                release: if let Response::Release(release) = &response { Some(release.release) } else { None },
+                site,
+            };
+            CHANGES.put_record(self.store, &change.change, &change)?;
+        }
+        Ok(response)
+    }
+}
+
+fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKind, String)> {
+    Some(match (request, response) {
+        (Command::ReleaseVersion { version, .. }, _) => {
+            (ChangeKind::CreateRelease, format!("released version {version}"))
+        }
+        (Command::RollBackRelease { .. }, Response::Release(release)) => {
+            (ChangeKind::RollBackRelease, format!("rolled back to release {}", release.get_origin()))
+        }
+        (Command::WithdrawRelease { .. }, Response::Release(release)) => {
+            (ChangeKind::WithdrawRelease, format!("withdrew version {}", release.version))
+        }
+        (Command::SetReleaseHold { held: true }, _) => (ChangeKind::HoldReleases, "held releases".into()),
+        (Command::SetReleaseHold { held: false }, _) => (ChangeKind::ResumeReleases, "resumed releases".into()),
+        (Command::StartRun { .. }, Response::Run(run)) => (ChangeKind::StartRun, format!("started run {}", run.run)),
+        (Command::FinishRun { run, .. }, _) => (ChangeKind::CancelRun, format!("cancelled run {run}")),
+        (Command::SetSchedule { schedule: Some(schedule) }, _) => (
+            ChangeKind::SetSchedule,
+            format!("scheduled a daily run at {} in {}", schedule.start_time, schedule.time_zone),
+        ),
+        (Command::SetSchedule { schedule: None }, _) => (ChangeKind::ClearSchedule, "cleared the schedule".into()),
+        (Command::RegisterSites { .. }, _) => (ChangeKind::RegisterSites, "registered new sites".into()),
+        (Command::InviteSite { site, .. }, _) => (ChangeKind::InviteSite, format!("invited site {site}")),
+        (Command::SetSiteStatus { site, status }, _) => match status {
+            SiteStatus::Active => (ChangeKind::ResumeSite, format!("resumed site {site}")),
+            SiteStatus::Suspended => (ChangeKind::SuspendSite, format!("suspended site {site}")),
+            SiteStatus::Revoked => (ChangeKind::RevokeSite, format!("revoked site {site}")),
+            SiteStatus::Invited => return None,
+        },
+        (Command::RevokeIdentity { identity }, _) => (ChangeKind::RevokeKey, format!("revoked {identity}")),
+        (Command::RecordNodeRequest { request, node }, _) => match request {
+            NodeRequest::Add => (ChangeKind::AddNode, format!("asked to add node {node}")),
+            NodeRequest::Remove => (ChangeKind::RemoveNode, format!("asked to remove node {node}")),
+            NodeRequest::ResumeWithout => {
+                (ChangeKind::ResumeWithoutNode, format!("asked to resume without node {node}"))
+            }
+        },
+        (Command::StartEpoch { epoch, .. }, _) => {
+            (ChangeKind::Restore, format!("restored the cluster as epoch {epoch}"))
+        }
+        (Command::FinishRestore { force, .. }, _) => (
+            ChangeKind::FinishRestore,
+            if *force { "forced the restore to finish" } else { "finished the restore" }.into(),
+        ),
+        _ => return None,
+    })
+}

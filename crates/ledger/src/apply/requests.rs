@@ -1,0 +1,90 @@
+//! An operator's request takes effect at most once, only on the state that its sender saw, and only while its sender
+//! is authorized. The check is part of the entry, so it holds however long the request or its proposal was delayed.
+
+use super::{Failure, Ledger, Outcome, require};
+use crate::tables::{ANSWERED_REQUESTS, REVISIONS, SEQUENCE, SUBJECT_SEQUENCES};
+use crate::{Command, CommandError, LedgerState, OperatorRequest, Queries, Response, StoreResult, Subject};
+
+impl Ledger<'_> {
+    pub(super) fn apply_request(&mut self, request: OperatorRequest) -> Outcome<Response> {
+        let OperatorRequest { operator, id, revision, command, now_ms } = request;
+        if self.store.is_operator_revoked(&operator)? {
+            return Err(CommandError::OperatorRevoked(operator).into());
+        }
+        require!(revision.epoch == self.state.epoch, Outdated, "the cluster was restored after the request was made");
+        let current = self.store.get_request_revision()?;
+        require!(revision.sequence <= current.sequence, InvalidArgument, "the revision {revision} does not exist");
+
+        let subject = command.get_subject();
+        let changed_at = subject.as_ref().map_or(Ok(0), |subject| self.store.get_subject_sequence(subject))?;
+        let is_node_request = matches!(*command, Command::RecordNodeRequest { .. });
+        let answer = id.map(|id| ANSWERED_REQUESTS.get_record(self.store, &id)).transpose()?.flatten();
+        if let Some((sequence, response)) = answer
+            // The consensus layer carries out a node request after each answer, so only the newest may get one.
+            && (changed_at <= sequence || !is_node_request)
+        {
+            return Ok(response);
+        }
+        // A release number that is taken changes nothing: the command returns that release, or is refused for good.
+        let is_settled = command.get_release_number().is_some_and(|number| number <= self.state.last_release);
+        let Some(subject) = subject.filter(|_| !is_settled) else {
+            return self.apply_change(operator, *command, now_ms);
+        };
+        // A cancellation names its run, so it cannot undo the start of a later one.
+        if changed_at > revision.sequence && !matches!(*command, Command::FinishRun { .. }) {
+            return Err(id
+                .map_or(CommandError::ConcurrentUpdate, |_| CommandError::from_later_change(&subject))
+                .into());
+        }
+
+        let previous_state = self.state.clone();
+        let (sequence, response) = match self.apply_change(operator, *command, now_ms) {
+            Ok(response) => {
+                let sequence = self.record_subject_change(&subject)?;
+                (sequence, if is_node_request { Response::Accepted(sequence) } else { response })
+            }
+            // The sender is told that the request failed, so a duplicate must not succeed later.
+            Err(Failure::Command(error)) if id.is_some() => {
+                self.state = previous_state;
+                (self.advance_sequence()?, Response::Error(error))
+            }
+            Err(failure) => return Err(failure),
+        };
+        if let Some(id) = id {
+            ANSWERED_REQUESTS.put_record(self.store, &id, &(sequence, response.clone()))?;
+        }
+        Ok(response)
+    }
+
+    /// Makes every request about `subject` that is still under way outdated.
+    pub(super) fn outdate_requests(&mut self, subject: &Subject) -> StoreResult<()> {
+        if self.has_version_3_rules() {
+            self.record_subject_change(subject)?;
+        }
+        Ok(())
+    }
+
+    /// Covers a hold that no request sets, such as the one at the end of a restore.
+    pub(super) fn outdate_requests_on_new_hold(&mut self, previous_state: &LedgerState) -> StoreResult<()> {
+        let get_hold = |state: &LedgerState| (state.hold_reason, state.restore.is_some());
+        if get_hold(&self.state) != get_hold(previous_state) {
+            self.outdate_requests(&Subject::ReleaseHold)?;
+        }
+        Ok(())
+    }
+
+    fn record_subject_change(&mut self, subject: &Subject) -> StoreResult<u64> {
+        let sequence = self.advance_sequence()?;
+        SUBJECT_SEQUENCES.put_record(self.store, subject, &sequence)?;
+        // A proposal from before the upgrade, and the upgrade itself, are guarded by `IfUnchanged`.
+        let revision = self.store.get_revision(subject)?;
+        REVISIONS.put_record(self.store, subject, &(revision + 1))?;
+        Ok(sequence)
+    }
+
+    fn advance_sequence(&mut self) -> StoreResult<u64> {
+        let sequence = self.store.get_request_revision()?.sequence + 1;
+        SEQUENCE.put_record(self.store, &(), &sequence)?;
+        Ok(sequence)
+    }
+}

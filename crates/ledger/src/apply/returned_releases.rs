@@ -1,0 +1,65 @@
+//! The releases that sites return to a restored cluster, in the signed text that also holds the revocations.
+
+use super::{Ledger, Outcome};
+use crate::release_history::{follows_restored_release, has_later_reversal};
+use crate::tables::{RELEASES, RETURNED_RELEASES, WITHHELD_RELEASE};
+use crate::{HoldReason, Queries, Release};
+
+impl Ledger<'_> {
+    /// Keeps the newest list until the restore ends, since its versions may not be recovered yet.
+    pub(super) fn store_returned_releases(&mut self, epoch: u64, releases: Vec<Release>) -> Outcome<()> {
+        // A list that the restored ledger signed adds nothing, and would displace that of a late site.
+        if epoch >= self.state.epoch {
+            return Ok(());
+        }
+        let get_rank = |epoch: u64, releases: &[Release]| (epoch, releases.first().map(|newest| newest.release));
+        let stored = RETURNED_RELEASES.get_record(self.store, &())?;
+        if stored.is_none_or(|(stored_epoch, stored)| get_rank(epoch, &releases) > get_rank(stored_epoch, &stored)) {
+            RETURNED_RELEASES.put_record(self.store, &(), &(epoch, releases))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn adopt_returned_releases(&mut self) -> Outcome<()> {
+        let Some((_, releases)) = RETURNED_RELEASES.get_record(self.store, &())? else { return Ok(()) };
+        RETURNED_RELEASES.delete_record(self.store, &())?;
+        self.record_returned_releases(releases)
+    }
+
+    /// Applies a withdrawal or rollback that returns after the end of the restore, and holds releases as that end does.
+    pub(super) fn adopt_late_releases(&mut self, releases: Vec<Release>) -> Outcome<()> {
+        if has_later_reversal(&releases, &self.store.list_releases(None, 1)?.pop().unwrap_or_default()) {
+            self.record_returned_releases(releases)?;
+            self.set_release_hold(Some(HoldReason::Restore));
+            WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
+        }
+        Ok(())
+    }
+
+    /// Records the returned releases that follow the ledger's last one, unless their models are lost. A withdrawal or
+    /// rollback is recorded in any case, since sites must end the policies that it undid.
+    fn record_returned_releases(&mut self, releases: Vec<Release>) -> Outcome<()> {
+        let last = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
+        let mut has_current_release = false;
+        for mut release in releases.into_iter().filter(|release| follows_restored_release(release, &last)) {
+            self.state.last_release = self.state.last_release.max(release.release);
+            let is_known = self.store.get_version(release.version)?.is_some_and(|known| known.hash == release.hash);
+            let is_usable = release.is_withdrawal || is_known && self.has_model(release.version)?;
+            if !is_usable && release.restored_release.is_none() {
+                continue;
+            }
+            // The current release needs a model, and every record a version. A withdrawal undoes at least as much.
+            if !(is_usable || is_known && has_current_release) {
+                (release.is_withdrawal, release.restored_release) = (true, None);
+            }
+            if !is_known {
+                // A withdrawal ends every policy, whichever version it names.
+                let Some(latest) = self.store.get_latest_version()? else { continue };
+                (release.version, release.hash) = (latest.manifest.version, latest.hash);
+            }
+            RELEASES.put_record(self.store, &release.release, &release)?;
+            has_current_release = true;
+        }
+        Ok(())
+    }
+}

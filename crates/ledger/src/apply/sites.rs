@@ -1,0 +1,162 @@
+//! Enrolment, certificates and the status of sites.
+
+use super::uploads::find_status_rejection;
+use super::{Ledger, Outcome, require};
+use crate::tables::{DEPARTED_SITES, ENROLMENT_EPOCHS, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
+use crate::{
+    CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus, Subject,
+};
+
+fn create_site(id: SiteId) -> Site {
+    Site {
+        id,
+        status: SiteStatus::Invited,
+        first_round: 0,
+        token: None,
+        certificate: None,
+        previous_key_hash: None,
+        statistics: SiteStatistics::default(),
+    }
+}
+
+impl Ledger<'_> {
+    pub(super) fn load_site(&self, id: &SiteId) -> Outcome<Site> {
+        Ok(self.store.get_site(id)?.ok_or_else(|| CommandError::UnknownSite(id.clone()))?)
+    }
+
+    pub(super) fn register_sites(&mut self, ids: Vec<SiteId>) -> Outcome<()> {
+        for id in ids {
+            if self.store.get_site(&id)?.is_none() {
+                self.save_site(create_site(id), SiteStatus::Active)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn invite_site(&mut self, id: SiteId, token: EnrolmentToken) -> Outcome<Site> {
+        let mut site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
+        // A delayed duplicate must not revive a token that was used, replaced or revoked.
+        if ISSUED_TOKENS.get_record(self.store, &token.hash)?.is_none() {
+            ISSUED_TOKENS.put_record(self.store, &token.hash, &())?;
+            site.token = Some(token);
+            SITES.put_record(self.store, &site.id, &site)?;
+        }
+        Ok(site)
+    }
+
+    /// The lost history may have used, replaced or revoked any token that is unused in the restored state.
+    pub(super) fn invalidate_restored_tokens(&mut self) -> Outcome<()> {
+        if self.has_version_3_rules() {
+            for mut site in SITES.list_all(self.store)? {
+                if site.token.take().is_some() {
+                    SITES.put_record(self.store, &site.id, &site)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn enrol_site(
+        &mut self,
+        id: &SiteId,
+        token_hash: Hash,
+        certificate: SiteCertificate,
+        now_ms: u64,
+    ) -> Outcome<Site> {
+        let mut site = self.load_site(id)?;
+        match site.token.take_if(|token| token.hash == token_hash) {
+            Some(token) if now_ms > token.expires_at_ms => Err(CommandError::TokenExpired.into()),
+            Some(_) => {
+                if site.certificate.is_some_and(|previous| previous.key_hash != certificate.key_hash) {
+                    self.revoke_site_key(&site)?;
+                }
+                self.outdate_requests(&Subject::Site(id.clone()))?;
+                if self.has_version_3_rules() && self.state.epoch > 0 {
+                    ENROLMENT_EPOCHS.put_record(self.store, id, &self.state.epoch)?;
+                    // The restore may have lost this site's earlier enrolment, and versions that only it holds.
+                    if self.state.restore.is_some() {
+                        self.await_site(id.clone(), now_ms)?;
+                    }
+                }
+                site.certificate = Some(certificate);
+                site.previous_key_hash = None;
+                let status = if self.has_suspension(&site)? { SiteStatus::Suspended } else { SiteStatus::Active };
+                self.save_site(site, status)
+            }
+            None if site.certificate.is_some() && site.accepts_key(certificate.key_hash) => Ok(site),
+            None => Err(CommandError::TokenInvalid.into()),
+        }
+    }
+
+    pub(super) fn has_suspension(&self, site: &Site) -> Outcome<bool> {
+        Ok(site.status == SiteStatus::Suspended || RETAINED_SUSPENSIONS.get_record(self.store, &site.id)?.is_some())
+    }
+
+    pub(super) fn renew_certificate(
+        &mut self,
+        id: &SiteId,
+        presented_key_hash: Hash,
+        certificate: SiteCertificate,
+    ) -> Outcome<Site> {
+        let mut site = self.load_site(id)?;
+        if !site.accepts_key(presented_key_hash) {
+            return Err(CommandError::SiteRevoked(site.id).into());
+        }
+        site.certificate = Some(certificate);
+        site.previous_key_hash = Some(presented_key_hash);
+        SITES.put_record(self.store, id, &site)?;
+        Ok(site)
+    }
+
+    pub(super) fn set_site_status(&mut self, id: &SiteId, status: SiteStatus) -> Outcome<Site> {
+        // A restore can wait for a site whose enrolment it lost.
+        let is_awaited = self.state.restore.as_ref().is_some_and(|restore| restore.awaited_sites.contains(id));
+        let mut site = match self.store.get_site(id)? {
+            None if is_awaited && status == SiteStatus::Revoked => create_site(id.clone()),
+            _ => self.load_site(id)?,
+        };
+        require!(status != SiteStatus::Invited, InvalidArgument, "the status must be active, suspended or revoked");
+        match (site.status, status) {
+            // An entry of this epoch also covers the key of an enrolment that the restore lost.
+            (SiteStatus::Revoked, SiteStatus::Revoked) if is_awaited && self.has_version_3_rules() => {
+                self.append_key_revocation(&site)?;
+                site.token = None;
+            }
+            (_, SiteStatus::Revoked) => {
+                self.revoke_site_key(&site)?;
+                site.token = None;
+            }
+            (SiteStatus::Invited, _) => return Err(CommandError::UnknownSite(site.id).into()),
+            (SiteStatus::Revoked, _) => return Err(CommandError::SiteRevoked(site.id).into()),
+            _ => {}
+        }
+        self.save_site(site, status)
+    }
+
+    /// Saves `site` with a new status, and updates `roster_size` and the site's pending uploads to match.
+    pub(super) fn save_site(&mut self, mut site: Site, status: SiteStatus) -> Outcome<Site> {
+        if site.status == SiteStatus::Revoked {
+            RETAINED_SUSPENSIONS.delete_record(self.store, &site.id)?;
+        }
+        let was_active = std::mem::replace(&mut site.status, status) == SiteStatus::Active;
+        if status == SiteStatus::Active && !was_active {
+            self.state.roster_size += 1;
+            site.first_round = self.state.last_round + 1;
+        }
+        SITES.put_record(self.store, &site.id, &site)?;
+        if was_active && let Some(reason) = find_status_rejection(status) {
+            self.state.roster_size -= 1;
+            if self.has_version_3_rules() && self.state.active_round.is_some_and(|round| site.first_round <= round) {
+                DEPARTED_SITES.put_record(self.store, &site.id, &site.id)?;
+            }
+            self.reject_site_uploads(&site.id, reason)?;
+        }
+        if status == SiteStatus::Revoked
+            && !self.has_version_1_rules()
+            && let Some(restore) = &mut self.state.restore
+        {
+            restore.awaited_sites.retain(|awaited| *awaited != site.id);
+        }
+        self.load_site(&site.id)
+    }
+}

@@ -1,0 +1,56 @@
+//! The record of the operators' changes.
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+
+fn list_sentences(ledger: &Harness) -> Vec<String> {
+    let changes = ledger.store.list_changes_after(None, 100).unwrap();
+    changes.iter().map(|change| format!("{} {}", change.operator, change.description)).collect()
+}
+
+#[test]
+fn only_the_operator_whose_request_had_an_effect_is_named() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.run_night(&[101.0, 102.0]);
+    let site = get_site_id(0);
+    for command in [
+        Command::ReleaseVersion { release: 2, version: 1, now_ms: 0 },
+        Command::RollBackRelease { release: 3, target: 1, now_ms: 0 },
+        Command::WithdrawRelease { release: 4, now_ms: 0 },
+        Command::SetReleaseHold { held: false },
+        ledger.create_start(create_spec("task", 1)),
+        Command::FinishRun { run: 2, status: RunStatus::Cancelled, detail: None, now_ms: 0 },
+        Command::InviteSite {
+            site: site.clone(),
+            token: EnrolmentToken { hash: hash_text("token"), expires_at_ms: 0 },
+        },
+        Command::SetSiteStatus { site, status: SiteStatus::Suspended },
+        Command::RevokeIdentity { identity: "monitor old".into() },
+        Command::SetSchedule { schedule: None },
+    ] {
+        ledger.apply_valid(command.clone().with_operator("first".into(), 1));
+        ledger.apply_valid(command.with_operator("second".into(), 2));
+    }
+    ledger.apply_invalid(Command::WithdrawRelease { release: 9, now_ms: 0 }.with_operator("second".into(), 2));
+    let expected = [
+        "first released version 1",
+        "first rolled back to release 1",
+        "first withdrew version 2",
+        "first resumed releases",
+        "first started run 2",
+        "first cancelled run 2",
+        "first invited site site-0000",
+        "first suspended site site-0000",
+        "first revoked monitor old",
+    ];
+    assert_eq!(list_sentences(&ledger), expected);
+}
+
+#[test]
+fn only_a_restore_is_attributed_before_the_upgrade() {
+    let mut ledger = Harness::with_version_1(1);
+    ledger.assert_outdated(Command::SetReleaseHold { held: true }.with_operator("first".into(), 0));
+    ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: 0 }.with_operator("root on node a".into(), 0));
+    assert_eq!(list_sentences(&ledger), ["root on node a restored the cluster as epoch 7"]);
+}

@@ -1,0 +1,132 @@
+//! One plant's saving, by month and for a period.
+
+use anyhow::{Context, ensure};
+use jiff::civil::Date;
+use jiff::{Timestamp, ToSpan};
+use pessimist_advice::{MeasuredSavings, MonthlySavings, SavingsEstimator, TrialAssignments, TrialSource, TrialState};
+use pessimist_protocol::pki::Credentials;
+use pessimist_report::{describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints};
+use pessimist_task::{PlantConfig, RowReader, import_log};
+use serde_json::json;
+
+use crate::advice::Plant;
+use crate::output::{Output, format_option, format_table};
+
+/// Dates are in the plant's `format.time_zone`.
+#[derive(clap::Args)]
+pub struct PeriodArguments {
+    /// Report only this month, in the plant's time zone
+    #[arg(long, value_name = "YYYY-MM", value_parser = parse_month, conflicts_with_all = ["from", "to"])]
+    month: Option<Date>,
+    /// The first day to report
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    from: Option<Date>,
+    /// The last day to report
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    to: Option<Date>,
+    /// The first day of a trial whose state is lost [default: when the logged setpoints begin to follow the dither]
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    trial_start: Option<Date>,
+}
+
+impl PeriodArguments {
+    pub fn is_empty(&self) -> bool {
+        !self.has_period() && self.trial_start.is_none()
+    }
+
+    fn has_period(&self) -> bool {
+        self.month.or(self.from).or(self.to).is_some()
+    }
+}
+
+fn parse_month(text: &str) -> Result<Date, &'static str> {
+    format!("{text}-01").parse().or(Err("expected a month such as 2026-03"))
+}
+
+pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) -> anyhow::Result<()> {
+    let Plant { site, task, policy_path, log_paths } = plant;
+    let time_zone = RowReader::new(task, &site.get_plant())?.get_time_zone().clone();
+    let convert_date = |date: Option<Date>| date.map(|date| time_zone.to_timestamp(date.into())).transpose();
+    let last_day = arguments.month.map(Date::last_of_month).or(arguments.to);
+    let start = convert_date(arguments.month.or(arguments.from))?.unwrap_or(Timestamp::MIN);
+    let end = convert_date(last_day.map(|day| day.saturating_add(1.day())))?.unwrap_or(Timestamp::MAX);
+    ensure!(start < end, "--from must not be after --to");
+    ensure!(site.trial.is_some() || arguments.trial_start.is_none(), "--trial-start needs a --config with [trial]");
+    ensure!(!log_paths.is_empty(), "give the LOG that holds the trial's rows");
+
+    // A saving from before a change of equipment still counts.
+    let (log, _) = import_log(task, log_paths, &PlantConfig { equipment_changed: None, ..site.get_plant() })?;
+    let credentials = Credentials::load_directory(&site.credentials_directory).ok();
+    let site_id = credentials.map(|credentials| credentials.get_identity().name);
+    let source = TrialSource {
+        config: site.trial.as_ref(),
+        policy_path,
+        site_id: site_id.as_deref(),
+        start: convert_date(arguments.trial_start)?,
+    };
+    let assignments = TrialAssignments::load_files(source, task, &log)?.with_context(|| {
+        let cause = match source.config {
+            None => "the config has no [trial]; add it, and run `advise --live` or `control`",
+            Some(_) if site_id.is_none() && !policy_path.exists() => "neither does the policy that names the site",
+            Some(_) => "the log shows no trial's dither; if a trial ran without one, give --trial-start",
+        };
+        format!("{} does not exist, and {cause}", TrialState::get_path(policy_path).display())
+    })?;
+    let Some(estimator) = SavingsEstimator::fit_log(&log, &assignments) else {
+        let message = "no saving is measured yet: the log holds too few of the trial's baseline blocks";
+        ensure!(
+            !assignments.is_log_partial(),
+            "the log holds too few of the trial's baseline blocks; give more of its files"
+        );
+        ensure!(!arguments.has_period(), message);
+        return output.print_result(&json!({"measured_savings": null, "months": []}), || message.into());
+    };
+
+    let logged = estimator.get_period();
+    let list_days =
+        |start, end: Timestamp| [start, end - 1.microsecond()].map(|time| time_zone.to_datetime(time).date());
+    let savings = if arguments.has_period() { estimator.measure_period(start..end) } else { estimator.measure_trial() };
+    let savings = savings.with_context(|| {
+        let [first, last] = list_days(logged.start, logged.end);
+        format!("the period has no usable row of the policy's blocks; the log has the trial from {first} to {last}")
+    })?;
+    let months = estimator.measure_months(start..end, &time_zone);
+    let [first_day, last_day] = list_days(start.max(logged.start), end.min(logged.end));
+    let (unit, zone_name) = (get_reward_unit(Some(task)), time_zone.iana_name().unwrap_or("the plant's time zone"));
+    let result = json!({
+        "measured_savings": savings,
+        "months": months,
+        "first_day": first_day.to_string(),
+        "last_day": last_day.to_string(),
+        "unit": task.reward_unit,
+        "unmeasured_constraints": list_unmeasured_constraints(task, &log),
+    });
+    output.print_result(&result, || {
+        format!(
+            "Measured saving from {first_day} to {last_day} ({zone_name}), in {unit}, with 90% intervals\n\n{}\n\
+             BASELINE COST is what the policy's blocks ({:.0}% of the time) would have cost under the plant's own \
+             controller.\n{}\n\
+             VIOLATIONS is the share of the time with a violated constraint: own controller -> policy.\n{}",
+            format_months(&months, &savings),
+            100.0 * savings.policy_share,
+            describe_cost(task),
+            list_savings_notes(&savings, task, &log).join("\n")
+        )
+    })
+}
+
+fn format_months(months: &[MonthlySavings], total: &MeasuredSavings) -> String {
+    let rows = months.iter().map(|month| (month.month.as_str(), &month.savings));
+    let rows = rows.chain((months.len() != 1).then_some(("total", total))).map(|(label, savings)| {
+        let violations = savings.violations.map(|change| [change.baseline_percent, change.policy_percent]);
+        [
+            label.into(),
+            format!("{:.1}", savings.trial_days),
+            savings.total.to_string(),
+            savings.percent.to_string(),
+            format!("{:.*}", savings.total.count_decimals(), savings.baseline_cost),
+            format_option(violations.map(|rates| rates.map(format_rate).join(" -> "))),
+        ]
+    });
+    format_table(["month", "days", "saving", "% of baseline cost", "baseline cost", "violations"], rows)
+}

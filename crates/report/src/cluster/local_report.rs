@@ -1,0 +1,46 @@
+//! The files of a `pessimist local`, which hold the night's result after its cluster has stopped.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use maud::{Markup, PreEscaped, html};
+use pessimist_ledger::SiteId;
+
+use crate::page::render_sentence;
+use crate::plant::PLANT_PAGE_FILE;
+
+/// The output directory.
+pub struct LocalOutput(PathBuf);
+
+impl LocalOutput {
+    /// Returns `None` unless `directory` holds the operator's credentials that `local` issues.
+    pub fn from_credentials(directory: &Path) -> Option<Self> {
+        let directory = directory.canonicalize().ok().filter(|directory| directory.ends_with("state/operator"))?;
+        let state_directory = directory.parent().filter(|parent| parent.join("membership.toml").exists())?;
+        Some(Self(state_directory.parent()?.into()))
+    }
+
+    /// `local` writes cluster.json when a night starts, and the report when it has ended.
+    pub fn has_ended(&self) -> bool {
+        let [started_at, ended_at] = ["cluster.json", "report.html"]
+            .map(|name| fs::metadata(self.0.join(name)).and_then(|file| file.modified()));
+        ended_at.ok() > started_at.ok()
+    }
+
+    /// Returns the contents of the last night's report, unless another night has started since.
+    pub fn read_report(&self) -> Option<Markup> {
+        let document = fs::read_to_string(self.0.join("report.html")).ok().filter(|_| self.has_ended())?;
+        let (content, _) = document.split_once("<main>")?.1.rsplit_once("</main>")?;
+        Some(html! {
+            p.note { (render_sentence("`pessimist local` has ended, and stopped its cluster. This is its report")) }
+            (PreEscaped(content))
+        })
+    }
+
+    /// `path` is one of the report's links.
+    pub fn read_plant_page(&self, path: &str) -> Option<String> {
+        let site: SiteId =
+            path.strip_prefix("sites/")?.strip_suffix(PLANT_PAGE_FILE)?.strip_suffix('/')?.parse().ok()?;
+        fs::read_to_string(self.0.join("sites").join(site.as_str()).join(PLANT_PAGE_FILE)).ok()
+    }
+}

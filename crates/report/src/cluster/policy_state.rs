@@ -1,0 +1,78 @@
+//! What runs at a plant, from its heartbeat.
+
+use maud::{Markup, html};
+use pessimist_protocol::wire::{Adoption, SiteReport};
+
+use super::links::Links;
+
+/// What controls a plant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Operation {
+    /// An agent of version 0.1 installs the shared policy.
+    SharedPolicy,
+    Adopted,
+    OnTrial,
+    /// An agent that reports neither its reason nor whether it has a trial.
+    NotAdopted,
+    Declined,
+    Vetoed,
+    Withdrawn,
+    NoPolicy,
+    Unknown,
+}
+
+/// As of the plant's last heartbeat.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PolicyState {
+    operation: Operation,
+    /// The installed release if it is not the last one, and whether the plant holds it.
+    earlier_release: Option<(u64, bool)>,
+}
+
+impl PolicyState {
+    pub const ADOPTED: Self = Self { operation: Operation::Adopted, earlier_release: None };
+
+    pub fn from_report(report: &SiteReport, last_release: u64) -> Self {
+        let Some(health) = &report.health else { return Self { operation: Operation::Unknown, earlier_release: None } };
+        let operation = match (health.release, health.adoption) {
+            _ if health.is_withdrawn => Operation::Withdrawn,
+            (None, None) | (_, Some(Adoption::NoPolicy)) => Operation::NoPolicy,
+            (_, Some(Adoption::Adopted)) => Operation::Adopted,
+            (_, Some(Adoption::InsufficientEvidence)) if health.has_trial => Operation::OnTrial,
+            (_, Some(Adoption::InsufficientEvidence)) => Operation::Declined,
+            (_, Some(Adoption::Vetoed)) if health.decline_reason.is_none() => Operation::NotAdopted,
+            (_, Some(Adoption::Vetoed)) => Operation::Vetoed,
+            (_, None) => Operation::SharedPolicy,
+        };
+        let release = health.release.filter(|&release| release != last_release && operation < Operation::Withdrawn);
+        Self { operation, earlier_release: release.map(|release| (release, health.is_held)) }
+    }
+
+    /// Returns the installed release if it is not the last one, and its policy may act.
+    pub fn find_outdated_release(&self) -> Option<u64> {
+        self.earlier_release.filter(|_| self.operation <= Operation::NotAdopted).map(|(release, _)| release)
+    }
+
+    pub fn render_label(self, links: &Links) -> Markup {
+        let is_warning = self.find_outdated_release().is_some() || self.operation == Operation::SharedPolicy;
+        html! {
+            span.warning[is_warning] {
+                @match self.operation {
+                    Operation::SharedPolicy => "Shared policy, without safeguards",
+                    Operation::Adopted => "Adopted",
+                    Operation::OnTrial => "On trial, not adopted",
+                    Operation::NotAdopted => "Own controller, except in a trial",
+                    Operation::Declined => "Own controller: declined",
+                    Operation::Vetoed => "Own controller: vetoed",
+                    Operation::Withdrawn => "Own controller: withdrawn at the plant",
+                    Operation::NoPolicy => "Own controller",
+                    Operation::Unknown => "Not reported",
+                }
+                @if let Some((release, is_held)) = self.earlier_release {
+                    @if is_warning { ", still on " } @else { " " }
+                    (links.link_record("release", release)) @if is_held { ", held by the plant" }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Linear tests of whether a state resembles the logged ones.
+//!
+//! The first test of each observation bounds its value. The second bounds its residual given the disturbances, which
+//! detects an unfamiliar combination of familiar values, such as no flow on a cold day.
+
+use pessimist_nn::Matrix;
+use pessimist_task::LoggedConstraint;
+
+use super::sample::Sample;
+use crate::affine::AffineMap;
+use crate::policy::StateTests;
+use crate::statistics::{
+    compute_correlation, compute_mean, compute_quantile, compute_slope, copy_column, fit_least_squares, invert_scale,
+    select_columns, select_rows,
+};
+
+const TAIL: f32 = 0.0002;
+/// The bounds of a value and of a residual are widened by these fractions of their distance.
+const MARGINS: [f32; 2] = [0.05, 0.2];
+/// The least margin, in standard deviations of the observation.
+const MIN_MARGIN: f32 = 0.1;
+/// A constant observation may differ by this fraction.
+const CONSTANT_TOLERANCE: f32 = 0.01;
+/// The tests allow for this multiple of a predicted sensor change.
+const CHANGE_FACTOR: f32 = 1.5;
+/// Operators react before a violation and the baseline does not, so control returns within this fraction of a
+/// constraint's median distance. That buffer covers at most `BUFFER_TAIL` of the logged rows.
+const BUFFER_FRACTION: f32 = 0.3;
+const BUFFER_TAIL: f32 = 0.01;
+/// Covers the rounding errors of a standardized bound and of a runtime's standardized state, relative to their size.
+const ROUNDING_TOLERANCE: f32 = 16.0 * f32::EPSILON;
+/// A sensor saturates if these quantiles are within `MIN_MARGIN`.
+const SATURATION_LEVELS: [f32; 2] = [0.95, 0.998];
+
+/// Returns tests that a logged state passes after adding any row of `changes`, unless it is at a constraint.
+pub fn create_state_tests(sample: &Sample, changes: &Matrix) -> StateTests {
+    let mut tests = fit_state_tests(sample);
+    let changes =
+        tests.map.transform_rows(&Matrix::from_fn(changes.get_row_count(), tests.scales.len(), |row, column| {
+            CHANGE_FACTOR * changes[(row, column)] * invert_scale(tests.scales[column])
+        }));
+    for (test, (lower, upper)) in tests.lower.iter_mut().zip(&mut tests.upper).enumerate() {
+        let (min, max) =
+            if test < sample.means.len() { convert_constraints(sample, test) } else { (f32::MIN, f32::MAX) };
+        *lower = min.max(*lower + copy_column(&changes, test).into_iter().fold(0.0, f32::min));
+        *upper = max.min(*upper + copy_column(&changes, test).into_iter().fold(0.0, f32::max));
+    }
+    tests
+}
+
+/// A sensor that rests at an end of its range shows a limit, such as a fully open valve. Unless constraints measure
+/// the harm beyond it, even the baseline's error can be costly there.
+fn find_saturation_bounds(sample: &Sample, observation: usize) -> (f32, f32) {
+    let is_exempt = sample.may_extrapolate() || sample.is_integrator(observation);
+    let find_bound = |sign: f32| {
+        let values = sample.spread_rows(4000).into_iter().map(|row| sign * sample.states[(row, observation)]);
+        let [inner, outer] = SATURATION_LEVELS.map(|level| compute_quantile(values.clone(), level));
+        let is_saturated = outer - inner < MIN_MARGIN && sample.controlled.contains(&observation) && !is_exempt;
+        sign * if is_saturated { inner - 2.0 * MIN_MARGIN } else { f32::MAX }
+    };
+    (find_bound(-1.0), find_bound(1.0))
+}
+
+/// Returns the standardized bounds of the constraints that depend on `observation` alone.
+fn convert_constraints(sample: &Sample, observation: usize) -> (f32, f32) {
+    let (rows, scale) = (sample.spread_rows(4000), sample.scales[observation]);
+    let states: Vec<f32> = rows.iter().map(|&row| sample.states[(row, observation)]).collect();
+    let ranges = sample.log.safe_ranges.iter().filter(|range| range.observation_index == observation && scale > 0.0);
+    let exact_bounds =
+        ranges.map(|range| [range.min, range.max].map(|bound| (bound - sample.means[observation]) / scale));
+    // An observation may also mirror a constraint that reads other columns.
+    let fit_bounds = |constraint: &LoggedConstraint| {
+        let pairs = rows.iter().map(|&row| constraint.values[row]).zip(states.iter().copied());
+        let (values, states): (Vec<f32>, Vec<f32>) = pairs.filter(|(value, _)| value.is_finite()).unzip();
+        (compute_correlation(&values, &states).abs() > 0.9999).then(|| {
+            let slope = compute_slope(&values, &states);
+            let [mean_value, mean_state] = [&values, &states].map(|column| compute_mean(column.iter().copied()));
+            let [first, second] =
+                [constraint.min, constraint.max].map(|bound| mean_state + slope * (bound - mean_value));
+            // The regression is inexact, so the result is widened to the logged states that are on a bound.
+            let pairs =
+                values.iter().zip(&states).filter(|(value, _)| [constraint.min, constraint.max].contains(value));
+            pairs.fold([first.min(second), first.max(second)], |[min, max], (_, &state)| {
+                [min.min(state), max.max(state)]
+            })
+        })
+    };
+    let mut bounds = find_saturation_bounds(sample, observation);
+    for [min, max] in exact_bounds.chain(sample.log.constraints.iter().filter_map(fit_bounds)) {
+        let distances = states.iter().map(|state| (state - min).min(max - state).min(f32::MAX));
+        let [median, rare] = [0.5, BUFFER_TAIL].map(|level| compute_quantile(distances.clone(), level));
+        let buffer = (BUFFER_FRACTION * median).min(rare).max(0.0);
+        // A reading on a bound satisfies it, and for a flag or a count it is the usual one.
+        let tolerance = |bound: f32| ROUNDING_TOLERANCE * (1.0 + bound.abs().min(f32::MAX));
+        bounds = (bounds.0.max(min + buffer - tolerance(min)), bounds.1.min(max - buffer + tolerance(max)));
+    }
+    bounds
+}
+
+fn fit_state_tests(sample: &Sample) -> StateTests {
+    let count = sample.means.len();
+    let states = select_rows(&sample.states, &sample.spread_rows(40_000));
+    let mut map = AffineMap::create_zeros(count, 2 * count);
+    for index in 0..count {
+        map.weights[index * 2 * count + index] = 1.0;
+        map.weights[index * 2 * count + count + index] = 1.0;
+        let others: Vec<usize> = sample.get_context_indices().iter().copied().filter(|&other| other != index).collect();
+        let coefficients =
+            fit_least_squares(&select_columns(&states, &others), &select_columns(&states, &[index]), 1e-3);
+        for (other, coefficient) in others.iter().zip(coefficients.as_slice()) {
+            map.weights[other * 2 * count + count + index] = -coefficient;
+        }
+    }
+    let values = map.transform_rows(&states);
+    let find_bounds = |test: usize| {
+        let [low, high] = [TAIL, 1.0 - TAIL].map(|level| compute_quantile(copy_column(&values, test), level));
+        let margin = (MARGINS[test / count] * (high - low)).max(MIN_MARGIN);
+        (low - margin, high + margin)
+    };
+    let (lower, upper) = (0..2 * count).map(find_bounds).unzip();
+    let select_scale = |index: usize| match (sample.log.is_observation_absent[index], sample.scales[index]) {
+        (true, _) => 0.0,
+        (false, 0.0) => CONSTANT_TOLERANCE / MIN_MARGIN * sample.means[index].abs().max(1e-3),
+        (false, scale) => scale,
+    };
+    StateTests { means: sample.means.clone(), scales: (0..count).map(select_scale).collect(), map, lower, upper }
+}

@@ -1,0 +1,49 @@
+//! Downloads the model that the site trains from.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pessimist_ledger::{Hash, Version};
+use pessimist_protocol::wire::SiteView;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Agent;
+use crate::storage::Slot;
+
+/// In a round that takes longer, the saved round trip does not matter.
+const PREFETCH_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// A request for the next version's model, whose reply arrives together with the announcement of that version.
+pub(super) struct Prefetch {
+    version: u64,
+    request: AbortOnDropHandle<Option<Vec<u8>>>,
+}
+
+impl Agent<'_> {
+    pub(super) fn prefetch_next_model(&mut self, view: &SiteView) {
+        if let Some(version) = self.state.predict_next_base_version(view)
+            && self.prefetch.as_ref().is_none_or(|prefetch| prefetch.version != version)
+        {
+            let client = self.client.clone();
+            let request = tokio::spawn(async move { client.wait_for_model(version, PREFETCH_TIMEOUT).await.ok() });
+            self.prefetch = Some(Prefetch { version, request: AbortOnDropHandle::new(request) });
+        }
+    }
+
+    pub(super) async fn fetch_latest_model(&mut self, Version { hash, manifest }: &Version) -> anyhow::Result<Bytes> {
+        if let Some((_, model)) = self.latest_model.as_ref().filter(|(known_hash, _)| known_hash == hash) {
+            return Ok(model.clone());
+        }
+        let model = if let Some(prefetch) = self.prefetch.take().filter(|prefetch| prefetch.version == manifest.version)
+            && let Some(model) = prefetch.request.await?
+            && Hash::digest_bytes(&model) == manifest.model_hash
+        {
+            Bytes::from(model)
+        } else {
+            Bytes::from(self.client.download_model(manifest).await?)
+        };
+        self.storage.write_slot(Slot::LatestModel, manifest.version, &model)?;
+        self.latest_model = Some((*hash, model.clone()));
+        Ok(model)
+    }
+}

@@ -1,0 +1,97 @@
+//! Tells a lost data directory from a first start: its random ID has a copy beside the credentials.
+
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+
+use crate::RestartRequired;
+use crate::SiteConfig;
+use crate::history::HISTORY_FILE;
+use crate::storage::{read_if_present, write_if_changed};
+
+pub(crate) const DIRECTORY_ID_FILE: &str = "data-directory-id.txt";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum DirectoryState {
+    Current,
+    /// The history or the ID is missing: the disk is unmounted, or the directory is being removed or copied.
+    Incomplete,
+    Replaced,
+}
+
+/// Identifies the data directory that a running agent has opened.
+#[derive(Clone)]
+pub(crate) struct DirectoryIdentity {
+    path: PathBuf,
+    id: Option<Vec<u8>>,
+    /// It differs in a copy, which has the same `id`. The agent keeps the file open, so the inode is not reused.
+    history_inode: Option<(u64, u64)>,
+    /// An earlier copy that was written in place has the same inode, but is shorter.
+    history_length: Arc<AtomicU64>,
+}
+
+impl DirectoryIdentity {
+    pub(crate) fn read_directory(path: &Path) -> Result<Self> {
+        let history_path = path.join(HISTORY_FILE);
+        let (history_inode, length) = match history_path.metadata() {
+            Ok(metadata) => (Some((metadata.dev(), metadata.ino())), metadata.len()),
+            Err(error) if error.kind() == ErrorKind::NotFound => (None, 0),
+            Err(error) => return Err(error).with_context(|| format!("cannot read {}", history_path.display())),
+        };
+        let id = read_if_present(&path.join(DIRECTORY_ID_FILE))?;
+        Ok(Self { path: path.into(), id, history_inode, history_length: Arc::new(length.into()) })
+    }
+
+    pub(crate) fn with_history_length(self, history_length: Arc<AtomicU64>) -> Self {
+        Self { history_length, ..self }
+    }
+
+    pub(crate) fn read_state(&self) -> Result<DirectoryState> {
+        // It is read before the file, which the agent may extend meanwhile.
+        let expected_length = self.history_length.load(Ordering::SeqCst);
+        let actual = Self::read_directory(&self.path)?;
+        let is_truncated = actual.history_length.load(Ordering::SeqCst) < expected_length;
+        Ok(if actual.history_inode.is_none() || actual.id.is_none() && self.id.is_some() {
+            DirectoryState::Incomplete
+        } else if actual.id != self.id || actual.history_inode != self.history_inode || is_truncated {
+            DirectoryState::Replaced
+        } else {
+            DirectoryState::Current
+        })
+    }
+
+    pub(crate) fn has_same_id(&self) -> bool {
+        Self::read_directory(&self.path).is_ok_and(|actual| actual.id == self.id)
+    }
+
+    pub(crate) fn ensure_current(&self) -> Result<()> {
+        ensure!(self.read_state()? == DirectoryState::Current, RestartRequired::DirectoryReplaced);
+        Ok(())
+    }
+}
+
+/// Tells whether the agent last ran with another data directory.
+pub(crate) fn is_directory_replaced(config: &SiteConfig) -> Result<bool> {
+    let expected = read_if_present(&config.credentials_directory.join(DIRECTORY_ID_FILE))?;
+    Ok(expected.is_some() && expected != read_if_present(&config.data_directory.join(DIRECTORY_ID_FILE))?)
+}
+
+/// Makes the data directory the expected one.
+pub(crate) fn record_directory_id(config: &SiteConfig) -> Result<()> {
+    let path = config.data_directory.join(DIRECTORY_ID_FILE);
+    let id = match read_if_present(&path)? {
+        Some(id) => id,
+        None => {
+            let id = format!("{:032x}\n", rand::random::<u128>()).into_bytes();
+            write_atomically(&path, &id, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))?;
+            id
+        }
+    };
+    let path = config.credentials_directory.join(DIRECTORY_ID_FILE);
+    write_if_changed(&path, &id, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))
+}

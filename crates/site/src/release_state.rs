@@ -1,0 +1,88 @@
+//! The alliance's newest decision that the site has heard of, which determines the releases that may run.
+
+use pessimist_ledger::Release;
+use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::wire::SiteView;
+use serde::{Deserialize, Serialize};
+
+use crate::state::{get_current_release, is_later_release};
+
+/// The time in which the policy of a rollback may replace the installed one atomically. Then that one is removed, so that
+/// the rollback takes effect within 30 s whatever delays the download or the derivation.
+const REPLACEMENT_TIMEOUT_MS: u64 = 15_000;
+
+/// `release-state.json`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReleaseState {
+    pub(crate) epoch: u64,
+    pub(crate) current: Release,
+    /// Inclusive ranges of release numbers.
+    pub(crate) undone_releases: Vec<[u64; 2]>,
+    /// When the site first heard of `current`, by its own clock.
+    pub(crate) received_at_ms: u64,
+}
+
+impl ReleaseState {
+    /// A cluster that is being restored may lack later releases, but what it has undone stays undone.
+    pub(crate) fn from_view(view: &SiteView) -> Option<Self> {
+        let current = view.returned_release.or(get_current_release(view))?;
+        Some(Self {
+            // Until the restore ends, `current` may be from an abandoned history, which the result must replace.
+            epoch: view.epoch.saturating_sub(view.is_restoring.into()),
+            current,
+            undone_releases: view.undone_releases.clone(),
+            received_at_ms: get_now_ms(),
+        })
+    }
+
+    /// Returns the state after `reported`, if that adds to this one. A node of an earlier build reports no
+    /// `undone_releases`, and a restored cluster may report an earlier release.
+    pub(crate) fn merge_state(&self, reported: Self) -> Option<Self> {
+        if is_later_release((&reported.current, reported.epoch), (&self.current, self.epoch)) {
+            return Some(reported);
+        }
+        let adds_ranges =
+            reported.current == self.current && self.undone_releases.is_empty() && !reported.undone_releases.is_empty();
+        adds_ranges.then_some(Self { received_at_ms: self.received_at_ms, ..reported })
+    }
+
+    pub(crate) fn is_replacement_expected(&self) -> bool {
+        self.current.restored_release.is_some()
+            && !self.current.is_withdrawal
+            && get_now_ms().abs_diff(self.received_at_ms) < REPLACEMENT_TIMEOUT_MS
+    }
+
+    /// Returns the highest undone number before the first release of the policy that `release` installs.
+    pub(crate) fn find_last_undone_release(&self, release: &Release) -> Option<u64> {
+        let origin = release.restored_release.unwrap_or(release.release);
+        self.undone_releases.iter().filter(|[first, _]| *first < origin).map(|[_, last]| (origin - 1).min(*last)).max()
+    }
+
+    /// Tells whether the policy of `release` must not run.
+    pub(crate) fn is_release_undone(&self, release: &Release) -> bool {
+        let current = &self.current;
+        // A restore that never heard from this site may have used the number of `release` again.
+        let is_earlier = release.release < current.release || release.released_at_ms < current.released_at_ms;
+        let is_listed = self.undone_releases.iter().any(|&[first, last]| (first..=last).contains(&release.release));
+        is_earlier
+            && !release.is_withdrawal
+            && (current.undoes_release(release) || (is_listed && release.hash != current.hash))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn result_of_a_restore_replaces_an_abandoned_withdrawal() {
+        let withdrawal = Some(Release { release: 5, released_at_ms: 1, is_withdrawal: true, ..Release::default() });
+        let release = Release { release: 3, released_at_ms: 2, ..Release::default() };
+        let [restoring, finished] = [
+            SiteView { epoch: 8, is_restoring: true, returned_release: withdrawal, ..SiteView::default() },
+            SiteView { epoch: 8, release: Some(release), ..SiteView::default() },
+        ]
+        .map(|view| ReleaseState::from_view(&view).unwrap());
+        assert!(!restoring.merge_state(finished).unwrap().is_release_undone(&release));
+    }
+}

@@ -1,0 +1,82 @@
+//! The UTC offset that a time column's name states.
+
+use std::sync::LazyLock;
+
+use jiff::tz::Offset;
+use regex::{Match, Regex};
+
+use super::layout::normalize_name;
+use super::time_spelling::parse_zone;
+
+#[derive(Clone, Copy)]
+pub(super) enum HeaderZone {
+    Fixed(Offset),
+    /// Fixed, or the standard offset of a zone with daylight saving, as in Windows' "(UTC+01:00)".
+    FixedOrStandard(Offset),
+    /// Windows' label of a zone, which has its standard offset, as in "(UTC+01:00) Brussels, Copenhagen".
+    Standard(Offset),
+    /// Any offset of a zone, such as that of the export's date in "(GMT+02:00) Europe/Berlin".
+    Label(Offset),
+    Unrecognized,
+}
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
+
+/// "CET" in a header usually means the local time in summer too, so only UTC and its offsets count.
+static UTC_NAME: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i)utc|gmt"));
+static BARE_OFFSET: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"[(\[ ][+-][0-9]{1,2}:[0-9]{2}|[(\[][+-](?:[0-9]{4}|0[0-9])[)\]]"));
+/// Captures the sign and the number.
+static LEADING_OFFSET: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern("^[ _]*([+-]|plus|minus)[ _]*([0-9]+(?::[0-9]+)?)"));
+static CITY_LIST: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^\) \w+, \p{L}"));
+/// Matches normalized text that describes only a time column or its format. Any other word may name a zone.
+static NEUTRAL_TEXT: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?x)^(?:\W|time|stamp|ts|date|zeit|stempel|uhr|datum|tid|spunkt|dato|aika|heure|hour|start|begin|beginn|ende?
+        |slut|from|to|of|interval|period|sample|iso|8601|format|fixed|no(?:dst|daylightsaving)|yy|mm|dd|h|ss)*$",
+    )
+});
+
+/// Returns false for the letters in "Dutch" or "mgmt".
+fn is_utc_word(name: &str, found: &Match) -> bool {
+    let (prefix, word, suffix) = (&name[..found.start()], found.as_str(), &name[found.end()..]);
+    let is_boundary = |left: &str, right: &str| {
+        !(left.ends_with(char::is_alphabetic) && right.starts_with(char::is_alphabetic))
+            || left.ends_with(char::is_lowercase) && right.starts_with(char::is_uppercase)
+    };
+    is_boundary(prefix, word) || is_boundary(word, suffix) && !name[..found.end()].to_lowercase().ends_with("mgmt")
+}
+
+impl HeaderZone {
+    /// Returns `None` if `name` states no offset. `is_declared` confirms that an offset is fixed.
+    pub fn parse_name(name: &str, is_declared: bool) -> Option<Self> {
+        let name = name.replace(['−', '–'], "-");
+        let word = UTC_NAME.find_iter(&name).find(|found| is_utc_word(&name, found)).map(|found| found.range());
+        let find_bare_offset = || BARE_OFFSET.find(&name).map(|found| found.start() + 1..found.start() + 1);
+        let word = word.or_else(find_bare_offset)?;
+        let name = name.to_ascii_lowercase();
+        let (offset, offset_length) = match LEADING_OFFSET.captures(&name[word.end..]).map(|parts| parts.extract()) {
+            None => (Some(Offset::UTC), 0),
+            Some((whole, [sign, number])) => {
+                let sign = if ["+", "plus"].contains(&sign) { '+' } else { '-' };
+                (parse_zone(&format!("{sign}{number}")), whole.len())
+            }
+        };
+        let Some(offset) = offset else { return (!word.is_empty()).then_some(Self::Unrecognized) };
+        let (prefix, suffix) = (&name[..word.start], &name[word.end + offset_length..]);
+        let is_neutral = |text| NEUTRAL_TEXT.is_match(&normalize_name(text));
+        if offset_length == 0 {
+            return is_neutral(suffix).then_some(Self::Fixed(offset));
+        }
+        let ends_with_utc_offset = !word.is_empty() && !suffix.contains(char::is_alphanumeric);
+        Some(match ends_with_utc_offset || is_neutral(prefix) && is_neutral(suffix) {
+            true if is_declared => Self::Fixed(offset),
+            true => Self::FixedOrStandard(offset),
+            false if CITY_LIST.is_match(suffix) => Self::Standard(offset),
+            false => Self::Label(offset),
+        })
+    }
+}

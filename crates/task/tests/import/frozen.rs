@@ -1,0 +1,183 @@
+//! Frozen sensors and meters, which live rows and import must judge alike.
+
+use pessimist_task::{Row, WarningKind};
+
+use crate::rows::{create_reader, read_rows};
+use crate::support::*;
+
+const METER_TASK: &str = r#"
+name = "test"
+step_seconds = 300
+discount = 0.99
+running = "flow > 0"
+inputs = [{ name = "meter", min = 0, max = 1e9 }, { name = "price", min = -1e3, max = 1e3 }]
+observations = [
+    { name = "outdoor", min = -50, max = 50, unit = "degC", role = "disturbance" },
+    { name = "supply", min = 0, max = 150, unit = "degC", optional = true },
+    { name = "flow", min = 0, max = 5000 },
+]
+actions = [{ name = "setpoint", min = 50, max = 120 }]
+constraints = [{ name = "minimum_supply", expression = "supply", min = 60 }]
+reward.expression = "price * (meter - next(meter))"
+"#;
+const METER: usize = 0;
+const PRICE: usize = 1;
+const OUTDOOR: usize = 2;
+const SUPPLY: usize = 3;
+const FLOW: usize = 4;
+
+fn format_log(steps: std::ops::Range<u32>, distort: impl Fn(f64, &mut [f64; 5])) -> String {
+    let lines = steps.map(f64::from).map(|step| {
+        let noise = (step * step).sin();
+        let mut values = [1000.0 + step, 40.0, 3.0 + 2.0 * (step / 46.0).sin(), 78.3 + 0.2 * noise, 300.0 + noise];
+        distort(step, &mut values);
+        format!("{},{},80\n", 300.0 * step, values.map(|value| value.to_string()).join(","))
+    });
+    format!("timestamp,meter,price,outdoor,supply,flow,setpoint\n{}", lines.collect::<String>())
+}
+
+/// Returns the first live row's problem with its step, after checking that import names the same column.
+#[track_caller]
+fn find_frozen_column(distort: impl Fn(f64, &mut [f64; 5])) -> Option<(usize, String)> {
+    let text = format_log(0..900, distort);
+    let rows = read_rows(&create_reader(METER_TASK, ""), &text);
+    let get_column = |row: Row| Some(row.problem?.split(" is frozen").next()?.to_string());
+    let frozen = rows.into_iter().enumerate().find_map(|(step, row)| Some((step, get_column(row)?)));
+    let report = import_files(METER_TASK, &[text], "").unwrap().1;
+    assert_eq!(report.frozen_columns.first(), frozen.as_ref().map(|(_, column)| column));
+    let mut warnings = report.warnings.into_iter();
+    let imported =
+        warnings.find(|warning| warning.kind == WarningKind::FrozenSensor).and_then(|warning| warning.column);
+    assert_eq!(imported, frozen.clone().map(|(_, column)| column));
+    frozen
+}
+
+#[test]
+fn a_stuck_meter_is_named_after_four_of_its_usual_intervals() {
+    assert_eq!(find_frozen_column(|step, values| values[METER] = step.min(200.0)), Some((204, "meter".into())));
+    let read_coarse_meter = |step: f64| (step / 20.0).floor();
+    assert_eq!(find_frozen_column(|step, values| values[METER] = read_coarse_meter(step)), None);
+    assert_eq!(
+        find_frozen_column(|step, values| values[METER] = read_coarse_meter(step.min(200.0))),
+        Some((280, "meter".into()))
+    );
+}
+
+#[test]
+fn a_shutdown_and_a_new_price_are_no_faults() {
+    assert_eq!(find_frozen_column(|step, values| values[PRICE] = if step < 200.0 { 40.0 } else { 90.0 }), None);
+    let shut_down = |step: f64, values: &mut [f64; 5]| {
+        values[METER] -= step.clamp(200.0, 500.0);
+        values[FLOW] *= f64::from(!(200.0..500.0).contains(&step));
+    };
+    assert_eq!(find_frozen_column(shut_down), None);
+}
+
+#[test]
+fn no_reward_is_computed_from_a_meter_that_is_frozen_catches_up_or_is_replaced() {
+    let text = format_log(0..400, |step, values| match step {
+        100.0..150.0 => values[METER] = 1100.0,
+        200.0..300.0 => values[METER] -= 1200.0,
+        _ => {}
+    });
+    let rows = read_rows(&create_reader(METER_TASK, ""), &text);
+    let wrong_steps =
+        (0..400).filter(|&step| rows[step].previous_reward.is_finite() && rows[step].previous_reward != -40.0);
+    assert_eq!(wrong_steps.count(), 0);
+    assert_eq!(rows.iter().filter(|row| row.previous_reward == -40.0).count(), 399 - 50 - 2 * 2);
+    let (log, report) = import_files(METER_TASK, &[text], "").unwrap();
+    assert!(report.frozen_columns.is_empty(), "the meter has recovered");
+    assert!(log.rewards.len() > 330 && log.rewards.iter().all(|&reward| reward == -40.0));
+}
+
+#[test]
+fn a_meter_that_sticks_with_noise_costs_only_its_own_rows() {
+    let read_noise = |step: f64| 0.3 * (step * step).sin();
+    let frozen = find_frozen_column(|step, values| {
+        values[METER] = step.min(400.0) + f64::from(step > 400.0) * read_noise(step);
+    });
+    assert!(frozen.as_ref().is_some_and(|(step, name)| (400..430).contains(step) && name == "meter"), "{frozen:?}");
+
+    // The fault covers most of the log. Later the meter is replaced, and then it sticks without noise.
+    for start_step in [0.0, 400.0] {
+        let text = format_log(0..7000, |step, values| {
+            values[METER] -= step.clamp(start_step, 4400.0) - start_step + step.clamp(6800.0, 6900.0) - 6800.0;
+            values[METER] += f64::from((start_step..4400.0).contains(&step)) * read_noise(step);
+            values[METER] -= 3000.0 * f64::from(step > 6600.0);
+        });
+        let rows = read_rows(&create_reader(METER_TASK, ""), &text);
+        let rewards = rows[4420..].iter().map(|row| row.previous_reward).filter(|reward| reward.is_finite());
+        assert_eq!(rewards.collect::<Vec<_>>(), [-40.0; 2580 - 101 - 2]);
+        let rewards = import_files(METER_TASK, &[text], "").unwrap().0.rewards;
+        let right_count = rewards.iter().filter(|&&reward| reward == -40.0).count();
+        assert!(right_count > start_step as usize + 2470 && rewards.len() <= right_count + 3, "{right_count}");
+    }
+}
+
+#[test]
+fn a_noisy_level_is_not_a_frozen_meter() {
+    for amplitude in [0.0, 50.0] {
+        let read_level = |step: f64| 500.0 + amplitude * (step / 46.0).sin() + 0.3 * (step * step).sin();
+        assert_eq!(find_frozen_column(|step, values| values[METER] = read_level(step)), None);
+    }
+}
+
+#[test]
+fn a_steady_coarse_sensor_is_not_frozen() {
+    for resolution in [0.5, 1.0] {
+        // The reading alternates between neighboring values, and later holds the middle one.
+        let read_offset = |step: f64, steady_steps: std::ops::Range<f64>| {
+            if steady_steps.contains(&step) { 0.0 } else { resolution * (0.6 * (step * step).sin()).round() }
+        };
+        assert_eq!(find_frozen_column(|step, values| values[SUPPLY] = 78.0 + read_offset(step, 100.0..900.0)), None);
+        assert_eq!(find_frozen_column(|step, values| values[OUTDOOR] = read_offset(step, 100.0..400.0)), None);
+        let frozen = find_frozen_column(|step, values| values[OUTDOOR] = read_offset(step, 100.0..900.0)).unwrap();
+        assert!((660..676).contains(&frozen.0), "the weather is not constant for two days: {frozen:?}");
+    }
+}
+
+#[test]
+fn a_signed_sensor_is_frozen_at_zero() {
+    let frozen = find_frozen_column(|step, values| values[OUTDOOR] *= f64::from(step < 300.0));
+    assert_eq!(frozen, Some((371, "outdoor".into())));
+}
+
+#[test]
+fn the_weather_is_frozen_also_at_an_extreme() {
+    for value in [-20.0, 50.0] {
+        let is_stuck = |step| (300.0..400.0).contains(&step) || step >= 700.0;
+        let frozen =
+            find_frozen_column(|step, values| values[OUTDOOR] = if is_stuck(step) { value } else { values[OUTDOOR] });
+        assert_eq!(frozen, Some((371, "outdoor".into())));
+    }
+}
+
+#[test]
+fn the_sensor_history_carries_faults_across_a_restart() {
+    let distort = |step: f64, values: &mut [f64; 5]| {
+        if step >= 50.0 {
+            (values[METER], values[SUPPLY]) = (1050.1, f64::NAN);
+        }
+    };
+    let read_last_row = |history: &str, steps| {
+        let (reader, text) = (create_reader(METER_TASK, ""), format_log(steps, distort));
+        reader.set_sensor_history(serde_json::from_str(history).unwrap());
+        let row = reader.follow_stream(text.as_bytes()).unwrap().last().unwrap().unwrap();
+        (row, serde_json::to_string(&reader.get_sensor_history()).unwrap())
+    };
+    let (row, _) = read_last_row(&read_last_row("{}", 0..100).1, 100..101);
+    assert!(row.problem.unwrap().starts_with("meter is frozen"));
+    assert_eq!((row.is_observation_absent[1], row.is_constraint_absent[0]), (false, false));
+    let (row, _) = read_last_row("{}", 100..101);
+    assert_eq!((row.is_observation_absent[1], row.is_constraint_absent[0]), (true, true));
+}
+
+/// See `journal/bug-sensor-frozen-at-an-extreme.md`.
+#[test]
+#[should_panic(expected = "flow is not frozen at 5000")]
+fn an_equipment_sensor_is_frozen_also_at_an_extreme() {
+    for value in [300.25, 5000.0] {
+        let frozen = find_frozen_column(|step, values| values[FLOW] = if step >= 300.0 { value } else { values[FLOW] });
+        assert!(frozen.is_some_and(|(_, column)| column == "flow"), "flow is not frozen at {value}");
+    }
+}

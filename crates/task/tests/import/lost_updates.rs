@@ -1,0 +1,205 @@
+//! Held values whose update may have been in a damaged or missing part of the log.
+
+use std::io::Write;
+use std::ops::Range;
+
+use crate::support::*;
+
+/// With the sensors' own times, and with rows at the multiples of the step.
+const FORMATS: [&str; 2] =
+    ["columns.setpoint.hold_seconds = 864000", "hold_seconds = 300\ncolumns.setpoint.hold_seconds = 864000"];
+
+fn get_seconds(step: i64) -> i64 {
+    START_SECONDS + 300 * step
+}
+
+/// The setpoint is 70 from step 0 and 80 from step 90. `extra_line` ends step 40, with that step's time for `TIME`.
+fn create_long_csv(steps: Range<i64>, extra_line: &str) -> String {
+    let format_step = |step| {
+        let last_line = match step {
+            0 => "TIME,setpoint,70",
+            40 => extra_line,
+            90 => "TIME,setpoint,80",
+            _ => "",
+        };
+        format!("TIME,outdoor_temperature,3\nTIME,load,{step}\nTIME,reward,-1\n{last_line}\n")
+            .replace("TIME", &get_seconds(step).to_string())
+    };
+    format!("timestamp,tag,value\n{}", steps.map(format_step).collect::<String>())
+}
+
+/// Returns whether the setpoint is held at step 80. It must be known before the damage and after the next update.
+#[track_caller]
+fn is_setpoint_held(files: &[String], format: &str) -> bool {
+    let loads = list_loads(&import_files(TASK, files, format).unwrap().0);
+    assert!(loads.contains(&20.0) && loads.contains(&95.0), "{loads:?}");
+    loads.contains(&80.0)
+}
+
+#[test]
+fn a_damaged_line_ends_the_holds_of_the_tags_that_it_may_name() {
+    let updates =
+        ["TIME,setpoint", "TIME,setp", "TIME,", "17104", "TIME,setpoint,90,5", "TIME,setpoint,\"9", "17#4,setpoint,90"];
+    let other_lines =
+        ["TIME,load", "TIME,lo", "TIME,pump", "TIME,load,4,5", "17#4,load,40", "Page 2", "120 rows", "--"];
+    for format in FORMATS {
+        for line in updates.iter().chain(&other_lines) {
+            let csv = create_long_csv(0..100, line);
+            let mut reversed_lines: Vec<_> = csv.lines().collect();
+            reversed_lines[1..].reverse();
+            for csv in [reversed_lines.join("\n") + "\n", csv] {
+                assert_eq!(is_setpoint_held(&[csv], format), other_lines.contains(line), "{line}, {format}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_wide_row_ends_a_hold_unless_its_cell_is_empty_or_in_another_series() {
+    for (cells, expected) in [("a,9", false), ("a,90,3", false), ("a,", false), ("a,,3", true), ("b,90,3", true)] {
+        let format_step = |step| match step {
+            40 => format!("{},{cells}\n", get_seconds(step)),
+            _ => format!("{},a,{},3,{step},-1\n", get_seconds(step), if step % 90 == 0 { "70" } else { "" }),
+        };
+        let rows: String = (0..100).map(format_step).collect();
+        let csv = format!("timestamp,series,setpoint,outdoor_temperature,load,reward\n{rows}");
+        assert_eq!(is_setpoint_held(&[csv], FORMATS[0]), expected, "{cells}");
+    }
+}
+
+#[test]
+fn a_footer_ends_no_hold_if_the_time_is_not_the_first_column() {
+    let csv = create_long_csv(0..100, "End of page");
+    let lines = csv.lines().map(|line| if line.contains(',') { format!("id,{line}\n") } else { format!("{line}\n") });
+    assert!(is_setpoint_held(&[lines.collect()], FORMATS[0]));
+}
+
+#[test]
+fn a_missing_export_ends_the_holds_but_a_short_gap_does_not() {
+    for format in FORMATS {
+        for (next_step, expected) in [(33, true), (42, false), (70, false)] {
+            let files = [create_long_csv(0..30, ""), create_long_csv(next_step..100, "")];
+            assert_eq!(is_setpoint_held(&files, format), expected, "{next_step}, {format}");
+        }
+    }
+}
+
+/// Open: see `journal/bug-held-value-survives-damage.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives its corrupt file")]
+fn a_corrupt_file_of_only_a_held_tag_ends_its_hold() {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    writeln!(encoder, "timestamp,tag,value\n{},setpoint,90", get_seconds(40)).unwrap();
+    let mut archive = encoder.finish().unwrap();
+    archive.truncate(archive.len() - 4);
+    let (log, _) = import_files(TASK, &[create_long_csv(0..100, "").into_bytes(), archive], FORMATS[0]).unwrap();
+    assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives its corrupt file");
+}
+
+fn move_tag_first(csv: &str) -> String {
+    let format_line = |line: &str| match line.split(',').collect::<Vec<_>>()[..] {
+        [time, tag, value] => format!("{tag},{time},{value}\n"),
+        _ => format!("{line}\n"),
+    };
+    csv.lines().map(format_line).collect()
+}
+
+#[test]
+fn a_footer_between_rows_ends_no_hold() {
+    for footer in ["(48 rows)", "-----", "[End of data]", "\x1a", "2024-02-01 06:00 Page 1", "Plant 1, Hall, Town, DK"]
+    {
+        let csv = create_long_csv(0..100, footer);
+        for csv in [move_tag_first(&csv), csv] {
+            assert!(is_setpoint_held(&[csv], FORMATS[0]), "{footer}");
+        }
+    }
+    for line in ["setp", "setpoint [°", "\0\0\0\x01"] {
+        assert!(!is_setpoint_held(&[move_tag_first(&create_long_csv(0..100, line))], FORMATS[0]), "{line}");
+    }
+}
+
+#[test]
+fn a_total_or_the_text_of_another_tag_ends_no_hold() {
+    for (line, expected) in [
+        ("Average 01.01.2024,setpoint,70", true),
+        ("KW 1,setpoint,70", true),
+        ("TIME,alarm,High temperature, boiler 1", true),
+        ("TIME,setpTIME,load,40", false),
+        ("Mar 1# 2024,setpoint,90", false),
+    ] {
+        assert_eq!(is_setpoint_held(&[create_long_csv(0..100, line)], FORMATS[0]), expected, "{line}");
+    }
+}
+
+#[test]
+fn an_autumn_hour_that_is_logged_once_ends_no_hold() {
+    let format_step = |step| {
+        format!(
+            "2024-10-27 {:02}:{:02},{},3,{step},-1\n",
+            step / 12,
+            step % 12 * 5,
+            if step % 90 == 0 { "70" } else { "" }
+        )
+    };
+    let rows: String = (0..100).map(format_step).collect();
+    let files = [format!("timestamp,setpoint,outdoor_temperature,load,reward\n{rows}")];
+    for format in FORMATS {
+        assert!(is_setpoint_held(&files, &format!("time_zone = 'Europe/Berlin'\n{format}")), "{format}");
+    }
+}
+
+#[test]
+fn a_recurring_stop_ends_no_hold_unless_an_export_is_missing_too() {
+    for (period_days, running_hours) in [(1, 20), (7, 120)] {
+        let is_running = |step: &i64| step / 12 % (24 * period_days) < running_hours - step / (288 * period_days) % 2;
+        for missing_day in [None, Some(14)] {
+            let steps = (0..25 * 288).filter(is_running).filter(|step| Some(step / 288) != missing_day);
+            let format_step =
+                |step| format!("{},{},3,{},-1\n", get_seconds(step), if step == 0 { "70" } else { "" }, step / 288);
+            let rows: String = steps.map(format_step).collect();
+            let csv = format!("timestamp,setpoint,outdoor_temperature,load,reward\n{rows}");
+            let loads = list_loads(&import_files(TASK, &[csv], "columns.setpoint.hold_seconds = 2592000").unwrap().0);
+            assert_eq!([10.0, 22.0].map(|day| loads.contains(&day)), [true, missing_day.is_none()], "{period_days}");
+        }
+    }
+}
+
+#[test]
+fn a_final_cell_is_a_footer_if_its_line_is_terminated() {
+    for (ending, expected) in [("120\n", true), ("2024-02-01\r\n\r\n", true), ("120\n\x1a", true), ("171", false)] {
+        let files = [create_long_csv(0..40, "") + ending, create_long_csv(40..100, "")];
+        assert_eq!(is_setpoint_held(&files, FORMATS[0]), expected, "{ending}");
+    }
+}
+
+#[test]
+fn a_missing_export_ends_a_hold_that_began_after_the_last_sensor_row() {
+    // A later reading shows that the setpoint was still logged during the gap.
+    for (delay_seconds, expected) in [(150, false), (900, true)] {
+        let update = format!("{},setpoint,75\n", get_seconds(29) + delay_seconds);
+        let files = [create_long_csv(0..30, "") + &update, create_long_csv(70..100, "")];
+        for format in FORMATS {
+            assert_eq!(is_setpoint_held(&files, format), expected, "{delay_seconds}, {format}");
+        }
+    }
+}
+
+/// Open: see `journal/bug-footer-ends-held-values.md`.
+#[test]
+#[should_panic(expected = "the row count ends the hold")]
+fn a_bare_row_count_between_rows_ends_no_hold() {
+    assert!(is_setpoint_held(&[create_long_csv(0..100, "120")], FORMATS[0]), "the row count ends the hold");
+}
+
+/// Open: see `journal/bug-gaps-end-held-values.md`.
+#[test]
+#[should_panic(expected = "the outage ends the hold")]
+fn a_sensor_outage_ends_no_hold_of_a_complete_setpoint_file() {
+    let csv = create_long_csv(0..30, "") + &create_long_csv(70..100, "");
+    let files = [false, true].map(|is_setpoint_file| {
+        let lines =
+            csv.lines().filter(|line| line.starts_with("timestamp") || line.contains("setpoint") == is_setpoint_file);
+        lines.collect::<Vec<_>>().join("\n") + "\n"
+    });
+    assert!(is_setpoint_held(&files, FORMATS[0]), "the outage ends the hold");
+}

@@ -1,0 +1,60 @@
+"""`advise --live` makes the decisions of `control` in advice mode, since both run the supervisor."""
+
+import json
+import subprocess
+
+import pytest
+from heating_plant import TASK, format_time
+
+pytestmark = pytest.mark.anyio
+
+STEP_COUNT = 40
+
+
+@pytest.fixture(scope="module")
+def task_text():
+    """A lag of the action shows to which step a row's setpoint is assigned."""
+    observation = '    { name = "previous_setpoint", min = 60.0, max = 120.0, expression = "lag(setpoint, 1)" },\n'
+    assert "]\nactions" in TASK
+    return TASK.replace("]\nactions", observation + "]\nactions")
+
+
+async def test_live_advice_equals_that_of_control_after_an_operators_setpoint(modbus_site):
+    site, setpoints = modbus_site, []
+    site.start_control(mode="advice")
+    for step in range(STEP_COUNT + 1):
+        await site.wait_for_poll("advice")
+        setpoints.append(site.plant.values["setpoint"])
+        site.plant.advance_step(115.0 if step == 10 else None)
+        await site.publish_values()
+    await site.stop_control()
+    recorded_rows = site.read_recorded_rows()[:STEP_COUNT]
+    (site.directory / "data/released/policy.supervisor.json").unlink(missing_ok=True)
+
+    # A live row carries the setpoint and the reward of the step that it ends.
+    rewards = [None, *(row["reward"] for row in recorded_rows)]
+    lines = [
+        json.dumps(row | {"setpoint": setpoint, "reward": reward})
+        for row, setpoint, reward in zip(recorded_rows, setpoints, rewards, strict=False)
+    ]
+    command = [site.binary, "advise", "--config", site.directory / "control.toml", "--live", "--json"]
+    output = subprocess.run(command, input="\n".join(lines), capture_output=True, text=True, check=True).stdout
+    answers = [json.loads(line) for line in output.splitlines()]
+
+    statuses = [row["pessimist_status"] for row in recorded_rows]
+    assert [answer["status"] for answer in answers] == statuses
+    assert len(statuses) == STEP_COUNT and "ok" in statuses and statuses[11] not in ("ok", "limited")
+    expected = [float(row["pessimist_advice_setpoint"] or 0) for row in recorded_rows]
+    assert [(answer["setpoints"] or {}).get("setpoint", 0) for answer in answers] == pytest.approx(expected, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the reward's reference extrapolates beyond the log")
+async def test_an_operators_setpoint_jump_is_not_taken_for_a_sudden_loss(modbus_site):
+    """Whether the loss reaches the alarm depends on the trained model, so the failure is not strict."""
+    site, lines = modbus_site, []
+    for step in range(115):
+        lines.append(json.dumps(site.plant.values | {"timestamp": format_time(site.plant.clock)}))
+        site.plant.advance_step(120.0 if step == 100 else None)
+    command = [site.binary, "advise", "--config", site.directory / "site.toml", "--live", "--json"]
+    output = subprocess.run(command, input="\n".join(lines), capture_output=True, text=True, check=True).stdout
+    assert "the reward fell" not in output

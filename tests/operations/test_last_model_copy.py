@@ -1,0 +1,31 @@
+"""`nodes remove` distinguishes an unreachable copy of a model from a lost one."""
+
+import pytest
+
+from tools.harness.cluster import wait_until
+
+
+@pytest.mark.parametrize("last_copy", ["intact", "corrupt", "destroyed"])
+def test_removal_of_a_silent_replica_that_may_hold_the_last_copy_is_refused(cluster, last_copy):
+    cluster.add_site("north")
+    cluster.complete_run()
+    cluster.stop_process("north")
+    manifest = cluster.run_command("versions", "list")[-2]["manifest"]
+
+    def find_model(name):
+        return next((cluster.root / name / "data").rglob(manifest["model_hash"]), None)
+
+    wait_until(lambda: all(map(find_model, "abc")), "a copy on each replica")
+    cluster.stop_process("a")
+    for name in "abc" if last_copy == "corrupt" else "bc":
+        find_model(name).write_bytes(b"corrupt")
+    result = cluster.run_process("nodes", "remove", "a")
+    assert result.returncode == 1 and "a may hold the last copy" in result.stderr
+
+    if last_copy != "destroyed":
+        cluster.start_node("a")
+        cluster.wait_for_nodes(3)
+    options = ["--force"] if last_copy == "destroyed" else []
+    assert len(cluster.run_command("nodes", "remove", "a", *options)) == 2
+    if last_copy == "intact":
+        assert find_model("b").read_bytes() == find_model("c").read_bytes() != b"corrupt"

@@ -1,0 +1,37 @@
+"""A changed task after a restore that has lost the run of the released version."""
+
+from deployment import TASK
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_releases import install_file
+
+from tools.harness.cluster import wait_until
+
+
+def replace_cluster(cluster):
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    cluster.run_command("releases", "resume")
+
+
+def test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    run = cluster.complete_run()
+    cluster.wait_for_policy("north", run["released_version"])
+    replace_cluster(cluster)
+    install_file(cluster, "check.sh", f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1')
+    install_file(cluster, "task.toml", TASK.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0'))
+    assert cluster.complete_run()["release_outcome"] == "released"
+
+
+def test_release_of_a_task_that_is_newer_than_the_backup_is_compared(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.8"))
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    replace_cluster(cluster)
+    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.7"))
+    assert cluster.complete_run()["release_outcome"] == "released"

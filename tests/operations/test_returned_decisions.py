@@ -1,0 +1,114 @@
+"""Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
+
+import pytest
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+
+from tools.harness.cluster import wait_until
+
+
+def has_policy(cluster, name):
+    return cluster.run_command("policy", "show", machine=name)["has_policy"]
+
+
+@pytest.mark.parametrize("command", ["withdraw", "rollback"])
+def test_returned_reversal_applies_while_the_restore_waits_for_a_silent_site(fleet, command):
+    fleet.complete_run()
+    fleet.run_command("releases", "create", 2)
+    fleet.wait_for_policy("west", 2)
+    create_backup(fleet)
+    fleet.stop_process("south")
+    fleet.stop_process("west")
+    fleet.run_command("releases", command)
+    fleet.wait_for_health("north", "release", lambda release: release == 3)
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    fleet.start_agent("west")
+    wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
+    assert "south" in get_restore(fleet)["awaited_sites"]
+    assert "Release 2 was withdrawn or rolled back" in fleet.run_process("status").stdout
+
+    fleet.start_agent("south")
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    if command == "withdraw":
+        fleet.run_command("releases", "create", 3)
+    fleet.run_command("releases", "resume")
+    fleet.wait_for_policy("west", 3)
+
+
+def test_status_names_a_plant_exactly_while_it_runs_an_undone_release(cluster):
+    def is_reported():
+        return any(
+            "still runs release 3" in entry["problem"] for entry in cluster.run_command("status")["site_problems"]
+        )
+
+    cluster.add_site("north", "[trial]\namplitude = { inflow = 5.0 }\n")
+    cluster.complete_run()
+    cluster.run_command("releases", "create", 2)
+    cluster.run_command("releases", "rollback")
+    cluster.wait_for_health("north", "release", lambda release: release == 3)
+    cluster.stop_process("north")
+
+    cluster.run_command("releases", "create", 1)
+    assert cluster.run_command("releases", "rollback")["release"]["version"] == 3
+    assert not is_reported()
+    cluster.run_command("releases", "withdraw")
+    assert is_reported()
+    cluster.run_command("releases", "create", 2)
+    assert is_reported()
+
+
+def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet):
+    fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
+    create_backup(fleet)
+    fleet.stop_process("south")
+    fleet.stop_process("west")
+    fleet.run_command("sites", "revoke", "south")
+    fleet.run_command("releases", "withdraw")
+    fleet.wait_for_health("north", "release", lambda release: release == 2)
+    fleet.stop_process("north")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    fleet.run_command("finish-restore", "--force")
+    fleet.start_agent("west")
+    fleet.start_agent("north")
+    wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
+    assert fleet.get_site("south")["status"] == "revoked"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the restored cluster's release is the later one")
+def test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_cluster(fleet):
+    fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
+    fleet.run_command("policy", "hold", machine="west")
+    create_backup(fleet)
+    fleet.stop_process("south")
+    fleet.stop_process("west")
+    fleet.run_command("sites", "revoke", "south")
+    fleet.run_command("releases", "withdraw")
+    fleet.wait_for_health("north", "release", lambda release: release == 2)
+    fleet.stop_process("north")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("releases", "create", 2)
+    fleet.start_agent("north")
+    # One signed list holds both the revocation and the withdrawal.
+    wait_until(lambda: fleet.get_site("south")["status"] == "revoked", "the return of the list")
+    fleet.start_agent("west")
+    wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
+    if has_policy(fleet, "west"):
+        pytest.fail("west keeps the withdrawn policy")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the withdrawal's release number is unknown")
+def test_operator_withdraws_the_release_while_a_restore_waits_for_a_silent_site(fleet):
+    fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
+    create_backup(fleet)
+    fleet.stop_process("south")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    assert "south" in get_restore(fleet)["awaited_sites"]
+    result = fleet.run_process("releases", "withdraw")
+    if result.returncode != 0 and "restor" in result.stderr:
+        pytest.fail(result.stderr)
+    result.check_returncode()
+    wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")

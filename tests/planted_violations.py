@@ -1,0 +1,402 @@
+"""Edits of a valid campaign history, each of which breaks one promise that the checker must report."""
+
+import copy
+import json
+
+from tools.fault_test.api import compute_hash
+
+SITE_COUNT = 20
+
+
+def find_calls(events, path_suffix):
+    return [event for event in events if event.get("status") == 200 and event["path"].endswith(path_suffix)]
+
+
+def find_acknowledgements(events):
+    return [event for event in events if event.get("status") == 200 and event["method"] == "PUT" and event["query"]]
+
+
+def list_ledgers(events):
+    return [call["body"] for call in find_calls(events, "/v1/ledger")]
+
+
+def get_audit(events):
+    return next(event for event in events if event["type"] == "audit")
+
+
+def change_announced_hash(events):
+    find_calls(events, "/v1/poll")[-1]["body"]["latest_hash"] = "0" * 64
+
+
+def lose_announced_version(events):
+    for ledger in list_ledgers(events):
+        ledger["versions"].pop()
+
+
+def skip_version_number(events):
+    for ledger in list_ledgers(events):
+        del ledger["versions"][1]
+
+
+def corrupt_model(events):
+    for call in find_calls(events, "/v1/versions/1/model"):
+        call["body_hash"] = "0" * 64
+
+
+def replace_parent_manifest(events):
+    """Rewrites version 0 consistently in all replies, so that only the manifest of version 1 disagrees."""
+    text = next(call for call in find_calls(events, "/v1/manifests") if call["query"]["from"] == 0)["body"][
+        "manifests"
+    ][0]
+    old_hash, new_hash = compute_hash(text.encode()), compute_hash(f"{text} ".encode())
+    for call in find_calls(events, ""):
+        if call["path"] == "/v1/manifests":
+            call["body"]["manifests"] = [f"{text} " if item == text else item for item in call["body"]["manifests"]]
+        else:
+            call["body"] = json.loads(json.dumps(call["body"]).replace(old_hash, new_hash))
+
+
+def edit_upload_list(events, version, edit_entries):
+    for call in find_calls(events, f"/v1/versions/{version}/uploads"):
+        edit_entries(call["body"])
+
+
+def merge_upload_twice(events):
+    entry = find_calls(events, "/v1/versions/1/uploads")[0]["body"][-1]
+    edit_upload_list(events, 2, lambda entries: entries.append(entry))
+
+
+def merge_stale_upload(events):
+    edit_upload_list(events, 4, lambda entries: entries[-1].update(base_version=0))
+
+
+def list_unsent_upload(events):
+    edit_upload_list(events, 1, lambda entries: entries[-1].update(hash="0" * 64))
+
+
+def omit_merged_upload(events):
+    edit_upload_list(events, 1, list.pop)
+
+
+def edit_acknowledged_upload(events, edit_uploads):
+    acknowledgement = next(call for call in find_acknowledgements(events) if call["body"]["status"] == "pending")
+    for ledger in list_ledgers(events):
+        hashes = [upload["hash"] for upload in ledger["uploads"]]
+        edit_uploads(ledger["uploads"], hashes.index(acknowledgement["query"]["hash"]))
+
+
+def lose_acknowledged_upload(events):
+    edit_acknowledged_upload(events, list.pop)
+
+
+def leave_upload_pending(events):
+    edit_acknowledged_upload(events, lambda uploads, index: uploads[index].update(status="pending", reason=None))
+
+
+def reject_without_reason(events):
+    edit_acknowledged_upload(events, lambda uploads, index: uploads[index].update(status="rejected", reason=None))
+
+
+def lose_upload_bytes(events):
+    edit_acknowledged_upload(events, lambda uploads, index: uploads[index].update(reason="bytes_lost"))
+
+
+def change_receipt(events):
+    retry = copy.deepcopy(find_acknowledgements(events)[0])
+    retry["body"]["receipt"]["received_at_ms"] += 1
+    events.append(retry)
+
+
+def serve_stale_view(events):
+    polls = find_calls(events, "/v1/poll")
+    polls[-1]["body"] = next(poll["body"] for poll in polls if poll["body"]["latest_version"] == 0)
+
+
+def publish_without_quorum(events):
+    def truncate_entries(entries):
+        del entries[SITE_COUNT * 3 // 5 - 1 :]
+
+    edit_upload_list(events, 1, truncate_entries)
+
+
+def override_true_score(events, version, score):
+    digest = next(event["digest"] for event in events if event["type"] == "policy" and event["version"] == version)
+    get_audit(events)["scores"][digest] = str(score)
+
+
+def publish_worse_policy(events):
+    override_true_score(events, 1, list_ledgers(events)[0]["versions"][0]["score"] * 0.9799)
+
+
+def publish_unchecked_policy(events):
+    override_true_score(events, 1, "hang")
+
+
+def delay_recovery(events):
+    next(event for event in events if event["type"] == "heal")["time"] -= 31
+
+
+def hang_after_heal(events):
+    events.append({"type": "heal", "time": events[-1]["time"], "name": "kill_leader"})
+
+
+def lose_release(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"].pop()
+
+
+def serve_stale_release(events):
+    find_calls(events, "/v1/status")[-1]["body"]["release"] = None
+
+
+def release_worse_version(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"][-1].update(run=1, version=0)
+
+
+def revert_setting(events):
+    find_calls(events, "/v1/status")[-1]["body"]["state"]["release_held"] = True
+
+
+def start_run_twice(events):
+    runs = find_calls(events, "/v1/runs")[-1]["body"]
+    runs[0]["trigger"] = runs[1]["trigger"]
+
+
+def change_upload_layout(events):
+    find_calls(events, "/description")[0]["body"]["upload_layout"].popitem()
+
+
+def fail_run(events):
+    find_calls(events, "/v1/runs")[-1]["body"][0]["status"] = "failed"
+
+
+def release_run_that_a_restore_cancelled(events):
+    """The release precedes the restore, but the run never reached its last round."""
+    release = list_ledgers(events)[0]["releases"][0]
+    for ledger in list_ledgers(events):
+        ledger["releases"][0]["run"] = 1
+    run = next(run for run in find_calls(events, "/v1/runs")[-1]["body"] if run["run"] == 1)
+    runs = [call["body"]["run"] for call in find_calls(events, "/v1/status")]
+    runs += [other for call in find_calls(events, "/v1/runs") if call["method"] == "GET" for other in call["body"]]
+    changes = {"round_count": run["round_count"] + 1, "finished_at_ms": release["released_at_ms"] + 1}
+    for other in filter(lambda other: other and other["run"] == 1, runs):
+        other.update(changes, status="cancelled", detail="the cluster was restored", finish_by_ms=None)
+
+
+def find_events(events, event_type):
+    return [event for event in events if event["type"] == event_type]
+
+
+def find_calls_after_restore(events, path_suffix, restore_index=0):
+    restore = find_events(events, "restore")[restore_index]
+    return [call for call in find_calls(events, path_suffix) if call["time"] > restore["time"]]
+
+
+def readmit_removed_worker(events):
+    statuses = [call["body"] for call in find_calls(events, "/v1/status")]
+    statuses[-1]["nodes"].append(next(node for item in statuses for node in item["nodes"] if node["role"] == "worker"))
+
+
+def drop_member(events):
+    find_calls(events, "/v1/status")[-1]["body"]["nodes"].pop()
+
+
+def accept_replaced_key(events):
+    next(call for call in reversed(find_calls(events, "/v1/poll")) if call["key_index"] == 2)["key_index"] = 1
+
+
+def accept_revoked_key(events):
+    refusal = next(event for event in events if event.get("status") == 403 and event["path"] == "/v1/poll")
+    enrolment = next(event for event in find_events(events, "command") if "active" in event["changes"].values())
+    events.append(refusal | {"path": "/v1/renew", "status": 200, "started": enrolment["started"] - 0.002})
+    events[-1]["time"] = enrolment["started"] - 0.001
+
+
+def refuse_valid_key(events):
+    find_calls(events, "/v1/poll")[0].update(status=403, body={"code": "site_revoked"})
+
+
+def keep_revoked_upload_pending(events):
+    revocation = next(
+        event for event in events if event.get("request") == {"status": "revoked"} and event["status"] == 200
+    )
+    listings = find_calls(events, revocation["path"].replace("/status", "/uploads"))
+    next(call for call in listings if call["started"] > revocation["time"])["body"][0]["status"] = "pending"
+
+
+def reject_active_site_as_revoked(events):
+    edit_acknowledged_upload(events, lambda uploads, index: uploads[index].update(reason="site_revoked"))
+
+
+def get_audit_time_ms(events):
+    return int(1000 * find_events(events, "audit")[-1]["wall_time"])
+
+
+def skip_node_renewal(events):
+    find_calls(events, "/v1/health")[-1]["body"]["certificate_expires_at_ms"] = get_audit_time_ms(events) - 1
+
+
+def skip_site_renewal(events):
+    find_calls(events, "/v1/sites")[-1]["body"][0]["certificate"]["expires_at_ms"] = get_audit_time_ms(events) - 1
+
+
+def lose_upload_copy(events):
+    events.append({"type": "copies", "time": events[-1]["time"], "hash": "0" * 64, "count": 1, "replica_count": 3})
+
+
+def omit_restore(events):
+    for event in find_events(events, "restore") + find_events(events, "force"):
+        events.remove(event)
+
+
+def omit_force(events):
+    events.remove(find_events(events, "force")[-1])
+
+
+def lose_saved_history(events):
+    """Claims that the backup was taken just before the disaster."""
+    restore = find_events(events, "restore")[-1]
+    restore["saved_at"] = restore["time"]
+
+
+def lose_last_saved_upload(events):
+    saved_at = find_events(events, "restore")[-1]["saved_at"]
+    upload_hash = [call for call in find_acknowledgements(events) if call["time"] < saved_at][-1]["query"]["hash"]
+    for ledger in list_ledgers(events):
+        ledger["uploads"] = [upload for upload in ledger["uploads"] if upload["hash"] != upload_hash]
+
+
+def merge_stale_upload_into_lost_version(events):
+    version = max(item["version"] for item in list_ledgers(events)[-1]["versions"] if not item["uploads"])
+    for call in find_calls(events, f"/v1/versions/{version}/uploads"):
+        call["status"] = 404
+    for ledger in list_ledgers(events):
+        upload = next(upload for upload in ledger["uploads"] if upload["status"] == "merged")
+        ledger["uploads"].append(upload | {"site": "unknown", "version": version, "base_version": version - 4})
+
+
+def serve_restored_version(events):
+    poll = next(call for call in find_calls(events, "/v1/poll") if call["body"]["is_restoring"])
+    poll.update(request={}, body=poll["body"] | {"latest_version": 1})
+
+
+def omit_hold_after_restore(events):
+    states = [call["body"]["state"] for call in find_calls_after_restore(events, "/v1/status")]
+    next(state for state in states if not state["restore"])["release_held"] = False
+
+
+def serve_stale_view_after_restore(events):
+    poll = find_calls(events, "/v1/poll")[-1]
+    epoch = poll["body"]["epoch"]
+    serve_stale_view(events)
+    poll["body"] = poll["body"] | {"epoch": epoch}
+
+
+def serve_earlier_epoch(events):
+    find_calls(events, "/v1/poll")[-1]["body"]["epoch"] = 0
+
+
+def end_restore_without_held_version(events):
+    next(call for call in find_calls_after_restore(events, "/v1/status") if not call["body"]["state"]["restore"])[
+        "body"
+    ]["state"]["latest_version"] = 1
+
+
+def run_during_restore(events):
+    statuses = find_calls_after_restore(events, "/v1/status", -1)
+    statuses[0]["body"]["state"].update(restore={"awaited_sites": []}, active_run=1)
+
+
+def find_unsaved_calls(events, path_suffix):
+    restore = find_events(events, "restore")[-1]
+    return [call for call in find_calls(events, path_suffix) if restore["saved_at"] < call["time"] < restore["time"]]
+
+
+def reuse_version_number(events):
+    download = [call for call in find_unsaved_calls(events, "/v1/manifests") if call["client"] != "operator"][-1]
+    events.append(download | {"body": {"manifests": [download["body"]["manifests"][0] + " "]}})
+
+
+def reuse_round_number(events):
+    lost_round = [call["body"]["round"] for call in find_unsaved_calls(events, "/v1/poll") if call["body"]["round"]][-1]
+    poll = [call for call in find_calls(events, "/v1/poll") if call["body"]["round"]][-1]
+    poll["body"]["round"]["round"] = lost_round["round"]
+
+
+def find_advice(events):
+    return next(event for event in find_events(events, "advice") if event["answer"]["setpoints"])
+
+
+def exceed_limit(events):
+    find_advice(events).update(row={"force": 0.7}, answer={"status": "ok", "setpoints": {"force": 0.81}})
+
+
+def exceed_ramp(events):
+    find_advice(events).update(row={"force": -0.2}, answer={"status": "ok", "setpoints": {"force": 0.31}})
+
+
+def ignore_veto(events):
+    find_advice(events)["policy"]["is_valid"] = 0
+
+
+def advise_after_withdrawal(events):
+    withdrawn = next(event for event in find_events(events, "advice") if not event["installed_hash"])
+    withdrawn["answer"] = find_advice(events)["answer"]
+
+
+def advise_from_other_policy(events):
+    find_advice(events).update(row={"force": 0}, answer={"status": "ok", "setpoints": {"force": -0.4}})
+
+
+def decline_valid_row(events):
+    find_advice(events)["answer"]["status"] = "declined"
+
+
+def install_unreleased_version(events):
+    find_advice(events)["installed_hash"] = list_ledgers(events)[0]["versions"][1]["hash"]
+
+
+def release_untrained_version(events):
+    for ledger in list_ledgers(events):
+        ledger["releases"][0]["version"] = 0
+
+
+def roll_back_to_same_version(events):
+    for ledger in list_ledgers(events):
+        index = next(index for index, release in enumerate(ledger["releases"]) if release["restored_release"])
+        ledger["releases"][index]["version"] = ledger["releases"][index - 1]["version"]
+
+
+def refuse_rollback(events):
+    find_calls(events, "/rollback")[0].update(status=409)
+
+
+def refuse_trained_version(events):
+    find_calls(events, "/v1/releases")[0].update(status=400)
+
+
+def announce_withdrawal_as_release(events):
+    view = next(call["body"] for call in find_calls(events, "/v1/poll") if call["body"]["withdrawal"])
+    view.update(release=view["withdrawal"], withdrawal=None)
+
+
+def omit_hold_after_rollback(events):
+    time = find_calls(events, "/rollback")[0]["time"]
+    status = next(call for call in find_calls(events, "/v1/status") if call["started"] > time)
+    status["body"]["state"]["release_held"] = False
+
+
+def upload_unshared_column(events):
+    find_events(events, "setup")[0]["agents"].append("site-000")
+
+
+def publish_on_false_evaluators(events):
+    last_policy = find_events(events, "policy")[-1]
+    last_policy["action"] -= 2
+
+
+def shift_parent_score(events):
+    call = find_calls(events, "/v1/manifests")[-1]
+    manifest = json.loads(call["body"]["manifests"][-1])
+    call["body"]["manifests"][-1] = json.dumps(manifest | {"parent_score": manifest["parent_score"] - 0.021})

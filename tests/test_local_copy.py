@@ -1,0 +1,30 @@
+"""`pessimist local` in a copy of its output directory."""
+
+import json
+import shutil
+from pathlib import Path
+
+from local_night import Night, run_night
+from operations.deployment import SETTINGS, SITES, create_rows, write_log, write_task_directory
+
+
+def test_nights_in_an_output_directory_and_in_its_copy_run_apart(binary: Path, tmp_path: Path) -> None:
+    task, original, copy = tmp_path / "task", tmp_path / "out", tmp_path / "copy"
+    write_task_directory(task)
+    for site in SITES:
+        write_log(task / f"sites/{site}.csv", create_rows(site))
+    options = ("--settings", json.dumps(SETTINGS), "--rounds")
+    first = run_night(binary, task, original, *options, "3")
+    assert first.process.returncode == 0, first.read_log()
+    versions = first.read_json("ledger.json")["versions"]
+    shutil.copytree(original, copy, symlinks=True)
+
+    # The copy must not dial the original's replicas at the addresses in its own stored membership.
+    with Night(binary, task, original, *options, "100000") as running:
+        running.wait_for_text("round 2/")
+        with Night(binary, task, copy, *options, "3") as night:
+            assert night.process.wait(120) == 0, night.read_log()
+        assert running.process.poll() is None, running.read_log()
+    ledger = night.read_json("ledger.json")
+    assert ledger["versions"][: len(versions)] == versions and len(ledger["versions"]) == len(versions) + 3
+    assert list(tmp_path.glob("*/state/replica-*/data/consensus.*")) == []

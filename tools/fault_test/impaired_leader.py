@@ -1,0 +1,40 @@
+"""Faults that keep a leader from driving rounds, while its Raft heartbeats continue."""
+
+from .deployment import RELAY_PORT
+from .health import expect_problems
+from .injector import Injector
+from .operations import expect_new_round_published
+from .relay import list_all_flows, list_flows
+from .scenarios import Scenario, list_names
+
+
+async def cut_api_links(injector: Injector) -> None:
+    """The largest minority, with the leader, cannot use the others' API ports. Every Raft link works."""
+    leader = await injector.find_leader()
+    targets = [leader, *injector.random.sample(injector.list_others([leader]), injector.minority_size - 1)]
+    inside, outside = list_names(targets), list_names(injector.list_others(targets))
+    flows = injector.random.choice([list_all_flows(inside, outside), list_flows(inside, outside, "request")])
+    await injector.begin_fault(inside)
+    injector.deployment.network.block_flows(flows, RELAY_PORT)
+    await expect_new_round_published(injector, f"while {inside} have no API links")
+    injector.deployment.network.heal_partition(drops_held_bytes=injector.random.random() < 0.5)
+
+
+async def stall_fsync(injector: Injector) -> None:
+    """The leader's fsync calls do not return. Rounds can continue until its next checkpoint, so it must step down."""
+    await injector.correct_clocks()
+    await injector.wait_for_repair()
+    leader = await injector.find_leader()
+    await injector.begin_fault([leader.name])
+    flag_path = leader.directory / "fsync-stalls"
+    flag_path.touch()
+    try:
+        async with injector.expect_completion("liveness", f"another leader than the stalled {leader.name}"):
+            await injector.workload.wait_for_status(lambda status: status.get("leader") not in (None, leader.name))
+        await expect_new_round_published(injector, f"while the disk of {leader.name} is stalled")
+        await expect_problems(injector, {"disk_failing": [leader]})
+    finally:
+        flag_path.unlink()
+
+
+IMPAIRMENT_SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in (cut_api_links, stall_fsync)}
