@@ -18,11 +18,12 @@ The first three were rejected by reasoning, and were not built.
 | Progress from `TCP_INFO` | quick | works, but through a proxy it measures the proxy, and it cannot tell a long call from a paused node |
 | **Compare pings** | 1.5 s | sent once |
 
-After 1 s of silence the client pings the node on a second connection. If no answer has come 0.5 s later it pings two
+After 1 s of silence (since admission.md: 0.4 s for a young request, and longer in a large fleet) the client pings the node on a second connection. If no answer has come 0.5 s later it pings two
 others, and gives up only when one of them has answered five pings in a row. A slow link delays all pings alike, and a
 busy node still answers its own. If no node answers, a failover gains nothing, so the client keeps waiting for 30 s.
 
-The 0.5 s doubles for each node that failed in the last minute. This is a precaution against overload, in which clients
+The 0.5 s doubles for each node beyond a minority that stalled in the last minute.
+This is a precaution against overload, in which clients
 would abandon half-sent uploads in turn; its gain was not measured.
 
 ## Measurements
@@ -70,6 +71,23 @@ needs for the whole body. A stall of only that tunnel, at that moment, is notice
 After a power loss of all replicas, 3 of 120 agents had been silent for 29 s. The likely cause: if the other nodes
 were down at the first ping, the client waited for 30 s without pinging again. It now repeats the pings every second.
 This was tested with mock nodes, not on separate machines.
+
+## A restart beside a paused minority
+
+Each trial pauses the largest minority of three or five replicas, restarts another replica's process 0 to 5 s later, and
+takes the longest gap between versions in the next 12 s. There were four agents, development builds, and a load of 30 to 70.
+
+| Build | Trials | Above 5 s | Longest, s |
+|---|---|---|---|
+| Any failure doubles the 0.5 s | 16 | 3 | 7.7 |
+| Only stalls beyond a minority do, and the pings demote a second silent node | 64 | 4 | 8.5 |
+| The same, and a failed copy is repeated while another is overdue | 48 | 0 | 2.7 |
+
+Blaming the client alone was a wrong guess. In the logged 8.5 s, the leader's copy of a model had failed on the restarting
+replica, which was ready again 0.7 s later. The leader waited for the connection timeout of the two paused ones instead.
+The gaps are too rare for these counts to separate the builds, so each mechanism has a deterministic test.
+
+Failing as soon as only unreachable nodes remain was not built: on a saturated link, a transfer succeeds while pings fail.
 
 ## A proxy's refusals
 

@@ -70,7 +70,7 @@ for _ in $(seq 120); do taskset -c 0,1 timeout 150 sh -c 'while :; do :; done' &
 taskset -c 0,1 cargo bench -p pessimist-consensus --bench failover
 ```
 
-A leader that is paused or cut off is replaced after the election timeout of 2 to 2.4 s.
+A leader that was paused or cut off was replaced after the election timeout of 2 to 2.4 s.
 
 `cargo bench -p pessimist-consensus --bench history` commits a year, 15,000 rounds of 120 uploads, to one replica on the
 same machine. The times are from one run on 4 of its cores, with the files in the page cache, and without blobs.
@@ -85,3 +85,22 @@ same machine. The times are from one run on 4 of its cores, with the files in th
 | Export of `ledger.json` | 7.1 s |
 | Backup of the ledger | 4.7 s |
 | Snapshot to a new replica, until it votes | 5.7 s |
+
+## A silent leader
+
+The timeouts above made a silent death cost about 3 s. A TCP probe would tell a dead machine from a busy one, but not a paused process, so
+it was not built. A follower now suspects the leader after 350 ms plus eight times the longest recent delay, of its own timer or of a
+heartbeat. The election still needs an unanswered probe and a leaderless majority. A young request pings after 0.4 s instead of 1 s, its
+stall also ends the long poll, and a replaced leader counts as unreachable at once. These were measured only together.
+
+The cost is the excess of three rounds over the earlier median, from `benchmarks.scaling.fleet --nights pause:N` at 40 ms and 1% loss.
+
+| Seconds | `85c7974` | `07de6be` | The paused round alone, `07de6be` |
+|---|---|---|---|
+| 120 sites, alternating | 2.7, 3.0, 3.2 | 0.7, 1.4, 2.3 | 0.6, 0.8, 1.0 |
+| 1,000 sites | 4.0 (one run) | 2.1, 4.8, 5.5 | 0.7, 3.2, 2.4 |
+
+The target of 1.5 s is missed at 1,000 sites. The two survivors store every copy, so the later rounds stay slower too.
+
+I assumed that overload announces itself by smaller delays. During 10,000 simultaneous audits a leader stalled without warning, and was
+replaced. The cause of the stall is unknown. The timeout now also grows with the fleet, and two further runs had no false election.

@@ -34,3 +34,29 @@ is unbounded.
 
 Size 5, 2, 2 exceeded 29 GB in breadth-first search and is unchecked. With one entry, the five-replica check does not cover a
 barrier that follows an earlier entry across a change of leader. The three-replica checks do.
+
+## Liveness, memberships and one excluded replica of five
+
+`--liveness` searches from every reachable state for fault-free steps to an election: among all nodes, among each majority
+of ready nodes, and among those that stored an exclusion. Its first counterexample was the model's own: a poll had no timeout.
+
+The model of membership changes found two faults in the released rule, which polled only the voters of the most recent log:
+
+| Forgotten by the old disk | Steps | The poll now also needs |
+|---|---|---|
+| It promoted a learner and voted for it | 14 | learners that have joined |
+| It voted for a node whose removal is uncommitted | 14 | the previous voters, until a disk shows the commit |
+
+| Arguments of `pessimist-simulation` | States, without a violation |
+|---|---|
+| `membership a ab abc --elections 2` | 175,449 |
+| `membership a ab abc acd --elections 1` | 781,754 |
+| `membership abc abcd abd --elections 1` | 1,332,106 |
+| `membership abc abd --elections 2`, where `--flaw no-learners` fails | 4,685,333 |
+| `recovery --replicas 3 --campaigns 1 --entries 2 --excluded 1 --crashes --liveness` | 1,800,387 |
+| `recovery --replicas 5 --campaigns 1 --entries 1 --excluded 2 --recoveries 2` | 6,668,869 |
+| `recovery --replicas 5 --campaigns 1 --entries 1 --excluded 1 --recoveries 1` | 1,174,374 |
+| The same with `--recoveries 2` | not finished in 25 minutes |
+
+Numbering the partners by their states halved the first five-replica row. For the last row, `stages.rs` replaces each log
+with one bit. It has 137,696 states, and fails with one release fewer in either rule.

@@ -50,6 +50,7 @@ It also works when A's old disk has an outdated membership, which counting peers
   would hit it, and all would discard their disks at once.
 - A new node ID exists only in memory until the node has a cluster. A stored one could return with an old disk and be
   taken for unused.
+  [An ID that a first membership can name](bug-kill-during-first-start.md) is now stored, and recovers as an old disk.
 - After a full disk, the node resumes without a new fence: a failed write was never acknowledged. A fence would make it
   wait for any replica that is down.
 - An epoch is the Unix time, not a counter, because two restores of one backup would get the same count.

@@ -12,7 +12,7 @@ With one of three replicas dead, a restart of another stopped the night: it wait
 | Trust a clean-shutdown marker | Rejected on paper: an old disk has one too, and a power loss has none. |
 | Demote the silent replica to a Raft learner | Rejected on paper. With two voters, one wiped disk blocks the cluster for good, even after the third returns. Today that repairs itself. |
 | A log entry that excludes it | Rejected on paper. The entry that readmits it must reach *both* others, which a Raft commit does not ensure, and the previous release could not decode either entry. |
-| A running replica vouches from memory | Safe, but it does not cover a power loss of both. |
+| A running replica vouches from memory | It does not cover a power loss of both. I took it for safe, which was [wrong](runtime-record.md). |
 | **A stored exclusion on each remaining replica** | Chosen. The membership and the number of copies do not change. |
 
 Each remaining replica stops exchanging Raft messages with the silent one. It stores that fact once its partners block
@@ -57,4 +57,4 @@ polls that wait 2 s for the paused replica. They were kept, because that poll is
 With five replicas, a test once ended with the leader not replicating to a returned voter. By reading, the last voter to enter `Ending` reads
 its partners 100 ms later. In that time another voter can readmit the minority, let it become ready, and be stopped, which leaves the first waiting for
 its report. A voter now waits 500 ms between seeing all releases and readmitting. This changes timing only. A voter that dies before its
-partners have read its release still causes the documented wait.
+partners have read its release still causes the documented wait. [runtime-record.md](runtime-record.md) has since replaced this wait and the 20 s.

@@ -1,5 +1,7 @@
 # Site policies, the veto and the fleet check
 
+[own-log-policies.md](own-log-policies.md) replaced the fleet prior and the peer rules that this entry describes.
+
 ## Problem
 
 Without a simulator, 8f6ed58 released a policy worse than today's operation in 14 of 27 nights on unlike plants. Clipping

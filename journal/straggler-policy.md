@@ -66,7 +66,8 @@ lasted three times its longest cycle.
 | A first cycle only sets the pace (seeds 0 to 3) | 1.11 / 0 / 40% | 2.08 / 2 / 50% |
 | And hung training is not reported (seeds 100 to 119) | 1.20 / 0 / 40% | 1.20 / 0 / 48% |
 
-The cost: a site that hangs in its first cycle sets the pace until that has lasted three caps.
+The cost: a site that hangs in its first cycle sets the pace until that has lasted three caps, unless it
+[uses no CPU](bug-hang-in-first-cycle-slows-rounds.md).
 
 ## Clocks
 
@@ -100,3 +101,31 @@ training. Its median is 24.1 s without the slow links. The test's lowest share w
 The second row looked best and was wrong: the agent stopped training in the last usable round, which is now the normal case, so its
 estimates and the rounds shrank together. The full reserve passed the test's seed and only moved the long round. The cost of the
 new pace is participation: in Spread the average site is merged in 78% of the rounds instead of 87%. I did not measure its effect on the policy.
+
+## Fitting the site to the fleet
+
+P2 gives a site three rounds, so a night lasts at least a slow site's first cycle plus one cycle for each of its merges. No pace changes
+that sum; only the site can. `stragglers --seeds 4`, worst seed. Each row adds to the one above.
+
+| Variant | Few slow: night s / least share / least effort | Spread: night s / wasted |
+|---|---|---|
+| Before | 571 / 30% / 98% | 778 / 0.4% |
+| A late site trains for about twice the quorum's time; one that lags a third of the rounds gets two rounds a cycle | 301 / 35% / 15% | 567 / 0.5% |
+| No pace for first cycles in the first fifth of the run | 279 / 35% / 15%, one round at 1.82 | 636 / 0.9% |
+| The smallest budget that the site has seen applies | 265 / 35% / 13% | 548 / 1.1% |
+| That fifth is unpaced only for a tenth of the sites | 265 / 35% / 13% | 567 / 1.0% |
+| A site that is late after its preparation moves to the current round (chosen) | 265 / 35% / 13% | 547 / 0.5% |
+
+The test's minimum share is a third again. Unlike the earlier cut in effort, this budget follows the quorum's time, which pacing does
+not change. What the lower effort costs the slow site's critic was not measured separately.
+
+With real agents the first cycle is what remains. A site that was slow once therefore fits its models while idle, and uses them if the
+log is unchanged when the run starts. That does not help a log that grows until then. A day-old log would, but a correction would then
+take effect a night late. Eight agents at 40 ms and 1% loss, one with a twentieth of its core, 30 rounds, one run each:
+
+| Following night, s / merges of the slow site | No slow site | Slow site | Its rows arrive 150 s before the run |
+|---|---|---|---|
+| `85c7974` | 21.5 | 114.6 / 9 | |
+| `07de6be` | 11.2 | 50.8 / 10 | 11.2 / 10 |
+
+In the last cell the other sites' idle log check also saved about a second.

@@ -31,6 +31,9 @@ active run.
   reason. They get `malformed` with a detail instead.
 - In that same run an old agent's upload was merged, since it still fitted the layout. It is the required evaluator tensor that
   rejects uploads without a `learner_version`.
+- With four of five replicas upgraded, a fault campaign (`--upgrade-from`, seed 9111) cut the last old one off, and nothing was
+  published until it returned 60 s later. This follows from the missing old learner. Switching without a silent node would end
+  the wait, but would let a partition cancel the run and make the upgrade irreversible. The wait is now in docs/guarantees.md.
 
 ## Signatures
 

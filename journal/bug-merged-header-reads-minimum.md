@@ -1,0 +1,20 @@
+# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
+
+Found by a tester of the plant's side.
+
+**Symptom.** A supply temperature with a mean of 80 was imported with a mean of 75. The only warning was for the skipped row of labels.
+
+**Cause.** A merged cell's text is in its first column, and the labels below it were not read.
+
+**Fix.** If that column is labelled as a minimum or maximum, and the next has a label but no name, the file is not read. The message
+asks to move the name to the intended column. Only English labels and `Min.`/`Max.` are recognized.
+
+**Test.** `a_name_over_several_statistics_is_refused_unless_its_column_is_no_extreme`.
+
+**Cost.** Such an export needs that edit, or only the average.
+
+**Regression and remainder.** A second tester found that the unit `min` before an unnamed `Status` column was refused, and that `Min [h]` and
+`Min value` still gave the minimum. Now a label's first word counts, and one of the unnamed columns after it must be labelled as another
+statistic. The test above and `the_unit_min_before_an_unnamed_column_is_no_minimum` show both.
+
+**Still open.** Swedish labels give the minimum. The expected failure is `name_over_several_statistics_gives_no_minimum_in_any_language`.

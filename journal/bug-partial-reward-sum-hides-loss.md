@@ -1,0 +1,16 @@
+# A partial sum of rewards hid a loss (partly open)
+
+Cases: `partial-reward-sum-hides-loss`. **Found by** a tester of the unreleased 0.3.0.
+
+**How it showed.** With summed one-minute rewards and 2% blanks, the policy kept acting at a loss of 7.3%.
+
+**Cause.** An unknown sum was replaced by the last minute's reward, and a step with missing rows was summed.
+
+**Fix.** A live sum with a blank or a missing row is unknown, and a summand never stands for the step.
+
+**Test.** `a_live_sum_with_a_missing_summand_is_unknown`.
+
+**Cost.** Such steps are unmetered. With held values, a missing row cannot be detected.
+
+**Still open.** Without regular intervals, a lost row lowers the step's cost. The expected failure is
+`a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed`.

@@ -1,0 +1,22 @@
+# A running agent drops its hold and history with its directory
+
+Cases: `running-agent-loses-hold-and-history` and `running-agent-never-recovers-lost-directory`. **Found by** a developer who reran the cases of release 0.2.0 on 0.3.0.
+
+**Symptom.** A plant holds releases, and `data_directory` is deleted while the agent runs. The agent installs the next release
+despite the hold, and no history.jsonl exists. An agent that is restarted after the loss holds, and writes a history.
+
+**Cause.** The history is opened and a replaced directory is looked for only at the start, while installing a policy
+creates the missing directories. On 0.2.0 the agent hung instead, which was the case
+`running-agent-never-recovers-lost-directory`.
+
+**Fix.** The agent records the directory's ID and the history's inode at its start. It compares them every second, before each step,
+and between reading the hold and installing a policy. If either differs, it executes its own command line again, so the checks of
+the start apply. A restart inside the process was rejected, because a training thread cannot be stopped and would write to the new
+directory. An exit was rejected, because an agent without a service manager would stay down.
+
+**Cost.** Two small file operations per second and per step. The older case expects the next release to be installed; it now waits
+in `latest/` for `policy approve` or `resume`, as after a restart.
+
+**Tests.** `test_running_agent_holds_releases_and_rejoins_after_losing_its_directory` and
+`test_running_agent_continues_the_history_in_a_copy_of_its_directory` in `tests/operations/test_agent_recovery.py`, and
+`agent_installs_nothing_in_a_directory_that_replaced_its_own` in `crates/site/src/policy_store.rs`.

@@ -1,0 +1,13 @@
+# A stream that started in the second autumn hour was dated an hour early
+
+**Found by** the developer of the [resolver](bug-live-hourly-repeated-hour.md).
+
+**Symptom.** After a restart during the second 02:00, local times were taken for the first occurrence until 03:00.
+
+**Cause.** No earlier line tells the two apart.
+
+**Fix.** A series' first line has the second time if that is within 3 minutes of the system clock.
+
+**Test.** `a_first_line_has_the_second_time_only_if_that_is_the_current_time`.
+
+**Cost.** Piped history that starts exactly an hour ago in that night is dated an hour late. A first line that is over 3 minutes old stays early.

@@ -1,0 +1,16 @@
+# Swapped dates were accepted in a workbook per day
+
+Case: `swapped-dates-in-daily-workbooks`. **Found by** the tester of fbedf45. Release 0.2.0 has it too.
+
+**Symptom.** February's 29 workbooks were dated 2 January to 2 December.
+
+**Cause.** `SwapEvidence` covered one file, and one date is no evidence.
+
+**Fix.** The evidence of all sheets is also merged. The log is refused if it has text dates, and the swapped reading fills over three quarters of its period.
+
+**Tests.** `test_swapped_dates_in_daily_workbooks_are_refused`; `test_correct_workbooks_of_separate_periods_may_differ_in_date_format` is the control.
+
+**Cost.** None known.
+
+**Open.** A log of only the days 1 to 12 passes if it has a sheet per day or lacks a day. Refusing it would refuse correct monthly samples.
+`test_swapped_daily_workbooks_without_a_text_date_are_refused` is an expected failure.

@@ -1,0 +1,18 @@
+# A zone's label in the time column's name was read as a fixed offset
+
+Case: `zone-label-read-as-fixed-offset`. **Found by** the tester of fbedf45, which caused it.
+
+**Symptom.** Under `Time (UTC+01:00) Wien` or `Time (GMT Standard Time)`, summer rows were an hour late. `(GMT+02:00) Europe/Berlin` was refused.
+
+**Cause.** An offset was fixed unless the name matched a list of labels.
+
+**Fix.** The default is inverted: inside a name, an offset is fixed only among words that describe a time column. Otherwise `time_zone` applies,
+and a number must be one of that zone's offsets.
+
+**Failed attempts.** Accepting the summer offset in every label read `(UTC+02:00) Helsinki, Kyiv` as Berlin's time. Windows' lists need the standard one.
+Refusing every other zone's offset refused `(CET +01:00)` with `time_zone = "UTC"`, where it is now fixed.
+
+**Test.** `a_label_of_the_site_zone_is_no_fixed_offset`.
+
+**Cost and open cases.** A plain `UTC` before unknown words is ignored again, since `UTC at the gateway` resembles `UTC converted to local`. As in 0.2.0, a final
+`UTC` or `GMT` counts whatever precedes it: `(local, not UTC)`, `(BST/GMT)`, `(Etc/GMT-1)`. `a_zone_applies_among_unknown_words` is an expected failure.
