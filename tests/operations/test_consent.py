@@ -7,11 +7,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 import safetensors.numpy
+from blake3 import blake3
 from deployment import NEW_SENSOR, SITE_CONFIG, SITES, TASK, create_rows, write_log
 from intermediaries import Relay
 from test_upgrade import FIXTURE_DIRECTORY, extract_deployment
 
 from tools.harness.cluster import wait_until
+from tools.harness.https import send_request
 
 
 def install_task(cluster, text, names="abc"):
@@ -192,22 +194,41 @@ def test_waiting_upload_is_sent_only_while_its_columns_are_shared(cluster, colum
     assert len(cluster.run_command("uploads", "--round", first_round)) == expected_count
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-retrained-upload-removes-policy.md")
-def test_round_of_a_withheld_upload_gets_no_second_upload(cluster):
-    # The first upload may still be in transit, and would then be taken for another agent's.
-    for site in SITES:
-        cluster.prepare_site(site)
-        cluster.enrol_site(site).check_returncode()
-    config_path = cluster.root / "north/site.toml"
-    with Relay(cluster, cluster.root / "north/credentials") as relay:
-        relay.refused_methods.add("PUT")
-        config_path.write_text(SITE_CONFIG + f'replica_addresses = ["{relay.address}"]\n')
+@pytest.mark.parametrize("delivered_index", [0, 1, None])
+def test_late_receipt_causes_a_hold_only_for_an_upload_that_the_agent_never_sent(cluster, delivered_index):
+    """Each restart narrows the consent, so the agent replaces an upload that is still in transit."""
+
+    def list_uploads():
+        return list({head.split()[1]: body for head, body in relay.requests if head.startswith("PUT")}.items())
+
+    def send_next_upload(config):
+        upload_count = len(list_uploads())
+        # Other rows give each upload another hash.
+        write_log(directory / "logs/new.csv", create_rows("new", 50 + upload_count, 600))
+        (directory / "site.toml").write_text(config + f'replica_addresses = ["{relay.address}"]\n')
         cluster.start_agent("north")
-        first_round = cluster.start_run(1000)["first_round"]
-        relay.wait_for_request("PUT")
+        wait_until(lambda: len(list_uploads()) > upload_count, "another upload")
+
+    directory = cluster.root / "north"
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    with Relay(cluster, directory / "credentials") as relay:
+        relay.refused_methods.add("PUT")
         cluster.stop_process("north")
-    config_path.write_text(SITE_CONFIG.replace('"outflow", ', ""))
-    for site in SITES:
-        cluster.start_agent(site)
-    uploads = wait_until(lambda: cluster.run_command("uploads", "--site", "north"), "an upload of north")
-    assert min(upload["receipt"]["round"] for upload in uploads) > first_round
+        first_round = cluster.start_run(1)["first_round"]
+        send_next_upload(SITE_CONFIG + "share_costs = true\n")
+        cluster.stop_process("north")
+        send_next_upload(SITE_CONFIG)
+        cluster.stop_process("north")
+        send_next_upload(SITE_CONFIG.replace('"outflow", ', ""))
+        path, body = list_uploads()[delivered_index or 0]
+        if delivered_index is None:
+            # No agent has sent these bytes, so they stand for the upload of a copy of the site.
+            body += b" "
+            path = f"{path.split('?')[0]}?hash={blake3(body).hexdigest()}&size_bytes={len(body)}"
+        assert send_request(*relay.upstream, "PUT", path, body).status == 200
+        history_path = directory / "data/history.jsonl"
+        receipt_hash = cluster.run_command("uploads", "--round", first_round)[0]["receipt"]["hash"]
+        wait_until(lambda: receipt_hash in history_path.read_text(), "the receipt")
+    status = cluster.run_command("policy", "show", machine="north")
+    assert (status["is_held"], status["has_policy"]) == (delivered_index is None, delivered_index is not None)

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Release};
+use pessimist_ledger::{Hash, Receipt, Release};
 use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, sync_directory, write_atomically};
 
 use crate::policy_directory::TASK_FILE;
@@ -21,6 +21,8 @@ const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 pub(crate) enum Slot {
     /// The last upload, numbered by its round.
     Outbox,
+    /// The hashes of the outbox's earlier uploads for one round, numbered by that round.
+    ReplacedUploads,
     /// The learner's state, numbered by the first round of its run.
     Learner,
     /// The last downloaded model, numbered by its version. A restored cluster gets it back.
@@ -52,6 +54,7 @@ impl Storage {
     fn get_path(&self, slot: Slot) -> PathBuf {
         self.directory.join(match slot {
             Slot::Outbox => "outbox.bin",
+            Slot::ReplacedUploads => "replaced-uploads.bin",
             Slot::Learner => "learner.bin",
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
@@ -85,7 +88,7 @@ impl Storage {
             Ok(file)
         };
         let result = if matches!(slot, Slot::Outbox) {
-            // The previous upload was acknowledged, so overwriting it is safe, and needs no second fsync for a rename.
+            // The previous upload is never sent again, so overwriting it is safe, and needs no second fsync for a rename.
             let is_new = !path.exists();
             write_file(&path)
                 .and_then(|file| file.sync_data())
@@ -102,6 +105,25 @@ impl Storage {
             })
         };
         result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// An earlier upload of `round` may still be in transit, so its hash is stored before it is overwritten.
+    pub(crate) fn write_outbox(&self, round: u64, upload: &[u8]) -> anyhow::Result<()> {
+        if let Some((_, earlier)) = self.read_slot(Slot::Outbox)?.filter(|(number, _)| *number == round) {
+            let hashes = [&self.read_replaced_hashes(round)?[..], &Hash::digest_bytes(&earlier).0].concat();
+            self.write_slot(Slot::ReplacedUploads, round, &hashes)?;
+        }
+        self.write_slot(Slot::Outbox, round, upload)
+    }
+
+    /// Whether [`Self::write_outbox`] has overwritten the upload of `receipt` with another one of its round.
+    pub(crate) fn is_upload_replaced(&self, receipt: &Receipt) -> anyhow::Result<bool> {
+        Ok(self.read_replaced_hashes(receipt.round)?.chunks(size_of::<Hash>()).any(|hash| hash == receipt.hash.0))
+    }
+
+    fn read_replaced_hashes(&self, round: u64) -> anyhow::Result<Bytes> {
+        let slot = self.read_slot(Slot::ReplacedUploads)?.filter(|(number, _)| *number == round);
+        Ok(slot.map(|(_, hashes)| hashes).unwrap_or_default())
     }
 
     pub(crate) fn has_slot_file(&self, slot: Slot) -> bool {

@@ -53,7 +53,11 @@ impl Agent<'_> {
 
     fn was_sent_from_outbox(&self, receipt: &Receipt) -> anyhow::Result<bool> {
         Ok(match self.storage.read_slot(Slot::Outbox)? {
-            Some((round, upload)) => round > receipt.round || Hash::digest_bytes(&upload) == receipt.hash,
+            Some((round, upload)) => {
+                round > receipt.round
+                    || Hash::digest_bytes(&upload) == receipt.hash
+                    || self.storage.is_upload_replaced(receipt)?
+            }
             // A power loss tore the write of a later upload.
             None => self.storage.has_slot_file(Slot::Outbox),
         })

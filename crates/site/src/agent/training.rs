@@ -10,7 +10,6 @@ use crate::known_tasks::record_task;
 use crate::progress::{TrainingTimer, compute_training_budget};
 use crate::sharing::{record_columns_of_last_upload, record_outbox_consent};
 use crate::state::is_work_obsolete;
-use crate::storage::Slot;
 use crate::trainer::Trainer;
 
 impl Agent<'_> {
@@ -41,7 +40,7 @@ impl Agent<'_> {
             if timer.should_discard(views.borrow().as_ref()) {
                 return Ok((trainer, None));
             }
-            storage.write_slot(Slot::Outbox, job_round.round, &upload).map_err(Problem::from_storage_error)?;
+            storage.write_outbox(job_round.round, &upload).map_err(Problem::from_storage_error)?;
             record_outbox_consent(&source.config).map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))
         });

@@ -31,7 +31,9 @@ impl Agent<'_> {
         match result {
             Ok(upload) => {
                 tracing::debug!(round, duration_ms = start.elapsed().as_millis(), "upload sent");
-                if upload.receipt.hash != Hash::digest_bytes(&contents) {
+                if upload.receipt.hash != Hash::digest_bytes(&contents)
+                    && !self.storage.is_upload_replaced(&upload.receipt)?
+                {
                     self.hold_after_foreign_upload(&upload.receipt).await?;
                 }
                 self.append_records(&[Record::Upload(upload)]).await?;
