@@ -1,5 +1,6 @@
 //! The start of a run: the initial version of a new policy, and fresh scores of the versions that the gate compares with.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -154,18 +155,21 @@ pub(super) fn use_check<T>(check: &ReferenceCheck, run_job: impl FnOnce(Check) -
 }
 
 async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {
-    let mut attempt_count = 0;
-    loop {
-        attempt_count += 1;
-        match score_model(check.clone(), model.clone()).await {
+    retry_check(|| score_model(check.clone(), model.clone())).await.map_err(|error| {
+        Error::from_invalid_input(error.context(format!("the reference check failed {MAX_CHECK_ATTEMPT_COUNT} times")))
+    })
+}
+
+/// Returns the first score, or the error of the last attempt.
+pub(super) async fn retry_check<E: Display, F: Future<Output = Result<f64, E>>>(
+    run_check: impl Fn() -> F,
+) -> Result<f64, E> {
+    for _ in 1..MAX_CHECK_ATTEMPT_COUNT {
+        match run_check().await {
             Ok(score) => return Ok(score),
-            Err(error) if attempt_count == MAX_CHECK_ATTEMPT_COUNT => {
-                return Err(Error::from_invalid_input(
-                    error.context(format!("the reference check failed {attempt_count} times")),
-                ));
-            }
             Err(error) => tracing::warn!(error = format!("{error:#}"), "the reference check failed"),
         }
         tokio::time::sleep(CHECK_RETRY_DELAY).await;
     }
+    run_check().await
 }

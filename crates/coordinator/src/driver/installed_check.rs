@@ -7,8 +7,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use pessimist_consensus::Member;
 use pessimist_ledger::{Hash, Queries, is_within_tolerance};
 use pessimist_protocol::runtime::run_blocking;
@@ -16,6 +16,7 @@ use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::baselines::retry_check;
 use super::{Driver, HealthCheckRequest};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
@@ -148,7 +149,7 @@ impl Driver {
             None => {
                 // A missed ping can keep a replica from leading for a moment, but its check still applies.
                 for (voter, _) in better {
-                    if let Some(score) = self.request_score(voter, &request).await
+                    if let Some(score) = self.request_score_with_retries(voter, &request).await
                         && self.compute_own_score(request).await?.is_some_and(|own_score| !is_similar(own_score, score))
                     {
                         return Err(Error::new(ErrorCode::Unavailable, format!("{cause}, which cannot lead yet")));
@@ -159,9 +160,15 @@ impl Driver {
         }
     }
 
+    /// A replica without a score leaves the comparison, so it gets as many attempts as the leader's own check.
+    async fn request_score_with_retries(&self, voter: &Member, request: &HealthCheckRequest) -> Option<f64> {
+        let cause = format!("node {} has given no score", voter.peer.name);
+        retry_check(|| self.request_score(voter, request).map(|score| score.ok_or(&cause))).await.ok()
+    }
+
     /// Returns `None` if the command fails, which the step's own calls then report.
     async fn compute_own_score(&self, request: HealthCheckRequest) -> Result<Option<f64>> {
-        match self.coordinator.run_health_check(request).await {
+        match retry_check(|| self.coordinator.run_health_check(request)).await {
             Err(error) if error.get_code() == ErrorCode::InvalidRequest => Ok(None),
             result => result.map(Some),
         }
@@ -188,7 +195,7 @@ impl Driver {
         let (mut scores, mut conflicts) = (vec![own_score; 1 + equal.len()], Vec::new());
         // One call at a time, since replicas can share a directory with a scratch file.
         for (voter, check) in different {
-            let Some(score) = self.request_score(voter, &request).await else { continue };
+            let Some(score) = self.request_score_with_retries(voter, &request).await else { continue };
             scores.push(score);
             if is_majority(count_votes(&scores, own_score)) {
                 return Ok(());

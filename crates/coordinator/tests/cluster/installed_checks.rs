@@ -76,10 +76,10 @@ async fn rounding_errors_in_a_score_of_zero_do_not_stop_a_run_while_a_replica_is
     cluster.wait_until_opened(1).await;
 }
 
-#[tokio::test]
-async fn leader_waits_for_the_only_current_replica_if_that_cannot_lead_at_once() {
+/// Only one replica still has the check of the last run. It fails once for each file in `outages`.
+async fn assert_last_used_check_scores_the_run(outages: &[&str]) {
     let cluster = start_cluster().await;
-    let current = "score=200; ! rm ../outage || exit 1";
+    let current = "score=200; ! rm ../outage || exit 1; ! rm ../second-outage || exit 1";
     install_modules(&cluster, [Some(current); 3]).await;
     for config in &cluster.configs {
         fs::remove_file(config.task_directory.join(format!("{}.log", config.name))).unwrap();
@@ -87,9 +87,33 @@ async fn leader_waits_for_the_only_current_replica_if_that_cannot_lead_at_once()
     cluster.start_run(1).await;
     cluster.operator.cancel_run(cluster.wait_until_opened(1).await.run).await.unwrap();
     install_modules(&cluster, ["score=100", "score=150", current].map(Some)).await;
-    fs::write(cluster.directory.path().join("outage"), "").unwrap();
+    outages.iter().for_each(|name| fs::write(cluster.directory.path().join(name), "").unwrap());
     cluster.start_run(1).await;
     assert_eq!(cluster.complete_round(2).await.candidate_score, Some(200.0));
+}
+
+#[tokio::test]
+async fn leader_waits_for_the_only_current_replica_if_that_cannot_lead_at_once() {
+    assert_last_used_check_scores_the_run(&["outage"]).await;
+}
+
+#[tokio::test]
+async fn failed_call_on_the_only_current_replica_does_not_keep_the_outdated_check() {
+    assert_last_used_check_scores_the_run(&["outage", "second-outage"]).await;
+}
+
+#[tokio::test]
+async fn failed_call_on_any_replica_does_not_skip_the_comparison_of_scores() {
+    let failure = "test -e ../called-${PWD##*/} || { touch ../called-${PWD##*/}; exit 1; }";
+    let [old, new] = [100, 200].map(|score| format!("score={score}; {failure}"));
+    // The comments make all digests differ, so that only the scores show the majority.
+    for scripts in [[old.as_str(), "score=200 # b", "score=200 # c"], ["score=100", &new, &format!("{new} # c")]] {
+        let cluster = start_cluster().await;
+        install_modules(&cluster, scripts.map(Some)).await;
+        cluster.start_run(1).await;
+        assert_eq!(wait_for_baseline_score(&cluster).await, 200.0, "{scripts:?}");
+        assert_eq!(cluster.operator.get_version(0).await.unwrap().manifest.score, 200.0, "{scripts:?}");
+    }
 }
 
 /// See `journal/bug-leader-keeps-outdated-check.md`.
