@@ -13,4 +13,9 @@ file lacks. An unknown tag counts only beside a known one or binary damage.
 
 **Cost.** A last row that was cut in its first cell and then given a terminator ends no hold.
 
-**Open.** A bare number or date between rows equals a cut row, and still ends the holds. `a_bare_row_count_between_rows_ends_no_hold` is an expected failure.
+**A bare number or date between rows** still ended the holds, since it looks like a row that was cut in its time. Such a cell is now completed with the rest of
+each adjacent row's time. It is a cut row only if a result lies between those rows. A whole date that only one of them has is a heading.
+Tests: `a_bare_row_count_between_rows_ends_no_hold`, `a_bare_number_or_date_ends_a_hold_only_if_it_can_be_a_truncated_time`.
+
+**Limits.** A line that equals the start of the adjacent times, such as that day's date at noon, ends the holds, which drops and counts transitions. The first or last
+row of a day ends none if it is cut exactly after its date. Nor may a row that is cut within its date in a file that is not sorted by time.

@@ -17,5 +17,9 @@ hourly sensor row, outlived the next day's missing export in 191 transitions.
 
 **Cost.** An update is missed if the exports of the same weekday are lost in three consecutive weeks, or if it was not logged during a scheduled stop.
 
-**Open.** An irregular sensor outage ends the holds even if the setpoints have their own, complete file. That drops transitions and misreads none.
-`a_sensor_outage_ends_no_hold_of_a_complete_setpoint_file` is an expected failure.
+**An irregular sensor outage** still ended the holds if the setpoints had their own, complete file, because the table did not say which file held which tag.
+`FileCoverage` does. A tag whose files hold none of the interrupted columns keeps its value, unless both exports are divided at the gap, as when a period is missing from both.
+Tests: `a_sensor_outage_ends_no_hold_of_a_complete_setpoint_file`, `a_gap_ends_a_hold_from_separate_files_only_if_both_exports_are_divided_there`.
+
+**Kept.** If the setpoint's own file is silent in all frequent required columns, its hold ends. An update may be lost there, so the transitions are dropped and counted.
+Empty rows or optional tags in the gap are no evidence against that: resampling or joining a weather file adds them to a lost export too.

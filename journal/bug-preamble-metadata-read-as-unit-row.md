@@ -11,5 +11,16 @@ An unlabelled one must hold mostly units. Units next to the header win, unless t
 
 **Tests.** `metadata_above_the_header_is_no_row_of_units`; `a_single_unit_applies_above_a_row_of_descriptions` is the control.
 
+**A distant row still overrode the adjacent one**, unlike in 0.2.0, in four ways:
+
+| Adjacent row | Cause | Now |
+|---|---|---|
+| Below the header | The distant units were checked on a batch without rows, and refused the file | Such a batch takes the later units. The distant row fills empty cells if both agree |
+| Below the header, with `*F` | Unreadable units counted only without other units | They count after a distant row too |
+| `,W,C,F` | Single letters lost as possible data types | Only under a title such as `Type` |
+| Without its trailing empty fields | It had to be as wide as the header | An empty first cell suffices |
+
+Test: `units_next_to_the_header_take_precedence_over_a_row_above`.
+
 **Cost and open case.** A row with units for only the first columns is ignored again above an empty or short line, because a legend has the same cells.
 `a_single_unit_applies_above_an_empty_line` is an expected failure.

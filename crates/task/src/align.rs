@@ -4,6 +4,7 @@ use std::collections::TryReserveError;
 use std::ops::Range;
 
 use crate::diagnosis::is_finer_than_step;
+use crate::file_coverage::list_file_coverages;
 use crate::format::{Duplicates, RewardAggregation};
 pub(crate) use crate::held_rows::HeldValues;
 use crate::held_rows::{aggregate_present_rewards, hold_values};
@@ -69,8 +70,11 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     policy_times.sort_unstable();
     let (order, mut all_series) = sort_rows(&table, series_indexes, &series_names);
     table.permute_rows(&order);
-    let fine_reward_interval_seconds =
-        find_fine_reward_interval(&table, &all_series, settings, |row| origins.get_file_index(order[row]));
+    let get_file_index = |row: usize| origins.get_file_index(order[row]);
+    let fine_reward_interval_seconds = find_fine_reward_interval(&table, &all_series, settings, get_file_index);
+    let file_coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
+        .map(|series| list_file_coverages(&table, series.rows.clone(), settings, get_file_index))
+        .collect();
     let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
         .map_err(|_| {
             ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
@@ -99,7 +103,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         invalidate_incomplete_sums(&mut table, &all_series, settings);
     }
     if settings.holds_values() {
-        table = hold_values(&table, &mut all_series, &lost_updates, settings)
+        table = hold_values(&table, &mut all_series, &file_coverages, &lost_updates, settings)
             .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();

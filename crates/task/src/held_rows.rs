@@ -5,6 +5,7 @@ use std::iter::StepBy;
 use std::ops::{Range, RangeInclusive};
 
 use crate::align::{aggregate_rewards, find_grid_time};
+use crate::file_coverage::{FileCoverage, list_interrupted_fields};
 use crate::format::RewardAggregation;
 use crate::read::{LostUpdate, MAX_ROW_COUNT};
 use crate::report::convert_timestamp;
@@ -69,10 +70,11 @@ impl HeldValues {
     }
 }
 
-/// Returns a dense table, or why it would be too large.
+/// Returns a dense table, or why it would be too large. `file_coverages` has an entry for each of `all_series`.
 pub(crate) fn hold_values(
     table: &Table,
     all_series: &mut [SeriesRows],
+    file_coverages: &[Vec<FileCoverage>],
     lost_updates: &[LostUpdate],
     settings: &Settings,
 ) -> Result<Table, String> {
@@ -84,9 +86,9 @@ pub(crate) fn hold_values(
     let mut held_table = Table::new(&settings.schema);
     let reservation = held_table.reserve_rows(row_count, 0).and_then(|()| check_working_memory(row_count));
     reservation.map_err(|_| format!("the memory is full, because {cause}"))?;
-    for series in all_series {
+    for (series, files) in all_series.iter_mut().zip(file_coverages) {
         let start = held_table.count_rows();
-        let lost_updates = list_lost_updates(table, series, lost_updates, settings);
+        let lost_updates = list_lost_updates(table, series, files, lost_updates, settings);
         if settings.find_shortest_hold_microseconds() == 0 {
             append_logged_rows(table, series.rows.clone(), lost_updates, &mut held_table, settings);
         } else {
@@ -97,10 +99,11 @@ pub(crate) fn hold_values(
     Ok(held_table)
 }
 
-/// Returns, from the latest, the series' part of `skipped_updates` and an update of every field in each long gap.
+/// Returns, from the latest, the series' part of `skipped_updates` and an update of each field that a long gap interrupts.
 fn list_lost_updates(
     table: &Table,
     series: &SeriesRows,
+    files: &[FileCoverage],
     skipped_updates: &[LostUpdate],
     settings: &Settings,
 ) -> Vec<LostUpdate> {
@@ -112,7 +115,7 @@ fn list_lost_updates(
     let fields = settings.schema.get_logged_fields().filter(|&(index, field)| {
         settings.fields[index].hold_microseconds == hold && !field.is_optional && field.slot != Slot::Terminal
     });
-    let slots: Vec<_> = fields.map(|(_, field)| field.slot).collect();
+    let (gap_fields, slots): (Vec<_>, Vec<_>) = fields.map(|(index, field)| (index, field.slot)).unzip();
     // Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
     let measure_repeated_time = |start, end| {
         let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds()) * 1_000_000;
@@ -127,9 +130,10 @@ fn list_lost_updates(
     let rows = series.rows.clone().filter(|&row| slots.iter().any(|&slot| !table.get_value(row, slot).is_nan()));
     let times = rows.map(|row| table.timestamps[row]);
     let gaps: Vec<_> = times.clone().zip(times.skip(1)).filter(|&(start, end)| is_long_gap(start, end)).collect();
-    for (start, _) in gaps.iter().filter(|&&gap| !is_scheduled_gap(gap, &gaps)) {
+    for &(start, end) in gaps.iter().filter(|&&gap| !is_scheduled_gap(gap, &gaps)) {
         let create_update = |field_index| LostUpdate { series: None, field_index, microseconds: start + gap_delay };
-        updates.extend((0..settings.fields.len()).map(create_update));
+        updates
+            .extend(list_interrupted_fields(files, &gap_fields, (start, end), settings).into_iter().map(create_update));
     }
     updates.sort_unstable_by_key(|update| Reverse(update.microseconds));
     updates

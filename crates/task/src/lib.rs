@@ -11,6 +11,7 @@ mod derive;
 mod diagnosis;
 mod draft;
 mod error;
+mod file_coverage;
 mod files;
 mod format;
 mod held_rows;

@@ -14,7 +14,7 @@ use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_c
 use super::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
 use super::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
-use crate::units::{is_unit_cell, resembles_unit};
+use crate::units::{StatedUnit, is_same_unit, is_unit_cell, resembles_unit};
 use crate::{ImportError, LogFormat, RECORDED_LOG_PREAMBLE};
 
 pub(crate) const MAX_HEADER_LINE: u64 = 100;
@@ -41,6 +41,8 @@ pub(crate) struct CsvSource<'a> {
     has_rows: bool,
     /// The lines since the last row of data, which may state the units of the next header.
     preamble: Vec<String>,
+    /// Whether the layout's units are from above its header, so that a row below it takes precedence.
+    has_preamble_units: bool,
     row_lengths: RowLengths,
     has_ended: bool,
 }
@@ -143,6 +145,7 @@ impl<'a> CsvSource<'a> {
                         unusable_header_line: None,
                         has_rows: false,
                         preamble,
+                        has_preamble_units: false,
                         row_lengths: RowLengths::default(),
                         has_ended: false,
                     };
@@ -170,7 +173,7 @@ impl<'a> CsvSource<'a> {
         let rows: Vec<_> = preamble.iter().map(split_line).collect();
         if let Some(index) = find_unit_row_above(&rows, self.layout.names.len(), self.kind == TextKind::Sheet) {
             self.record.split_text(&preamble[index]);
-            self.read_unit_row();
+            self.has_preamble_units = self.read_unit_row();
         }
     }
 
@@ -178,12 +181,15 @@ impl<'a> CsvSource<'a> {
     fn read_unit_row(&mut self) -> bool {
         let cells =
             || self.layout.list_value_columns().into_iter().map(|column| trim_cell(self.record.get_cell(column)));
-        let is_unit =
-            |cell: &str| is_unit_cell(cell) || !self.has_rows && self.layout.units.is_empty() && resembles_unit(cell);
+        let is_first = !self.has_rows && (self.layout.units.is_empty() || self.has_preamble_units);
+        let is_unit = |cell: &str| is_unit_cell(cell) || is_first && resembles_unit(cell);
         if !cells().any(is_unit) || cells().any(|cell| is_number(cell) && cell != "1") {
             return false;
         }
-        let units = self.record.list_cells().map(String::from).collect();
+        let mut units: Vec<_> = self.record.list_cells().map(String::from).collect();
+        if std::mem::take(&mut self.has_preamble_units) {
+            fill_missing_units(&mut units, &self.layout);
+        }
         self.layout = Arc::new(Layout { units, line: self.lines.line, ..Layout::clone(&self.layout) });
         true
     }
@@ -308,7 +314,11 @@ impl<'a> CsvSource<'a> {
                 )));
             } else if self.read_layout_change() {
                 batch.skipped_rows.push((line, SkipCause::Header));
-                break;
+                if !batch.lines.is_empty() || batch.layout.names != self.layout.names {
+                    break;
+                }
+                // Units that apply to no row must cause no error.
+                batch.layout = self.layout.clone();
             } else if let Err(cause) = self.check_record(used_columns[used_columns.len() - 1]) {
                 self.skip_damaged_row(line, cause, true, &mut batch);
             } else {
@@ -316,7 +326,7 @@ impl<'a> CsvSource<'a> {
                     builder.append_value(self.record.get_cell(column));
                 }
                 batch.lines.push(line);
-                self.has_rows = true;
+                (self.has_rows, self.has_preamble_units) = (true, false);
             }
         }
         let columns = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
@@ -332,6 +342,20 @@ impl Iterator for CsvSource<'_> {
         let result = (!self.has_ended).then(|| self.read_batch())?;
         self.has_ended |= result.is_err();
         Some(result.map_err(|cause| self.label.create_read_error(cause)))
+    }
+}
+
+/// Completes `units` from those of `layout`, unless the two rows contradict each other.
+fn fill_missing_units(units: &mut Vec<String>, layout: &Layout) {
+    units.resize(units.len().max(layout.units.len()), String::new());
+    let is_consistent = layout.list_value_columns().into_iter().all(|column| {
+        let [unit, earlier_unit] = [&*units, &layout.units].map(|cells| StatedUnit::from_cell(cells.get(column)?));
+        unit.zip(earlier_unit).is_none_or(|(unit, earlier_unit)| is_same_unit(unit.symbol, earlier_unit.symbol))
+    });
+    for (cell, earlier_cell) in units.iter_mut().zip(&layout.units).filter(|_| is_consistent) {
+        if StatedUnit::from_cell(cell).is_none() {
+            cell.clone_from(earlier_cell);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Appends the batches of one file to the table.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -370,29 +371,36 @@ impl<'a> FileReader<'a> {
         let (Some(tracker), settings) = (&mut self.lost_updates, self.settings) else { return };
         let mut damaged_rows: Vec<_> = batch.damaged_rows.iter().chain(skipped_rows).collect();
         damaged_rows.sort_by_key(|row| row.line);
-        let lines = batch.lines.iter().zip(instants);
-        let mut times =
-            lines.filter_map(|(&line, instant)| Some((line, instant.ok()?.find_earliest_time()?))).peekable();
+        let time_columns = || group.date.into_iter().chain([group.timestamp]);
+        let texts: Vec<_> = time_columns().filter_map(|column| batch.find_text(column)).collect();
+        let find_time = |(index, instant): (usize, &Result<Instant, _>)| {
+            let text = match texts[..] {
+                [dates, times] => Cow::Owned(format!("{} {}", get_cell(dates, index), get_cell(times, index))),
+                [cells] => Cow::Borrowed(get_cell(cells, index)),
+                _ => Cow::Borrowed(""),
+            };
+            Some((batch.lines[index], text, instant.ok()?.find_earliest_time()?))
+        };
+        let mut times = instants.iter().enumerate().filter_map(find_time).peekable();
         // A damaged row must not settle the file's date order or kind of timestamp.
         let mut parser = self.timestamp_parser.clone();
+        let mut parse_time = |text: &str| parser.parse_text(text).ok()?.find_earliest_time();
         for row in damaged_rows {
-            while let Some((_, time)) = times.next_if(|&(line, _)| line < row.line) {
-                tracker.record_time(group, time, settings);
+            while let Some((_, text, time)) = times.next_if(|&(line, ..)| line < row.line) {
+                tracker.record_time(group, (&text, time), &mut parse_time, settings);
             }
-            let cells: Option<Vec<_>> =
-                group.date.into_iter().chain([group.timestamp]).map(|column| row.find_intact_cell(column)).collect();
-            let time = cells.and_then(|cells| parser.parse_text(&cells.join(" ")).ok()?.find_earliest_time());
+            let cells: Option<Vec<_>> = time_columns().map(|column| row.find_intact_cell(column)).collect();
+            let time = cells.and_then(|cells| parse_time(&cells.join(" ")));
             if time.is_none() && row.is_annotation(group) {
                 continue;
             }
             let series = batch.layout.series.map_or(Some(&*self.default_series), |column| {
                 row.find_intact_cell(column).filter(|name| !name.is_empty())
             });
-            for field_index in row.list_held_fields(group, settings, |name| self.file_tags.contains_key(name)) {
-                tracker.record_update(group, (series, field_index), time, settings);
-            }
+            let field_indexes = row.list_held_fields(group, settings, |name| self.file_tags.contains_key(name));
+            tracker.record_updates(group, row, (series, field_indexes), time, settings);
         }
-        times.for_each(|(_, time)| tracker.record_time(group, time, settings));
+        times.for_each(|(_, text, time)| tracker.record_time(group, (&text, time), &mut parse_time, settings));
     }
 
     /// Returns the tag of a long layout's line, unless the task does not use it.

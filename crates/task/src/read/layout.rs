@@ -355,12 +355,21 @@ pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_
             && count_long_units(index) > usize::from(!get_label(index).is_empty())
     };
     let list_candidates = || (0..rows.len()).rev().filter(|&index| list_units(index).next().is_some());
-    let adjacent_index = list_candidates().next().filter(|&index| index + 1 == rows.len() && is_aligned(index));
+    // An export that omits trailing empty fields still leaves the time column's cell empty.
+    let is_indented =
+        |index: usize| get_label(index).is_empty() && rows[index].len() < column_count && is_evident(index);
+    let adjacent_index =
+        list_candidates().next().filter(|&index| index + 1 == rows.len() && (is_aligned(index) || is_indented(index)));
     let distant_indexes: Vec<_> =
         list_candidates().filter(|&index| is_labelled(index) || is_aligned(index) && is_evident(index)).collect();
     // Several such rows are a legend.
     let [index] = distant_indexes[..] else { return adjacent_index };
-    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0)
+    // Single letters may be data types, if the row has a title of its own, as in `Type,F,F`.
+    let has_title = |index| {
+        let title = list_cells(index).next().unwrap_or_default().trim_end_matches(':');
+        title.len() > 1 && title.chars().all(|character| character.is_alphabetic() || character == ' ')
+    };
+    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0 && has_title(index))
         && (is_sheet || rows[index].len() <= column_count)
         && follows_columns(index);
     if is_preferred { Some(index) } else { adjacent_index }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::layout::{ColumnGroup, ColumnName, normalize_name};
 use super::time_spelling::has_non_time_word;
-use super::timestamp::resembles_timestamp;
+use super::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
 
 /// A value of the field from until `microseconds` is unknown afterwards.
@@ -51,6 +51,13 @@ impl DamagedRow {
         }
     }
 
+    /// Returns the text of a line with only a number or a date, which may be a row count, a heading or a truncated time.
+    pub(super) fn find_bare_cell(&self, group: &ColumnGroup) -> Option<&str> {
+        let [cell] = &self.cells[..] else { return None };
+        let is_time_first = group.date.unwrap_or(group.timestamp) == 0;
+        (is_time_first && !self.has_binary_damage() && !has_clock_time(cell)).then_some(cell)
+    }
+
     /// Returns the held fields of which the row may have a value. `is_file_tag` recognizes a long layout's names.
     pub(super) fn list_held_fields(
         &self,
@@ -91,7 +98,7 @@ impl DamagedRow {
 /// Dates the lost updates of one file, by their own time or else by that of the adjacent lines.
 #[derive(Default)]
 pub(super) struct LostUpdateTracker {
-    pub updates: Vec<LostUpdate<String>>,
+    updates: Vec<LostUpdate<String>>,
     /// By a group's time and quality column.
     cursors: HashMap<(usize, Option<usize>), GroupCursor>,
 }
@@ -101,6 +108,24 @@ struct GroupCursor {
     previous_time: Option<i64>,
     /// Those since the line with `previous_time`.
     undated_updates: Vec<LostUpdate<String>>,
+    /// The text of `previous_time`.
+    previous_text: String,
+    /// The bare cells since that line, each with the updates that it has lost if it is a truncated row.
+    bare_cells: Vec<(String, Vec<LostUpdate<String>>)>,
+}
+
+/// Returns true if `cell` can be the start of a time between the adjacent rows, which are given as text and time. A
+/// whole date that only one of them has is a day's heading or footer.
+fn is_truncated_time(cell: &str, neighbors: &[(&str, i64)], mut parse_time: impl FnMut(&str) -> Option<i64>) -> bool {
+    let (first_time, last_time) = (neighbors[0].1, neighbors[neighbors.len() - 1].1);
+    let (mut is_between, mut equal_date_count) = (false, 0);
+    for &(text, time) in neighbors {
+        let suffix = text.get(cell.len()..).unwrap_or_default();
+        let Some(completed_time) = parse_time(&format!("{cell}{suffix}")) else { continue };
+        is_between |= (first_time.min(last_time)..=first_time.max(last_time)).contains(&completed_time);
+        equal_date_count += usize::from(completed_time == time && suffix.starts_with([' ', 'T']));
+    }
+    is_between && equal_date_count != 1
 }
 
 /// The update is in the row at `time` or follows it. A value that was read at `time` stays valid for that row.
@@ -110,30 +135,70 @@ fn list_adjacent_updates(update: &LostUpdate<String>, time: i64, settings: &Sett
 }
 
 impl LostUpdateTracker {
-    /// Must be called in line order with [`Self::record_update`].
-    pub fn record_time(&mut self, group: &ColumnGroup, time: i64, settings: &Settings) {
+    /// Must be called in line order with [`Self::record_updates`]. `text` is the time as the line states it.
+    pub fn record_time(
+        &mut self,
+        group: &ColumnGroup,
+        (text, time): (&str, i64),
+        mut parse_time: impl FnMut(&str) -> Option<i64>,
+        settings: &Settings,
+    ) {
         let cursor = self.cursors.entry((group.timestamp, group.quality)).or_default();
+        for (cell, updates) in std::mem::take(&mut cursor.bare_cells) {
+            let previous = cursor.previous_time.map(|time| (cursor.previous_text.as_str(), time));
+            let neighbors: Vec<_> = previous.into_iter().chain([(text, time)]).collect();
+            if is_truncated_time(&cell, &neighbors, &mut parse_time) {
+                cursor.add_undated_updates(updates, &mut self.updates, settings);
+            }
+        }
+        text.clone_into(&mut cursor.previous_text);
         let is_earlier = cursor.previous_time.replace(time).is_none_or(|previous_time| time < previous_time);
         for update in cursor.undated_updates.drain(..).filter(|_| is_earlier) {
             self.updates.extend(list_adjacent_updates(&update, time, settings));
         }
     }
 
-    pub fn record_update(
+    /// Records that `row` may have updated the held fields `field_indexes`.
+    pub fn record_updates(
         &mut self,
         group: &ColumnGroup,
-        (series, field_index): (Option<&str>, usize),
+        row: &DamagedRow,
+        (series, field_indexes): (Option<&str>, Vec<usize>),
         time: Option<i64>,
         settings: &Settings,
     ) {
         let microseconds = time.unwrap_or(0) - settings.tolerance_microseconds - 1;
-        let update = LostUpdate { series: series.map(String::from), field_index, microseconds };
-        if time.is_some() {
-            return self.updates.push(update);
-        }
+        let create_update = |field_index| LostUpdate { series: series.map(String::from), field_index, microseconds };
+        let updates: Vec<_> = field_indexes.into_iter().map(create_update).collect();
         let cursor = self.cursors.entry((group.timestamp, group.quality)).or_default();
+        match row.find_bare_cell(group) {
+            _ if time.is_some() => self.updates.extend(updates),
+            Some(cell) => cursor.bare_cells.push((cell.into(), updates)),
+            None => cursor.add_undated_updates(updates, &mut self.updates, settings),
+        }
+    }
+
+    /// A bare cell after the last row has no later time to contradict it, so it counts as a truncated row.
+    pub fn collect_updates(mut self, settings: &Settings) -> Vec<LostUpdate<String>> {
+        for mut cursor in self.cursors.into_values() {
+            for (_, updates) in std::mem::take(&mut cursor.bare_cells) {
+                cursor.add_undated_updates(updates, &mut self.updates, settings);
+            }
+        }
         self.updates
-            .extend(cursor.previous_time.into_iter().flat_map(|time| list_adjacent_updates(&update, time, settings)));
-        cursor.undated_updates.push(update);
+    }
+}
+
+impl GroupCursor {
+    fn add_undated_updates(
+        &mut self,
+        updates: Vec<LostUpdate<String>>,
+        dated_updates: &mut Vec<LostUpdate<String>>,
+        settings: &Settings,
+    ) {
+        if let Some(time) = self.previous_time {
+            dated_updates.extend(updates.iter().flat_map(|update| list_adjacent_updates(update, time, settings)));
+        }
+        self.undated_updates.extend(updates);
     }
 }

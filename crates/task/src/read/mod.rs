@@ -165,6 +165,6 @@ fn read_source(
     reader.check_swapped_dates(source.is_sheet, rows);
     reader.resolve_daylight_saving(start_row, rows);
     reader.note_lacking_columns(rows);
-    rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().updates);
+    rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().collect_updates(settings));
     Ok(reader.describe_columns())
 }

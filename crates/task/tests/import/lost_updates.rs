@@ -184,16 +184,12 @@ fn a_missing_export_ends_a_hold_that_began_after_the_last_sensor_row() {
     }
 }
 
-/// Open: see `journal/bug-footer-ends-held-values.md`.
 #[test]
-#[should_panic(expected = "the row count ends the hold")]
 fn a_bare_row_count_between_rows_ends_no_hold() {
     assert!(is_setpoint_held(&[create_long_csv(0..100, "120")], FORMATS[0]), "the row count ends the hold");
 }
 
-/// Open: see `journal/bug-gaps-end-held-values.md`.
 #[test]
-#[should_panic(expected = "the outage ends the hold")]
 fn a_sensor_outage_ends_no_hold_of_a_complete_setpoint_file() {
     let csv = create_long_csv(0..30, "") + &create_long_csv(70..100, "");
     let files = [false, true].map(|is_setpoint_file| {
@@ -202,4 +198,52 @@ fn a_sensor_outage_ends_no_hold_of_a_complete_setpoint_file() {
         lines.collect::<Vec<_>>().join("\n") + "\n"
     });
     assert!(is_setpoint_held(&files, FORMATS[0]), "the outage ends the hold");
+}
+
+#[test]
+fn a_gap_ends_a_hold_from_separate_files_only_if_both_exports_are_divided_there() {
+    let select_lines = |csv: &str, is_setpoint_file: bool| {
+        let is_selected = |line: &&str| line.starts_with("timestamp") || line.contains("setpoint") == is_setpoint_file;
+        csv.lines().filter(is_selected).map(|line| format!("{line}\n")).collect::<String>()
+    };
+    let parts = [create_long_csv(0..30, ""), create_long_csv(70..100, "")];
+    let exports = [vec![parts.concat()], parts.to_vec()];
+    for format in FORMATS {
+        for (sensor_index, setpoint_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let sensors = exports[sensor_index].iter().map(|csv| select_lines(csv, false));
+            let setpoints = exports[setpoint_index].iter().map(|csv| select_lines(csv, true));
+            let is_held = is_setpoint_held(&sensors.chain(setpoints).collect::<Vec<_>>(), format);
+            assert_eq!(is_held, sensor_index + setpoint_index < 2, "{sensor_index}, {setpoint_index}, {format}");
+        }
+    }
+}
+
+#[test]
+fn a_bare_number_or_date_ends_a_hold_only_if_it_can_be_a_truncated_time() {
+    // Midnight is at step 40.
+    let format_step = |step: i64, pattern: &str| {
+        let time = jiff::Timestamp::from_second(get_seconds(step + 128)).unwrap().strftime(pattern).to_string();
+        format!("{time},{},3,{step},-1\n", if step % 90 == 0 { "70" } else { "" })
+    };
+    for (pattern, [earlier_date, date]) in
+        [("%Y-%m-%d %H:%M", ["2024-03-14", "2024-03-15"]), ("%d.%m.%Y %H:%M", ["14.03.2024", "15.03.2024"])]
+    {
+        for (step, line, expected) in [
+            (0, earlier_date, true),
+            (40, earlier_date, true),
+            (40, date, true),
+            (40, "48", true),
+            (50, "288", true),
+            (50, "01.04.2024", true),
+            (40, &date[..9], false),
+            (50, &date[..2], false),
+            (50, date, false),
+            (50, &format!("{date} 0"), false),
+        ] {
+            let mut lines: Vec<_> = (0..100).map(|step| format_step(step, pattern)).collect();
+            lines.insert(step, format!("{line}\n"));
+            let csv = format!("timestamp,setpoint,outdoor_temperature,load,reward\n{}", lines.concat());
+            assert_eq!(is_setpoint_held(&[csv], FORMATS[0]), expected, "{pattern}, {step}, {line}");
+        }
+    }
 }

@@ -156,6 +156,21 @@ fn a_single_unit_applies_above_a_row_of_descriptions() {
     assert_eq!(import_second_column("Unit,MW,,,\nDescription,Heat,Outdoor air,Supply target,"), 500.0);
 }
 
+#[test]
+fn units_next_to_the_header_take_precedence_over_a_row_above() {
+    let (header, rows) = CLEAN_CSV.split_once('\n').unwrap();
+    for preamble in ["Units,kW,°C,bar,EUR\n", "Units,°C,MW,°C,\n"] {
+        assert_clean(format!("{preamble}\n{header}\n,°C,kW,°C,\n{rows}"), "");
+        assert_clean(format!("{preamble}\n,°C,kW,°C\n{CLEAN_CSV}"), "");
+        assert_refused(format!("{preamble}\n{header}\n,*F,,,\n{rows}"), "", &["\"*F\""]);
+    }
+    for adjacent in [",W,C,C,", "hh:mm,W,C,C,"] {
+        assert_eq!(import_second_column(&format!("Units,kW,°C,°C,EUR\n\n{adjacent}")) as f32, 0.0005, "{adjacent}");
+    }
+    let partial_units = create_megawatt_log("load", "").replacen('\n', "\n,°C,,°C,\n", 1);
+    assert_clean(format!("Units,°C,MW,°C,\n\n{partial_units}"), "");
+}
+
 /// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
 #[test]
 #[should_panic(expected = "the unit is ignored")]
