@@ -33,7 +33,6 @@ async def test_a_value_beyond_the_sensors_range_between_steps_starts_the_fallbac
         assert not site.outputs["write_active"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the config is read only at the start")
 async def test_no_setpoint_violates_a_limit_that_was_edited_after_the_start(modbus_site: ControlledPlant) -> None:
     site, new_minimum = modbus_site, MAX_SETPOINT - 1
     site.start_control()
@@ -46,3 +45,29 @@ async def test_no_setpoint_violates_a_limit_that_was_edited_after_the_start(modb
         await site.finish_step()
         if site.outputs["write_active"] and site.outputs["write_setpoint"] < new_minimum:
             pytest.fail(f"the setpoint {site.outputs['write_setpoint']} is below the limit of {new_minimum}")
+
+
+async def test_an_edited_config_ends_the_step_and_its_limits_apply_once_it_is_valid(
+    modbus_site: ControlledPlant,
+) -> None:
+    site, path = modbus_site, modbus_site.directory / "control.toml"
+    site.start_control()
+    await site.advance_until_active()
+    text, new_minimum = path.read_text(), site.outputs["write_setpoint"] + 1
+
+    async def replace_config(new_text: str) -> None:
+        path.with_suffix(".new").write_text(new_text)
+        path.with_suffix(".new").replace(path)
+        await site.wait_for_poll()
+
+    await replace_config("# A comment changes no limit.\n" + text)
+    assert site.outputs["write_active"]
+    edited_text = text.replace(f"min = {MIN_SETPOINT}", f"min = {new_minimum}")
+    await replace_config(edited_text)
+    assert not site.outputs["write_active"] and "the limits were edited" in site.read_output()
+    await replace_config(edited_text.replace("[limits]", "[limit]"))
+    await site.finish_step()
+    assert "unknown field `limit`" in (await site.finish_step())["pessimist_reason"]
+    await replace_config(edited_text)
+    await site.advance_until_active()
+    assert site.outputs["write_setpoint"] >= new_minimum

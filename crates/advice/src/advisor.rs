@@ -91,6 +91,12 @@ impl Advisor {
         self.policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")));
     }
 
+    /// Applies the limits and the constraints' bounds of `reader` from the next row on.
+    pub(crate) fn set_limits(&mut self, task: &Task, reader: &RowReader) {
+        self.setpoints = Setpoints::new(task, reader);
+        self.settings.constraint_bounds = reader.get_constraint_bounds().to_vec();
+    }
+
     pub fn remove_policy(&mut self) {
         self.reset_regions();
         self.policy = Err(Fallback::Baseline(NO_POLICY_REASON.into()));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
-use pessimist_task::{Row, RowReader, Task};
+use pessimist_task::{PlantConfig, Row, RowReader, Task};
 
 use crate::calibration::get_supplement_path;
 use crate::warm_up::WarmUp;
@@ -96,6 +96,13 @@ impl LiveAdvisor {
             ),
         }
         true
+    }
+
+    /// Applies the limits of `plant`, and returns the reader that must give the later rows.
+    pub fn replace_limits(&mut self, plant: &PlantConfig) -> anyhow::Result<RowReader> {
+        self.reader = self.reader.replace_limits(plant)?;
+        self.advisor.set_limits(&self.task, &self.reader);
+        Ok(self.reader.clone())
     }
 
     pub fn get_advisor(&self) -> &Advisor {

@@ -317,7 +317,7 @@ mod tests {
             toml::from_str(&SITE.replace("read = {", "read = { wind = 'i=9',")).unwrap();
         site.data_directory = directory.path().into();
         let task = &Task::parse_toml(TASK).unwrap();
-        let inputs = ControlInputs { task, site: &site, config_directory: Path::new(""), policy_path: Path::new("") };
+        let inputs = ControlInputs { task, site: &site, config_path: Path::new(""), policy_path: Path::new("") };
         let count_points =
             || ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(|config| config.read.len()).ok();
         assert_eq!(count_points(), None);
@@ -331,7 +331,7 @@ mod tests {
         let parse_config = |old: &str, new: &str| {
             let task = &Task::parse_toml(&TASK.replace(old, new)).unwrap();
             let site = &toml::from_str(&SITE.replace(old, new)).unwrap();
-            let inputs = ControlInputs { task, site, config_directory: Path::new(""), policy_path: Path::new("") };
+            let inputs = ControlInputs { task, site, config_path: Path::new(""), policy_path: Path::new("") };
             ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(drop)
         };
         // The pump is read, but is no output, since the plant lacks the sensor that it requires.
@@ -360,7 +360,7 @@ mod tests {
             let keys = "shared_columns = ['outdoor', 'supply', 'pump', 'reward']\nlimits.customer.min = 1";
             let text = SITE.replace("read = {", &format!("read = {{ {points}"));
             let site = &toml::from_str(&[keys, constants, &text].join("\n")).unwrap();
-            let inputs = ControlInputs { task, site, config_directory: Path::new(""), policy_path: Path::new("") };
+            let inputs = ControlInputs { task, site, config_path: Path::new(""), policy_path: Path::new("") };
             ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(drop)
         };
         let soft_sensor = "soft_sensor = { source = 'supply', loss = '1', constant = 'resistance', reserve = 1 },";

@@ -26,8 +26,8 @@ pub type Setpoints = Result<BTreeMap<String, BoundedValue>, String>;
 pub struct ControlInputs<'a> {
     pub task: &'a Task,
     pub site: &'a SiteConfig,
-    /// The directory of site.toml.
-    pub config_directory: &'a Path,
+    /// The file from which `site` was loaded.
+    pub config_path: &'a Path,
     pub policy_path: &'a Path,
 }
 
@@ -52,6 +52,8 @@ pub struct Controller {
     step: SignedDuration,
     /// By tag, the values that a setpoint in force can take on its way to the written one.
     expected_ranges: BTreeMap<String, RangeInclusive<f64>>,
+    /// Whether the limits were replaced after the latest poll.
+    has_new_limits: bool,
 }
 
 /// Joins `cause` and the failures among the `readings`. Tags with the same failure are listed together.
@@ -102,8 +104,15 @@ impl Controller {
             series: series.into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             expected_ranges: BTreeMap::new(),
+            has_new_limits: false,
             reader,
         })
+    }
+
+    /// The next poll ends a decision that was made under the old limits.
+    pub fn replace_limits(&mut self, site: &SiteConfig) -> anyhow::Result<()> {
+        (self.reader, self.has_new_limits) = (self.advisor.replace_limits(&site.get_plant())?, true);
+        Ok(())
     }
 
     fn compute_step_offset(&self, now: Timestamp) -> SignedDuration {
@@ -126,6 +135,7 @@ impl Controller {
     ) -> anyhow::Result<Update> {
         let elapsed = self.compute_step_offset(now);
         let step_start = now - elapsed;
+        let limits_change = std::mem::take(&mut self.has_new_limits).then(|| "the limits were edited".into());
         let (mut values, mut readings) = (Vec::new(), Vec::new());
         for &(tag, ref reading) in raw_readings {
             values.push((tag, reading.clone().unwrap_or(f64::NAN)));
@@ -138,7 +148,11 @@ impl Controller {
             let row_fault =
                 self.check_poll_row(step_start, &values)?.filter(|_| readings.iter().all(|(_, value)| value.is_ok()));
             let policy_change = self.advisor.reload_policy().then(|| "the policy was replaced or withdrawn".into());
-            let cause = disable_cause.or(row_fault).or(policy_change).or_else(|| self.check_setpoints(&readings));
+            let cause = disable_cause
+                .or(row_fault)
+                .or(policy_change)
+                .or(limits_change)
+                .or_else(|| self.check_setpoints(&readings));
             return Ok(describe_faults(cause, &readings).map_or(Update::Keep, |cause| Update::Replace(Err(cause))));
         }
         // Later readings do not describe the start of the step.
@@ -292,7 +306,7 @@ mod tests {
         let task = Task::parse_toml(task_text).unwrap();
         let site = SiteConfig { data_directory: directory.into(), ..SiteConfig::default() };
         let policy_path = &directory.join("policy.onnx");
-        let inputs = ControlInputs { task: &task, site: &site, config_directory: directory, policy_path };
+        let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
         std::fs::create_dir_all(inputs.get_state_directory()).unwrap();
         Controller::new(&inputs, Mode::Control, None, [].iter()).unwrap()
     }

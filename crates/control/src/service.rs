@@ -1,9 +1,11 @@
 //! The poll loop: read, decide, write, and reconnect.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use pessimist_site::LimitsWatcher;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -31,7 +33,9 @@ enum Exit {
 }
 
 struct Service<'a, C: Connection> {
+    inputs: &'a ControlInputs<'a>,
     config: &'a ControlConfig<C>,
+    limits_watcher: LimitsWatcher,
     shutdown: &'a CancellationToken,
     reader: InputReader<'a, C>,
     controller: Controller,
@@ -47,7 +51,9 @@ pub async fn run_service<C: Connection>(
 ) -> anyhow::Result<()> {
     let config = &ControlConfig::<C>::from_inputs(inputs)?;
     let mut service = Service {
+        inputs,
         config,
+        limits_watcher: LimitsWatcher::new(Some(inputs.config_path), inputs.site),
         shutdown,
         reader: InputReader::new(config),
         controller: Controller::new(inputs, config.mode, config.series.as_deref(), config.read.keys())?,
@@ -56,7 +62,7 @@ pub async fn run_service<C: Connection>(
         logged_state: String::new(),
     };
     let context = ConnectionContext {
-        config_directory: inputs.config_directory,
+        config_directory: inputs.config_path.parent().unwrap_or(Path::new("")),
         state_directory: &inputs.get_state_directory(),
         max_age_seconds: config.get_max_age_seconds(),
         points: config.list_points(),
@@ -174,9 +180,13 @@ impl<'a, C: Connection> Service<'a, C> {
     }
 
     fn decide_update(&mut self, poll: Poll, output_fault: Option<String>) -> anyhow::Result<Update> {
+        self.limits_watcher.reload_limits(|site| {
+            ControlConfig::<C>::from_inputs(&ControlInputs { site, ..*self.inputs })?;
+            self.controller.replace_limits(site)
+        });
         let update = match self.check_delay().and(poll.now) {
             Ok(now) => {
-                let disable_cause = output_fault.or(poll.disable_cause);
+                let disable_cause = output_fault.or(poll.disable_cause).or(self.limits_watcher.get_error());
                 let update = self.controller.handle_poll(now, poll.read_duration, &poll.readings, disable_cause)?;
                 self.check_delay().map(|()| update)
             }

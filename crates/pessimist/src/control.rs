@@ -1,6 +1,6 @@
 //! The command that connects a site policy to a plant.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use pessimist_control::{ControlInputs, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
@@ -28,7 +28,7 @@ pub fn run_command(Arguments { config, task, policy }: Arguments) -> anyhow::Res
     let inputs = ControlInputs {
         task: &Task::load_file(task.unwrap_or(released_directory.join("task.toml")))?,
         site: &site,
-        config_directory: config.parent().unwrap_or(Path::new("")),
+        config_path: &config,
         policy_path: &policy.unwrap_or(released_directory.join(POLICY_FILE)),
     };
     run_to_completion(async { run_control(&inputs, &listen_for_termination()?).await })

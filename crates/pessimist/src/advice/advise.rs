@@ -1,11 +1,14 @@
 //! `pessimist advise`.
 
+use std::cell::RefCell;
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{bail, ensure};
 use pessimist_advice::{AdvicePolicy, Advisor, Decision, FALLBACK_STEP_COUNT, LiveAdvisor};
 use pessimist_protocol::runtime::listen_for_termination;
+use pessimist_site::LimitsWatcher;
 use pessimist_task::{Row, RowReader};
 use rayon::prelude::*;
 
@@ -34,10 +37,20 @@ pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     let plant = arguments.plant.load_plant()?;
     let reader = RowReader::create_for_advice(&plant.task, &plant.site.get_plant())?;
     let encoder = Encoder::new(&plant.task, reader.get_actions(), arguments.json);
-    if arguments.live { follow_input(&plant, &reader, &encoder) } else { replay_log(&plant, &reader, &encoder) }
+    let config_path = arguments.plant.config.as_deref();
+    if arguments.live {
+        follow_input(&plant, config_path, &reader, &encoder)
+    } else {
+        replay_log(&plant, &reader, &encoder)
+    }
 }
 
-fn follow_input(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
+fn follow_input(
+    plant: &Plant,
+    config_path: Option<&Path>,
+    reader: &RowReader,
+    encoder: &Encoder,
+) -> anyhow::Result<()> {
     let Plant { site, task, policy_path, .. } = plant;
     // An agent's directory keeps its task file when the policy is withdrawn. Elsewhere, an absent file is a typo.
     let is_known = policy_path.exists()
@@ -49,8 +62,14 @@ fn follow_input(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow:
     }
     let advisor = Arc::new(Mutex::new(advisor));
     save_state_on_termination(advisor.clone())?;
-    let decisions = reader.follow_stream(io::stdin().lock())?.map(|row| match row {
-        Ok(row) => lock_advisor(&advisor).decide_row(&fill_previous_step(row)),
+    let watcher = RefCell::new(LimitsWatcher::new(config_path, site));
+    let reload_limits =
+        || watcher.borrow_mut().reload_limits(|site| lock_advisor(&advisor).replace_limits(&site.get_plant()));
+    let decisions = reader.follow_stream_with_limits(io::stdin().lock(), reload_limits)?.map(|row| match row {
+        Ok(row) => {
+            let row = Row { problem: watcher.borrow().get_error().or(row.problem), ..row };
+            lock_advisor(&advisor).decide_row(&fill_previous_step(row))
+        }
         Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
     });
     let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));

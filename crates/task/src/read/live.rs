@@ -35,7 +35,6 @@ pub(crate) struct LiveReader<'a> {
     batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
     reader: FileReader<'a>,
     rows: RawRows,
-    settings: &'a Settings,
     /// The current header, and why the rows under it cannot be read.
     header: Option<(Arc<Layout>, Vec<ImportError>)>,
     timestamp_sample: StreamSample,
@@ -72,7 +71,6 @@ impl<'a> LiveReader<'a> {
                 batches,
                 reader: create_reader(b','),
                 rows,
-                settings,
                 header: None,
                 timestamp_sample: StreamSample::default(),
                 log_periods,
@@ -92,14 +90,20 @@ impl<'a> LiveReader<'a> {
             batches: Box::new(source),
             reader,
             rows,
-            settings,
             header: None,
             timestamp_sample: StreamSample::default(),
             log_periods,
         })
     }
 
-    fn decode_batch(&mut self, batch: &Batch) -> Result<Vec<LiveRow>, ImportError> {
+    /// Waits for a line, and returns its rows or why it could not be read. A header or an unused tag has none.
+    /// `get_settings` is called once the line has arrived, and may give other limits than the stream was opened with.
+    pub fn read_line(&mut self, get_settings: impl FnOnce() -> Arc<Settings>) -> Option<Result<Vec<LiveRow>, String>> {
+        let (batch, settings) = (self.batches.next()?, get_settings());
+        Some(batch.and_then(|batch| self.decode_batch(&batch, &settings)).map_err(|error| error.to_string()))
+    }
+
+    fn decode_batch(&mut self, batch: &Batch, settings: &Settings) -> Result<Vec<LiveRow>, ImportError> {
         let Self { reader, rows, header, timestamp_sample, log_periods, .. } = self;
         rows.truncate_rows(0);
         rows.report = ImportReport::default();
@@ -119,7 +123,7 @@ impl<'a> LiveReader<'a> {
             [usage.stated_mean, usage.unitless_mean] = [RunningMean::default(); 2];
         }
         reader.read_batch(batch, rows)?;
-        check_ambiguities(rows, self.settings, Purpose::Advice);
+        check_ambiguities(rows, settings, Purpose::Advice);
         let ImportReport { mut errors, mut damaged_rows, mut warnings, .. } = std::mem::take(&mut rows.report);
         errors.extend(header.iter().flat_map(|(_, errors)| errors).filter(|_| !batch.lines.is_empty()).cloned());
         if rows.table.count_rows() == 0 {
@@ -139,15 +143,6 @@ impl<'a> LiveReader<'a> {
         let mut live_rows: Vec<_> = (0..rows.table.count_rows()).map(copy_row).collect();
         live_rows.sort_by_key(|row| row.table.timestamps[0]);
         Ok(live_rows)
-    }
-}
-
-impl Iterator for LiveReader<'_> {
-    /// The rows of one line, or why it could not be read. A header or an unused tag has none.
-    type Item = Result<Vec<LiveRow>, String>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        Some(self.batches.next()?.and_then(|batch| self.decode_batch(&batch)).map_err(|error| error.to_string()))
     }
 }
 

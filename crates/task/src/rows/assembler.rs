@@ -45,7 +45,7 @@ struct OpenRow {
 
 pub(super) struct Assembler<'a> {
     settings: &'a Settings,
-    is_needed: &'a [bool],
+    is_needed: Vec<bool>,
     /// The shortest hold time of the required fields that a decision depends on.
     needed_hold_microseconds: i64,
     open_rows: HashMap<String, OpenRow>,
@@ -53,9 +53,14 @@ pub(super) struct Assembler<'a> {
 
 impl<'a> Assembler<'a> {
     /// `is_needed` says for each field whether a decision depends on it.
-    pub fn new(settings: &'a Settings, is_needed: &'a [bool]) -> Self {
+    pub fn new(settings: &'a Settings, is_needed: &[bool]) -> Self {
         let holds = list_needed_fields(is_needed, settings).map(|(index, _)| settings.fields[index].hold_microseconds);
-        Self { settings, is_needed, needed_hold_microseconds: holds.min().unwrap_or(0), open_rows: HashMap::new() }
+        let needed_hold_microseconds = holds.min().unwrap_or(0);
+        Self { settings, is_needed: is_needed.into(), needed_hold_microseconds, open_rows: HashMap::new() }
+    }
+
+    pub fn set_needed_fields(&mut self, is_needed: &[bool]) {
+        *self = Self { open_rows: std::mem::take(&mut self.open_rows), ..Self::new(self.settings, is_needed) };
     }
 
     /// A row is returned once it has the values that the previous one had, or else when a later time arrives. Sensors
@@ -67,7 +72,7 @@ impl<'a> Assembler<'a> {
         if !line.is_partial {
             return vec![Assembled::Row(line)];
         }
-        let Self { settings, is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
+        let Self { settings, ref is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
         let open = self.open_rows.entry(line.series.clone()).or_insert_with(|| OpenRow {
             table: line.table.clone(),
             is_returned: false,
@@ -146,7 +151,7 @@ impl<'a> Assembler<'a> {
 
     /// Returns the rows that are still open at the end of the stream.
     pub fn finish_rows(&mut self) -> Vec<Assembled> {
-        let Self { settings, is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
+        let Self { settings, ref is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
         let mut open_rows: Vec<_> = self.open_rows.drain().collect();
         open_rows.sort_by(|first, second| first.0.cmp(&second.0));
         let finish_row = |(series, mut open): (String, OpenRow)| {

@@ -9,7 +9,7 @@ mod repeated_times;
 mod summands;
 mod zero_runs;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::BufRead;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -151,6 +151,12 @@ impl RowReader {
         let reader = Self::from_settings(settings);
         reader.set_untrained_columns(&[]);
         Ok(reader)
+    }
+
+    /// Returns a reader for advice that continues this one's live rows. `plant` may differ from this reader's config
+    /// only in its limits.
+    pub fn replace_limits(&self, plant: &PlantConfig) -> Result<Self, ImportError> {
+        Ok(Self { history: self.history.clone(), ..Self::create_for_advice(&self.settings.task, plant)? })
     }
 
     fn from_settings(settings: Settings) -> Self {
@@ -312,36 +318,62 @@ impl RowReader {
         &'a self,
         input: impl BufRead + 'a,
     ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
+        self.follow_stream_with_limits(input, || None)
+    }
+
+    /// Like [`Self::follow_stream`], but calls `reload_limits` when a line has arrived, and continues with the result
+    /// of [`Self::replace_limits`] that it returns, if any.
+    pub fn follow_stream_with_limits<'a>(
+        &'a self,
+        input: impl BufRead + 'a,
+        mut reload_limits: impl FnMut() -> Option<Self> + 'a,
+    ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
         let settings = &self.settings;
         self.lock_history().clear_rows(settings);
         let (mut resolver, mut assembler) =
             (RepeatedTimeResolver::default(), Assembler::new(settings, &self.is_needed));
-        let lines = LiveReader::open_stream(input, settings, &self.is_needed)?;
-        let assembled = lines.map(Some).chain([None]).flat_map(move |line| match line {
-            Some(Ok(mut rows)) => {
-                rows.iter_mut().for_each(|row| resolver.resolve_line(row, Timestamp::now(), settings));
-                rows.into_iter().flat_map(|row| assembler.push_line(row)).map(Ok).collect()
+        let mut lines = Some(LiveReader::open_stream(input, settings, &self.is_needed)?);
+        let (mut reader, mut pending, mut violations) = (self.clone(), VecDeque::new(), HashMap::new());
+        Ok(std::iter::from_fn(move || {
+            loop {
+                while let Some(assembled) = pending.pop_front() {
+                    if let Some(row) = reader.push_assembled(assembled, &mut violations) {
+                        return Some(Ok(row));
+                    }
+                }
+                let line = lines.as_mut()?.read_line(|| {
+                    if let Some(new_reader) = reload_limits() {
+                        assembler.set_needed_fields(&new_reader.is_needed);
+                        reader = new_reader;
+                    }
+                    reader.settings.clone()
+                });
+                match line {
+                    Some(Ok(mut rows)) => {
+                        rows.iter_mut().for_each(|row| resolver.resolve_line(row, Timestamp::now(), settings));
+                        pending.extend(rows.into_iter().flat_map(|row| assembler.push_line(row)));
+                    }
+                    Some(Err(cause)) => return Some(Err(cause)),
+                    None => (lines, pending) = (None, assembler.finish_rows().into()),
+                }
             }
-            Some(Err(cause)) => vec![Err(cause)],
-            None => assembler.finish_rows().into_iter().map(Ok).collect(),
-        });
-        let mut violations = HashMap::new();
-        Ok(assembled.filter_map(move |assembled| match assembled {
-            Ok(Assembled::Row(row)) => {
-                Some(Ok(Row { earlier_violation: violations.remove(&row.series), ..self.push_live_row(&row) }))
+        }))
+    }
+
+    /// `violations` holds, by series, the first violation since the latest row.
+    fn push_assembled(&self, assembled: Assembled, violations: &mut HashMap<String, Box<Row>>) -> Option<Row> {
+        match assembled {
+            Assembled::Row(row) => {
+                return Some(Row { earlier_violation: violations.remove(&row.series), ..self.push_live_row(&row) });
             }
-            Ok(Assembled::Sample(sample)) => {
+            Assembled::Sample(sample) => {
                 if !violations.contains_key(&sample.series) {
                     violations.extend(self.find_held_violation(sample).map(|row| (row.series.clone(), Box::new(row))));
                 }
-                None
             }
-            Ok(Assembled::LateValues(line)) => {
-                self.lock_history().add_late_values(&line, settings);
-                None
-            }
-            Err(cause) => Some(Err(cause)),
-        }))
+            Assembled::LateValues(line) => self.lock_history().add_late_values(&line, &self.settings),
+        }
+        None
     }
 
     fn add_frozen_problem(&self, row: Row, frozen: Option<Frozen>) -> Row {
