@@ -1,4 +1,4 @@
-# `control` never acted if it read an optional setpoint that the policy lacked (control-blocked-by-untrained-optional-action, partly open)
+# `control` never acted if it read an optional setpoint that the policy lacked (control-blocked-by-untrained-optional-action)
 
 Found by a tester of the plant's side.
 
@@ -13,8 +13,18 @@ writing back the value in force would freeze the plant's own control of it.
 
 **Test.** `a_config_that_would_harm_the_plant_or_its_log_is_refused`.
 
-**Cost.** When a later policy sets that setpoint, `control` is inactive until its output is added. A trial counts the steps with such a
-mismatch as the policy's, like those with a failed write.
+**Cost.** When a later policy sets that setpoint, `control` is inactive until its output is added.
 
-**Still open.** The controller records advice before the write, and the write's result never reaches the supervisor. So later derivations omit rows of
-the plant's own operation. The expected failure is `test_steps_whose_write_failed_do_not_count_as_advised`; a mismatch takes the same path.
+## Steps without a successful write counted as the policy's
+
+**Cause.** The controller records advice before the write, and the write's result never reached the supervisor. So the trial counted those blocks, and
+later derivations omitted rows of the plant's own operation.
+
+**Fix.** Advice is still stored first. If its write then fails, or the outputs differ from the policy's setpoints, the advisor returns to its state before the
+decision and only observes the row. If that removes a block, the trial records none until a write succeeds. Keeping only the own controller's blocks would
+bias the saving.
+
+**Tests.** `test_steps_whose_write_failed_do_not_count_as_advised`, `a_trial_records_no_block_while_its_advice_cannot_be_written`.
+
+**Cost.** A second save in such a step. A block in which an earlier step was recorded stays the policy's. So does a step whose write ended in a lost connection or
+a crash, since it may have reached the plant.

@@ -8,7 +8,8 @@ Case: `trial-lost-when-series-is-named`. **Found by** a tester of the site.
 
 **Fix.** Both records count, also when the own controller's rows are selected. A block in both is the policy's if either says so.
 
-**Limit.** The live supervisor does not know the log, so it still starts its budgets again under the new name.
-That is still open. The expected failure is `a_spent_budget_stays_spent_when_the_series_gains_a_name`.
+**The supervisor** also started its budgets again under the new name. Now the only series that gains or loses a name keeps its budgets and
+fallbacks (`a_spent_budget_stays_spent_when_the_series_gains_a_name`). Its trust region starts anew, since the name could be one of several loops'.
+A change from one name to another cannot be told from a new episode, and still starts a new supervisor.
 
 **Test.** `a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name` in `crates/advice/tests/plant/trials.rs`.

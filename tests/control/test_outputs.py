@@ -184,7 +184,6 @@ async def test_a_step_with_a_fallback_at_an_unknown_time_has_no_recorded_setpoin
     assert (row["setpoint"], row["pessimist_reason"]) == ("unavailable", "fallback: the service restarted")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="advice is recorded before it is written")
 async def test_steps_whose_write_failed_do_not_count_as_advised(modbus_site):
     site = modbus_site
     site.server.write_filters["write_setpoint"] = lambda _: 65.0

@@ -29,6 +29,9 @@ pub struct Advisor {
     is_evaluation_mode: bool,
     policy: Result<Arc<AdvicePolicy>, Fallback>,
     trial_state: Option<TrialState>,
+    /// True from a block whose advice never reached the plant until the next advice. The trial records no block
+    /// meanwhile, since the own controller's blocks alone would bias the saving.
+    is_trial_suspended: bool,
     state: SupervisorState,
     /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
     event_count: usize,
@@ -48,6 +51,7 @@ impl Advisor {
             is_evaluation_mode: false,
             policy: Err(Fallback::Baseline(NO_POLICY_REASON.into())),
             trial_state: None,
+            is_trial_suspended: false,
             state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
             event_count: 0,
             step_count: 0,
@@ -168,8 +172,13 @@ impl Advisor {
     /// `is_current` is whether the system clock confirms the timestamp of `row`.
     pub(crate) fn decide_timed_row(&mut self, row: &Row, is_current: bool) -> Decision {
         let order = self.advance_clock(row, is_current);
+        let suspended_state = self.trial_state.as_ref().filter(|_| self.is_trial_suspended).cloned();
         let decision =
             self.supervise_row(row, order).unwrap_or_else(|fallback| self.setpoints.return_control(row, fallback));
+        self.is_trial_suspended &= decision.reason.is_some();
+        if self.is_trial_suspended {
+            self.trial_state = suspended_state;
+        }
         let series = self.state.get_series(&row.series);
         let is_declined = decision.status == Status::Declined && (row.is_running || row.problem.is_some());
         if order != RowOrder::SameStep || !is_declined {
@@ -187,8 +196,17 @@ impl Advisor {
         self.event_count += usize::from(self.state.get_series(&row.series).detect_event(&self.settings, row, false));
     }
 
+    /// Continues from `earlier`, the copy of this advisor from before it decided `row`, as if `row` was only observed.
+    pub(crate) fn revoke_decision(&mut self, earlier: Self, row: &Row, is_current: bool) {
+        let list_blocks = |advisor: &Self| advisor.trial_state.as_ref().map(TrialState::list_block_end_times);
+        let is_trial_suspended = earlier.is_trial_suspended || list_blocks(self) != list_blocks(&earlier);
+        *self = Self { is_trial_suspended, event_count: self.event_count + 1, ..earlier };
+        self.observe_timed_row(row, is_current);
+    }
+
     fn advance_clock(&mut self, row: &Row, is_current: bool) -> RowOrder {
         let is_trusted = is_current || self.trial.is_none();
+        self.state.inherit_supervisor(&row.series);
         let order = self.state.get_series(&row.series).advance_clock(&self.settings, row, is_trusted);
         self.step_count += usize::from(order == RowOrder::New);
         order

@@ -24,6 +24,13 @@ const CURRENT_STEP_COUNT: f64 = 2.0;
 /// The inode, size and change time of a file, or why they are unknown.
 type FileVersion = Result<(u64, u64, i64, i64), ErrorKind>;
 
+/// What is needed to revoke the latest decision.
+struct Checkpoint {
+    advisor: Advisor,
+    row: Row,
+    is_current: bool,
+}
+
 pub struct LiveAdvisor {
     advisor: Advisor,
     task: Task,
@@ -37,6 +44,7 @@ pub struct LiveAdvisor {
     saved_step_count: usize,
     saved_at: Instant,
     warm_up: Option<WarmUp>,
+    checkpoint: Option<Checkpoint>,
     /// False while the process has only observed the plant.
     has_decided: bool,
     /// The holder stores the states. Without a trial, further processes start from them, and store theirs whenever
@@ -66,6 +74,7 @@ impl LiveAdvisor {
         advisor.restore_states(state, trial_state);
         let mut live = Self {
             warm_up: Some(WarmUp::new(advisor.clone())),
+            checkpoint: None,
             advisor,
             task: task.clone(),
             reader: reader.clone(),
@@ -116,6 +125,24 @@ impl LiveAdvisor {
 
     /// Like [`Self::decide_row`], for a row that arrives at the system time `now`.
     pub fn decide_row_at(&mut self, row: &Row, now: Timestamp) -> Decision {
+        self.decide_and_save(row, now, false)
+    }
+
+    /// Like [`Self::decide_row`], but [`Self::revoke_decision`] may follow.
+    pub fn decide_revocable_row(&mut self, row: &Row) -> Decision {
+        self.decide_and_save(row, Timestamp::now(), true)
+    }
+
+    /// Takes back the preceding [`Self::decide_revocable_row`], whose advice has certainly not reached the plant.
+    pub fn revoke_decision(&mut self) {
+        if let Some(Checkpoint { advisor, row, is_current }) = self.checkpoint.take() {
+            self.advisor.revoke_decision(advisor, &row, is_current);
+            // The save stays due after a failure.
+            self.save_state_if_due(false).ok();
+        }
+    }
+
+    fn decide_and_save(&mut self, row: &Row, now: Timestamp, is_revocable: bool) -> Decision {
         let is_current = self.is_row_current(row, now);
         if let Some(warm_up) = self.warm_up.take_if(|_| is_current).filter(|warm_up| !warm_up.is_followed()) {
             self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
@@ -129,6 +156,8 @@ impl LiveAdvisor {
         }
         self.has_decided = true;
         self.reload_policy();
+        self.checkpoint =
+            is_revocable.then(|| Checkpoint { advisor: self.advisor.clone(), row: row.clone(), is_current });
         let decision = self.advisor.decide_timed_row(row, is_current);
         self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_decision(&decision, row.timestamp, now));
         // Advice that is not on record would later count as the plant's own operation.
@@ -181,6 +210,7 @@ impl LiveAdvisor {
         if borrowed_lock.is_some() && read_file_version(&state_path) != self.state_version {
             let stored = SupervisorState::load_file(&self.policy_path)?;
             self.warm_up.iter_mut().for_each(|warm_up| warm_up.initial_advisor.merge_state(stored.clone()));
+            self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.advisor.merge_state(stored.clone()));
             self.advisor.merge_state(stored);
         }
         if self.lock.is_some() || borrowed_lock.is_some() {

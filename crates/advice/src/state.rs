@@ -192,6 +192,18 @@ impl SupervisorState {
         }
     }
 
+    /// A feed's only series that gains or loses its name is the same control loop, so its budgets stay spent and its
+    /// fallbacks continue. It could also be one of several loops, so it does not get the trust region.
+    pub(crate) fn inherit_supervisor(&mut self, name: &str) {
+        if let Some((earlier_name, series)) = self.series.first_key_value().filter(|_| self.series.len() == 1)
+            && earlier_name.is_empty() != name.is_empty()
+        {
+            let mut supervisor = series.supervisor.clone();
+            supervisor.reset_region();
+            self.get_series(name).supervisor = supervisor;
+        }
+    }
+
     pub(crate) fn get_series(&mut self, name: &str) -> &mut SeriesState {
         if !self.series.contains_key(name) {
             if self.series.len() >= MAX_SERIES_COUNT {

@@ -197,7 +197,7 @@ impl Controller {
         }
         let mut supervised_row = Row { problem: reading_fault.or(row.problem.clone()), ..row.clone() };
         if self.mode != Mode::Shadow && is_enabled {
-            return self.advisor.decide_row(&supervised_row);
+            return self.advisor.decide_revocable_row(&supervised_row);
         }
         // A trial records the outcome of its last applied step, also if the plant has disabled it since.
         if self.mode != Mode::Shadow && (self.record.was_advice_applied() || row.violation.is_some()) {
@@ -272,7 +272,12 @@ impl Controller {
     pub fn record_state(&mut self, state: &Result<(), String>) -> anyhow::Result<()> {
         match state {
             Ok(()) => self.record.record_activation(),
-            Err(cause) => self.record.record_fallback(cause)?,
+            Err(cause) => {
+                if self.record.is_write_pending() {
+                    self.advisor.revoke_decision();
+                }
+                self.record.record_fallback(cause)?;
+            }
         }
         Ok(())
     }

@@ -127,6 +127,11 @@ impl StepRecord {
         reason.is_some_and(|reason| !reason.starts_with(INACTIVE_PREFIX))
     }
 
+    /// Returns whether the pending row has advice whose write has not been confirmed.
+    pub fn is_write_pending(&self) -> bool {
+        self.phase == Phase::Decided
+    }
+
     pub fn is_in_control(&self) -> bool {
         self.mode == Mode::Control && self.phase != Phase::Inactive
     }

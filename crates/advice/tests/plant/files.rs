@@ -187,6 +187,31 @@ fn a_process_that_only_reads_history_stores_no_advice_and_no_block() {
 }
 
 #[test]
+fn a_trial_records_no_block_while_its_advice_cannot_be_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    // A current row ends the warm-up, whose unfollowed advice is never recorded.
+    plant.run_steps(1, |row| advisor.decide_row_at(row, row.timestamp));
+    let mut run_days = |day_count: usize, is_written: bool| {
+        plant.is_following = is_written;
+        plant.run_steps(day_count * STEPS_PER_DAY, |row| {
+            let decision = advisor.decide_revocable_row(row);
+            if decision.reason.is_none() && !is_written {
+                advisor.revoke_decision();
+            }
+            decision
+        });
+        advisor.save_state().unwrap();
+        (TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len(), read_advised_hours(&path))
+    };
+    let (initial_block_count, advised_hours) = run_days(6, true);
+    let (block_count, _) = run_days(3, false);
+    assert_eq!(run_days(6, false), (block_count, advised_hours));
+    assert!(run_days(9, true).0 >= block_count + initial_block_count);
+}
+
+#[test]
 fn only_the_newest_row_of_a_history_before_a_delayed_feed_is_stored() {
     let directory = tempfile::tempdir().unwrap();
     let (mut plant, path) = install_adopted_policy("", directory.path());

@@ -200,7 +200,6 @@ fn a_loss_stays_within_the_budget_while_an_unlogged_price_falls() {
 
 /// See `journal/bug-trial-lost-when-series-is-named.md`.
 #[test]
-#[should_panic(expected = "the pause ended with series \"main\"")]
 fn a_spent_budget_stays_spent_when_the_series_gains_a_name() {
     for series in ["", "main"] {
         let (mut plant, mut advisor) = establish_offset();
