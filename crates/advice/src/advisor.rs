@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::ensure;
+use jiff::Timestamp;
 use pessimist_task::{Row, RowReader, SensorHistory, Task};
 
 use crate::decision::Fallback;
 use crate::policy::Proposal;
 use crate::setpoints::Setpoints;
 use crate::settings::Settings;
-use crate::state::RowOrder;
+use crate::state::{RowOrder, SeriesState};
 use crate::step::CurrentStep;
 use crate::supervisor::Request;
+use crate::warm_up::FeedSpeed;
 use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorState, TrialConfig, TrialState};
 
 const NO_POLICY_REASON: &str = "no policy is released";
@@ -33,6 +35,8 @@ pub struct Advisor {
     /// meanwhile, since the own controller's blocks alone would bias the saving.
     is_trial_suspended: bool,
     state: SupervisorState,
+    /// The stored state of each series whose history is being read. `state` has a temporary copy meanwhile.
+    histories: BTreeMap<String, (SeriesState, FeedSpeed)>,
     /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
     event_count: usize,
     step_count: usize,
@@ -53,6 +57,7 @@ impl Advisor {
             trial_state: None,
             is_trial_suspended: false,
             state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
+            histories: BTreeMap::new(),
             event_count: 0,
             step_count: 0,
         })
@@ -66,7 +71,38 @@ impl Advisor {
 
     /// Adds a state that another process has stored for the same plant.
     pub(crate) fn merge_state(&mut self, stored: SupervisorState) {
+        self.swap_history_states();
         self.state.merge_from(stored);
+        self.swap_history_states();
+    }
+
+    /// A restarted feed may begin with rows that the stored state has accounted for. They would count twice, and the
+    /// policy's setpoints in them as the own controller's. So the stored state returns once the feed reaches its time,
+    /// or runs in real time, as after a corrected clock. Call it before `row`, which arrived at `now`, is observed.
+    pub(crate) fn track_history(&mut self, row: &Row, now: Timestamp) {
+        if let Some(series) = self.state.series.get(&row.series).filter(|series| series.is_stored_after(row)) {
+            self.histories.insert(row.series.clone(), (series.clone(), FeedSpeed::default()));
+        }
+        if let Some((stored, speed)) = self.histories.get_mut(&row.series)
+            && (!stored.is_stored_after(row)
+                || speed.detect_live_feed(now, row.timestamp, self.step_seconds) == Some(true))
+        {
+            let series = self.state.get_series(&row.series);
+            std::mem::swap(series, stored);
+            series.supervisor.merge_fallbacks(std::mem::take(&mut stored.supervisor));
+            self.histories.remove(&row.series);
+        }
+    }
+
+    pub(crate) fn is_reading_history(&self) -> bool {
+        !self.histories.is_empty()
+    }
+
+    /// Exchanges the temporary states with the stored ones.
+    pub(crate) fn swap_history_states(&mut self) {
+        for (name, (stored, _)) in &mut self.histories {
+            std::mem::swap(self.state.get_series(name), stored);
+        }
     }
 
     /// Forgets the blocks and the advice since `earlier`, a copy of this advisor, except for the row of each series at
@@ -107,7 +143,8 @@ impl Advisor {
     }
 
     fn reset_regions(&mut self) {
-        self.state.series.values_mut().for_each(|series| series.supervisor.reset_region());
+        let stored_states = self.histories.values_mut().map(|(stored, _)| stored);
+        self.state.series.values_mut().chain(stored_states).for_each(|series| series.supervisor.reset_region());
         self.event_count += 1;
     }
 

@@ -148,7 +148,7 @@ impl LiveAdvisor {
             self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
         }
         if let Some(warm_up) = &mut self.warm_up {
-            match warm_up.detect_live_feed(now, row.timestamp, self.task.step_seconds) {
+            match warm_up.speed.detect_live_feed(now, row.timestamp, self.task.step_seconds) {
                 Some(true) => self.warm_up = None,
                 Some(false) => warm_up.discard_history(&mut self.advisor),
                 None => {}
@@ -156,6 +156,7 @@ impl LiveAdvisor {
         }
         self.has_decided = true;
         self.reload_policy();
+        self.advisor.track_history(row, now);
         self.checkpoint =
             is_revocable.then(|| Checkpoint { advisor: self.advisor.clone(), row: row.clone(), is_current });
         let decision = self.advisor.decide_timed_row(row, is_current);
@@ -174,7 +175,9 @@ impl LiveAdvisor {
     /// Shows the supervisor a step in which the plant takes no advice.
     pub fn observe_row(&mut self, row: &Row) {
         self.reload_policy();
-        self.advisor.observe_timed_row(row, self.is_row_current(row, Timestamp::now()));
+        let now = Timestamp::now();
+        self.advisor.track_history(row, now);
+        self.advisor.observe_timed_row(row, self.is_row_current(row, now));
         // The save stays due after a failure, and the next decision is declined with its error.
         self.save_state_if_due(false).ok();
     }
@@ -218,6 +221,9 @@ impl LiveAdvisor {
             let mut advisor = Cow::Borrowed(&self.advisor);
             if let Some(warm_up) = self.warm_up.as_ref().filter(|warm_up| !warm_up.is_followed()) {
                 warm_up.discard_history(advisor.to_mut());
+            }
+            if advisor.is_reading_history() {
+                advisor.to_mut().swap_history_states();
             }
             advisor.get_supervisor_state().save_file(&self.policy_path)?;
             advisor.get_trial_state().map(|state| state.save_file(&self.policy_path)).transpose()?;

@@ -132,6 +132,11 @@ impl SeriesState {
         self.supervisor.merge_fallbacks(stored.supervisor);
     }
 
+    /// Returns whether this state is from an earlier process, which observed a later row than `row`.
+    pub fn is_stored_after(&self, row: &Row) -> bool {
+        !self.is_observed && self.confirmed_microseconds > Some(row.timestamp.as_microsecond())
+    }
+
     pub fn reset_clock(&mut self) {
         (self.confirmed_microseconds, self.step) = (None, CurrentStep::default());
     }

@@ -12,28 +12,13 @@ const MAX_LIVE_SPEED: f64 = 2.0;
 /// No plant acts on the advice for an older row at the end of a history.
 const MAX_FEED_DELAY: SignedDuration = SignedDuration::from_hours(24);
 
-pub(crate) struct WarmUp {
-    pub initial_advisor: Advisor,
-    /// For each action, the latest advice and the setpoint that was in force before it.
-    latest_setpoints: Vec<(Option<f64>, Option<f64>)>,
-    /// The advised setpoints that were in force in the next row, minus the others.
-    followed_count: i64,
+#[derive(Clone, Default)]
+pub(crate) struct FeedSpeed {
     /// The arrival time and the timestamp of the row from which the feed's speed is measured.
     reference_times: Option<(Timestamp, Timestamp)>,
-    /// For each series, the time of its newest row, unless no plant can have acted on that.
-    newest_microseconds: BTreeMap<String, i64>,
 }
 
-impl WarmUp {
-    pub fn new(initial_advisor: Advisor) -> Self {
-        let (latest_setpoints, followed_count, reference_times, newest_microseconds) = Default::default();
-        Self { initial_advisor, latest_setpoints, followed_count, reference_times, newest_microseconds }
-    }
-
-    pub fn is_followed(&self) -> bool {
-        self.followed_count > 0
-    }
-
+impl FeedSpeed {
     /// Returns whether the rows up to `timestamp`, which arrived at `now`, have come in real time. It is `None` until
     /// a step has passed since the last measurement.
     pub fn detect_live_feed(&mut self, now: Timestamp, timestamp: Timestamp, step_seconds: f64) -> Option<bool> {
@@ -44,6 +29,28 @@ impl WarmUp {
         }
         self.reference_times = Some((now, timestamp));
         Some(timestamp.duration_since(reference_timestamp).as_secs_f64() <= MAX_LIVE_SPEED * elapsed_seconds)
+    }
+}
+
+pub(crate) struct WarmUp {
+    pub initial_advisor: Advisor,
+    /// For each action, the latest advice and the setpoint that was in force before it.
+    latest_setpoints: Vec<(Option<f64>, Option<f64>)>,
+    /// The advised setpoints that were in force in the next row, minus the others.
+    followed_count: i64,
+    pub speed: FeedSpeed,
+    /// For each series, the time of its newest row, unless no plant can have acted on that.
+    newest_microseconds: BTreeMap<String, i64>,
+}
+
+impl WarmUp {
+    pub fn new(initial_advisor: Advisor) -> Self {
+        let (latest_setpoints, followed_count, speed, newest_microseconds) = Default::default();
+        Self { initial_advisor, latest_setpoints, followed_count, speed, newest_microseconds }
+    }
+
+    pub fn is_followed(&self) -> bool {
+        self.followed_count > 0
     }
 
     pub fn record_decision(&mut self, decision: &Decision, timestamp: Timestamp, now: Timestamp) {

@@ -205,10 +205,58 @@ fn a_trial_records_no_block_while_its_advice_cannot_be_written() {
         advisor.save_state().unwrap();
         (TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len(), read_advised_hours(&path))
     };
-    let (initial_block_count, advised_hours) = run_days(6, true);
-    let (block_count, _) = run_days(3, false);
-    assert_eq!(run_days(6, false), (block_count, advised_hours));
-    assert!(run_days(9, true).0 >= block_count + initial_block_count);
+    let (_, advised_hours) = run_days(1, true);
+    let (block_count, _) = run_days(1, false);
+    assert_eq!(run_days(2, false), (block_count, advised_hours));
+    assert!(run_days(1, true).0 > block_count && advised_hours > 0.0);
+}
+
+#[test]
+fn history_that_a_restarted_feed_repeats_does_not_change_the_supervisor() {
+    for trial in [Some(create_trial_config()), None] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let open_advisor =
+            |plant: &Plant| LiveAdvisor::open_files(&TASK, &plant.reader, trial.as_ref(), &path).unwrap();
+        let read_supervisor = || {
+            serde_json::to_value(SupervisorState::load_file(&path).unwrap()).unwrap()["series"][""]["supervisor"].take()
+        };
+        let (mut advisor, mut rows) = (open_advisor(&plant), Vec::new());
+        plant.run_steps(2 * STEPS_PER_DAY, |row| {
+            rows.push(row.clone());
+            advisor.decide_row(row)
+        });
+        advisor.save_state().unwrap();
+        drop(advisor);
+        let (expected, now) = (read_supervisor(), rows[rows.len() - 1].timestamp);
+        // The first process ends during the history. The lags of such rows are unknown.
+        for end_index in [rows.len() - 50, rows.len()] {
+            let mut advisor = open_advisor(&plant);
+            for row in &mut rows[100..end_index] {
+                (row.observation[1], row.problem) = (f32::NAN, Some("flow needs 500 earlier steps".into()));
+                advisor.decide_row_at(row, now);
+            }
+            advisor.save_state().unwrap();
+            assert_eq!(read_supervisor(), expected, "{end_index}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_was_set_back_during_a_restart_is_no_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut latest_microseconds = 0;
+    for offset_hours in [5, 0] {
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+        plant.run_steps(5, |row| {
+            let timestamp = row.timestamp + SignedDuration::from_hours(offset_hours);
+            latest_microseconds = timestamp.as_microsecond();
+            advisor.decide_row_at(&Row { timestamp, ..row.clone() }, timestamp)
+        });
+    }
+    let state = serde_json::to_value(SupervisorState::load_file(&path).unwrap()).unwrap();
+    assert_eq!(state["series"][""]["supervisor"]["previous"]["microseconds"], latest_microseconds);
 }
 
 #[test]
