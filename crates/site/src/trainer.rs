@@ -185,8 +185,7 @@ pub(crate) fn train_site_policy(source: &LogSource, task: &Task, model: &GlobalM
 /// Like [`train_site_policy`], but it does not wait for a round that is using the learner.
 pub(crate) fn train_policy_from_log(source: &LogSource, task: &Task, model: &GlobalModel) -> Result<Policy, Problem> {
     let log = source.import_files(task)?;
-    let slot =
-        Storage::open_directory(&source.config.data_directory).and_then(|storage| storage.read_slot(Slot::Learner));
+    let slot = Storage::new(&source.config.data_directory).read_slot(Slot::Learner);
     let (_, saved_state) = slot.ok().flatten().unwrap_or_default();
     adapt_policy(task, &log, source.site.as_str(), model, &saved_state).map_err(Problem::from_training_error)
 }

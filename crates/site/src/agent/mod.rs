@@ -2,6 +2,7 @@
 
 mod cluster_recovery;
 mod data_loss;
+mod directory_snapshot;
 mod log_check;
 mod model_download;
 mod policy_updates;
@@ -25,6 +26,7 @@ use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
 pub use self::cluster_recovery::announce_history;
+use self::directory_snapshot::DirectorySnapshot;
 use self::log_check::run_log_checks;
 use self::model_download::Prefetch;
 use self::policy_updates::PolicyUpdater;
@@ -65,6 +67,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     data_loss::hold_in_replaced_directory(&config, &store)?;
     let directory_identity =
         DirectoryIdentity::read_directory(&config.data_directory)?.with_history_length(history.share_length());
+    let directory_snapshot = DirectorySnapshot::open_directory(&config)?;
     let store = store.with_directory_identity(directory_identity.clone());
     // A directory of release 0.2.0 has only these copies.
     storage.list_task_texts()?.iter().for_each(|text| record_task(&config.data_directory, text, None));
@@ -109,7 +112,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     tracing::info!(site = %source.site, replicas = ?credentials.get_replica_addresses(), "starting");
     let result = tokio::select! {
         biased;
-        cause = restart::watch_directory(&directory_identity, credentials) => {
+        cause = restart::watch_directory(&directory_identity, directory_snapshot, credentials) => {
             // The next process may not reach the cluster. The call always reports the replaced directory as an error.
             release::apply_reversals(&store, true).ok();
             Err(cause.into())

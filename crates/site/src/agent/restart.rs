@@ -8,6 +8,7 @@ use anyhow::Context;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::run_blocking;
 
+use super::directory_snapshot::DirectorySnapshot;
 use crate::directory_id::{DirectoryIdentity, DirectoryState};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,16 +59,26 @@ pub(super) async fn watch_credentials(credentials: &Credentials) -> RestartRequi
     RestartRequired::KeyReplaced
 }
 
-pub(super) async fn watch_directory(identity: &DirectoryIdentity, credentials: &Credentials) -> RestartRequired {
+pub(super) async fn watch_directory(
+    identity: &DirectoryIdentity,
+    mut snapshot: DirectorySnapshot,
+    credentials: &Credentials,
+) -> RestartRequired {
     let mut incomplete_since = None;
     loop {
-        match identity.read_state() {
+        let state = identity.read_state();
+        snapshot.update_contents(matches!(state, Ok(DirectoryState::Current)));
+        match state {
             Ok(DirectoryState::Current) => incomplete_since = None,
             // No new process could start, and only this one can keep a withdrawal until the disk returns.
             Ok(DirectoryState::Incomplete) if load_stored_credentials(credentials).is_none() => incomplete_since = None,
             Ok(DirectoryState::Incomplete)
                 if incomplete_since.get_or_insert_with(Instant::now).elapsed() < INCOMPLETE_DIRECTORY_TIMEOUT => {}
-            Ok(_) => return RestartRequired::DirectoryReplaced,
+            Ok(_) => {
+                let result = snapshot.rebuild_deleted_directory();
+                result.unwrap_or_else(|error| tracing::warn!("cannot rebuild data_directory: {error:#}"));
+                return RestartRequired::DirectoryReplaced;
+            }
             // An unreadable directory is not a replaced one, and the tasks that need it report it.
             Err(_) => {}
         }
