@@ -1,4 +1,4 @@
-# A missed withdrawal kept the trust region (partly open)
+# A missed withdrawal kept the trust region
 
 Cases: `missed-withdrawal-keeps-trust-region`. **Found by** a tester of the unreleased 0.3.0.
 
@@ -6,12 +6,17 @@ Cases: `missed-withdrawal-keeps-trust-region`. **Found by** a tester of the unre
 
 **Cause.** The supervisor inferred a withdrawal only from the file's absence.
 
-**Fix.** Already fixed: the policy file names the last undone release. The case now starts at 0.9 K. A veto or a local `policy
-withdraw` that begins and ends while no advice runs is still not recorded.
+**Fix.** Already fixed: the policy file names the last undone release. The case now starts at 0.9 K.
 
 **Test.** `later_version_ends_the_offsets_only_after_another_undone_release`.
 
 **Cost.** None.
 
-**Still open.** Two hours after the policy file returned, the supply was 10.6 K below the own controller's, against 0.6 K if one row had seen its
-absence. The expected failure is `a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs`. It writes the file itself, without an agent.
+**Remainder.** A veto or a local `policy withdraw` that began and ended while no advice ran left no trace. Two hours after the policy file returned,
+the supply was 10.6 K below the own controller's, against 0.6 K if one row had seen its absence.
+
+Before the policy store installs a policy where none could act, it now writes the time to `policy.resumption.json`, and the supervisor ends its
+offsets when that differs from the one in its state. Writing at the removal was rejected, since a removal must work on a full disk. The policy's
+metadata cannot carry it, since `policy resume` installs a file that was derived before the withdrawal.
+
+The tests are `resumption_is_recorded_only_after_the_installed_policy_could_not_act` and `a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs`.

@@ -10,14 +10,14 @@ import time
 import tomllib
 
 import pytest
-from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
+from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, SITES, TASK, create_rows, write_log
 from test_site_policy import wait_for_latest_release
 
 from tools.harness.cluster import wait_until
 
 
-def show_policy(cluster):
-    return cluster.run_command("policy", "show", machine="north")
+def show_policy(cluster, name="north"):
+    return cluster.run_command("policy", "show", machine=name)
 
 
 def install_next_version(cluster):
@@ -25,8 +25,8 @@ def install_next_version(cluster):
 
 
 @contextlib.contextmanager
-def pause_agent(cluster):
-    process = cluster.processes["north"]
+def pause_agent(cluster, name="north"):
+    process = cluster.processes[name]
     process.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, process.pid, os.WSTOPPED)
     try:
@@ -35,8 +35,8 @@ def pause_agent(cluster):
         process.send_signal(signal.SIGCONT)
 
 
-def wait_for_restart(cluster):
-    wait_until(lambda: cluster.read_output("north").count("starting") == 2, "the restart")
+def wait_for_restart(cluster, name="north"):
+    wait_until(lambda: cluster.read_output(name).count("starting") == 2, "the restart")
 
 
 def test_running_agent_holds_releases_and_rejoins_after_losing_its_directory(cluster):
@@ -51,6 +51,37 @@ def test_running_agent_holds_releases_and_rejoins_after_losing_its_directory(clu
     assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] >= 3
     cluster.run_command("policy", "resume", machine="north")
     cluster.wait_for_policy("north", version)
+
+
+def test_running_agent_rebuilds_a_deleted_directory_unless_the_plant_had_state_in_it(cluster):
+    cluster.add_site("north")
+    install_next_version(cluster)
+    cluster.stop_process("north")
+    (cluster.root / "north.log").unlink()
+    directory = cluster.root / "north/data"
+    history, consent = ((directory / name).read_text() for name in ["history.jsonl", "shared-columns.json"])
+    # The sites share one wait for the restart. The hold has no copy, like one of release 0.2.0.
+    state_files = {"south": "hold.json", "west": "released/policy.supervisor.json"}
+    for name, file_name in state_files.items():
+        cluster.prepare_site(name)
+        cluster.enrol_site(name).check_returncode()
+        (cluster.root / name / "data/released").mkdir(parents=True, exist_ok=True)
+        (cluster.root / name / "data/shared-columns.json").write_text(consent)
+        (cluster.root / name / "data" / file_name).write_text("{}")
+    for name in SITES:
+        cluster.start_agent(name)
+        wait_until(lambda name=name: "connected" in cluster.read_output(name), "the first poll")
+        with pause_agent(cluster, name):
+            shutil.rmtree(cluster.root / name / "data")
+    for name in SITES:
+        wait_for_restart(cluster, name)
+        wait_until(lambda name=name: show_policy(cluster, name)["latest"], "the release")
+        status = show_policy(cluster, name)
+        assert (status["is_held"], status["has_policy"]) == (name != "north", name == "north"), name
+    assert (directory / "history.jsonl").read_text().startswith(history)
+    assert (directory / "shared-columns.json").read_text() == consent
+    install_next_version(cluster)
+    cluster.run_command("audit", "--config", "site.toml", machine="north")
 
 
 def test_running_agent_keeps_its_policy_if_its_directory_returns(cluster):
@@ -174,6 +205,32 @@ def test_command_works_before_the_agents_first_start(cluster, command):
     cluster.enrol_site("north").check_returncode()
     (cluster.root / "north/data").mkdir(exist_ok=True)
     assert cluster.run_command("policy", command, machine="north")["is_held"]
+    assert not cluster.run_command("policy", "resume", machine="north")["is_held"]
+
+
+def test_withdrawal_ends_only_while_both_directories_are_reachable(cluster):
+    def assert_commands_fail(*commands):
+        for command in commands:
+            arguments = [*DROP_CAPABILITIES, cluster.binary, "policy", command]
+            result = subprocess.run(arguments, cwd=cluster.root / "north", text=True, capture_output=True)
+            assert result.returncode != 0 and "unmounted" in result.stderr, (command, result.stderr)
+
+    cluster.add_site("north")
+    install_next_version(cluster)
+    wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
+    cluster.run_command("policy", "withdraw", machine="north")
+    with simulate_unmount(cluster):
+        assert_commands_fail("resume")
+    with simulate_unmount(cluster, "credentials"):
+        assert_commands_fail("resume", "approve")
+    (cluster.root / "north/credentials").chmod(0)
+    assert_commands_fail("resume", "approve")
+    (cluster.root / "north/credentials").chmod(0o700)
+    assert show_policy(cluster).items() >= {"is_held": True, "has_policy": False}.items()
+    assert (
+        cluster.run_command("policy", "resume", machine="north").items()
+        >= {"is_held": False, "has_policy": True}.items()
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the two directories record a withdrawal")

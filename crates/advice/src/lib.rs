@@ -12,6 +12,7 @@ mod live;
 mod night;
 mod policy;
 mod regression;
+mod resumption;
 mod savings;
 mod sensors;
 mod setpoints;
@@ -30,6 +31,7 @@ pub use interval::{Interval, PercentEstimate};
 pub use live::LiveAdvisor;
 pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;
+pub use resumption::record_resumption;
 pub use savings::{
     MeasuredSavings, MonthlySavings, RECENT_DAY_COUNT, SavingsEstimator, TrialAssignments, TrialSource,
     ViolationChange, ViolationRates, is_violation_rise,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calibration::{Calibration, METADATA_KEY, load_supplement};
 use crate::decision::Fallback;
+use crate::resumption::read_resumption_time;
 use crate::settings::Settings;
 use crate::trial::ObservationScale;
 
@@ -30,12 +31,15 @@ pub(crate) struct PolicyOrigin {
     restored_release: Option<u64>,
     /// The last earlier release that was withdrawn or rolled back, perhaps while no advice was running.
     last_undone_release: Option<u64>,
+    /// When a policy last followed a veto or the file's absence. It is only compared for equality.
+    resumed_at_ms: Option<u64>,
 }
 
 impl PolicyOrigin {
     pub fn rolls_back(self, earlier: Self) -> bool {
         self.version < earlier.version
             || self.last_undone_release > earlier.last_undone_release
+            || self.resumed_at_ms != earlier.resumed_at_ms
             || (self.restored_release.is_some() && self != earlier)
     }
 }
@@ -109,6 +113,7 @@ impl AdvicePolicy {
             let [version, restored_release, last_undone_release] =
                 ["version", "restored_release", "last_undone_release"]
                     .map(|key| policy.metadata.get(key)?.parse().ok());
+            let resumed_at_ms = path.map(read_resumption_time).transpose()?.flatten();
             let mut calibration = calibration.unwrap_or_default();
             // The baseline of an action with one allowed value is that value, so its offsets are relative to it.
             let observation_count = policy.get_observation_count();
@@ -124,7 +129,7 @@ impl AdvicePolicy {
             }
             (
                 PolicyKind::Site(policy.into(), calibration.into()),
-                PolicyOrigin { version, restored_release, last_undone_release },
+                PolicyOrigin { version, restored_release, last_undone_release, resumed_at_ms },
                 has_calibration,
             )
         } else {
@@ -295,8 +300,8 @@ mod tests {
     fn later_version_ends_the_offsets_only_after_another_undone_release() {
         let create_origin = |version, last_undone_release| PolicyOrigin {
             version: Some(version),
-            restored_release: None,
             last_undone_release,
+            ..PolicyOrigin::default()
         };
         assert!(create_origin(9, Some(2)).rolls_back(create_origin(6, None)));
         assert!(create_origin(9, Some(5)).rolls_back(create_origin(6, Some(2))));

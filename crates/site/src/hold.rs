@@ -9,6 +9,7 @@ use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 
 use crate::SiteConfig;
+use crate::directory_id::DIRECTORY_ID_FILE;
 use crate::records::{HoldRecord, read_record, write_record};
 use crate::storage::remove_durably;
 
@@ -41,8 +42,25 @@ impl HoldFiles {
 
     /// A copy without credentials beside it may be in an empty mount point, where the returning disk hides it.
     pub(crate) fn has_durable_copy(&self) -> bool {
-        self.get_copy_path(&self.read_hold()).exists()
-            && self.credentials_directory.iter().all(|directory| Credentials::read_identity(directory).is_ok())
+        self.get_copy_path(&self.read_hold()).exists() && self.ensure_copies_reachable().is_ok()
+    }
+
+    /// A copy that is unmounted or inaccessible looks absent, and would keep its hold in force.
+    pub(crate) fn ensure_copies_reachable(&self) -> Result<()> {
+        let Some(directory) = &self.credentials_directory else { return Ok(()) };
+        Credentials::read_identity(directory).map(drop).with_context(|| {
+            format!(
+                "credentials_directory {} may have a copy of the hold, but is unmounted or inaccessible, or the site \
+                 is not enrolled",
+                directory.display()
+            )
+        })
+    }
+
+    /// The agent's first start stores the data directory's ID beside the copies.
+    pub(crate) fn is_held_before_first_start(&self) -> Result<bool> {
+        let id_path = self.credentials_directory.as_ref().map(|directory| directory.join(DIRECTORY_ID_FILE));
+        Ok(self.has_durable_copy() && !id_path.map_or(Ok(false), |path| path.try_exists())?)
     }
 
     fn get_copy_path(&self, hold: &HoldRecord) -> &Path {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_advice::{TrialConfig, supplement_calibration};
+use pessimist_advice::{TrialConfig, record_resumption, supplement_calibration};
 use pessimist_ledger::Release;
 use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::get_now_ms;
@@ -186,17 +186,43 @@ impl PolicyStore {
         }
         let files = self.latest_directory.read_files()?;
         ensure!(files.is_some(), "release {release} has no policy for this plant: {}", latest.reason);
-        self.released_directory.write_policy(&latest, files.as_ref())?;
+        if self.hold_files.read_hold().withdrawn_at_ms.is_some() {
+            self.hold_files.ensure_copies_reachable()?;
+        }
+        self.install_policy(&latest, files.as_ref())?;
         if self.hold_files.is_held()? { self.hold_files.write_hold(HoldRecord::default()) } else { Ok(()) }
     }
 
     /// Installs the latest release, and ends the hold.
     pub fn resume_releases(&self) -> Result<()> {
         let _lock = self.lock_directory()?;
-        if let Some(latest) = self.latest_directory.read_record()? {
-            self.released_directory.write_policy(&latest, self.latest_directory.read_files()?.as_ref())?;
+        let latest = self.latest_directory.read_record()?;
+        self.hold_files.ensure_copies_reachable()?;
+        ensure!(
+            latest.is_some()
+                || self.data_directory.join(HISTORY_FILE).try_exists()?
+                || self.hold_files.is_held_before_first_start()?,
+            "data_directory {} has no {HISTORY_FILE}; if its disk is unmounted, repeat the command once it is back, \
+             and otherwise start the agent first",
+            self.data_directory.display()
+        );
+        if let Some(latest) = latest {
+            self.install_policy(&latest, self.latest_directory.read_files()?.as_ref())?;
         }
         self.hold_files.remove_hold()
+    }
+
+    fn install_policy(&self, record: &PolicyRecord, files: Option<&PolicyFiles>) -> Result<()> {
+        let may_act = |installed: PolicyRecord| {
+            installed.adopted || self.has_trial && installed.verdict != Some(VerdictKind::Vetoed)
+        };
+        let is_interrupted = !self.released_directory.has_policy()?
+            || self.hold_files.read_hold().withdrawn_at_ms.is_some()
+            || !self.released_directory.read_valid_record().is_none_or(may_act);
+        if files.is_some() && is_interrupted {
+            record_resumption(&self.released_directory.0.join(POLICY_FILE))?;
+        }
+        self.released_directory.write_policy(record, files)
     }
 
     /// Stores the result of a derivation, and installs it unless releases are held. It is discarded if its release
@@ -232,7 +258,7 @@ impl PolicyStore {
         let is_held = self.hold_files.is_held()?;
         self.directory_identity.iter().try_for_each(DirectoryIdentity::ensure_current)?;
         if !is_held {
-            let write_policy = || self.released_directory.write_policy(record, files);
+            let write_policy = || self.install_policy(record, files);
             match write_policy() {
                 // A stricter verdict must apply also on a disk without room for a second policy file.
                 Err(_) if self.is_installed_policy_forbidden(record) => {
@@ -598,6 +624,32 @@ mod tests {
         store.withdraw_policy().unwrap();
         store.resume_releases().unwrap();
         assert_eq!(paths.map(|path| std::fs::read_to_string(path).unwrap()), ["state"; 3]);
+    }
+
+    #[test]
+    fn resumption_is_recorded_only_after_the_installed_policy_could_not_act() {
+        use VerdictKind::{InsufficientEvidence, Vetoed};
+        let adopted = PolicyRecord { adopted: true, ..create_record(1, 10) };
+        for (verdict, has_trial, is_withdrawn, expected) in [
+            (None, false, false, false),
+            (None, true, true, true),
+            (Some(Vetoed), true, false, true),
+            (Some(InsufficientEvidence), true, false, false),
+            (Some(InsufficientEvidence), false, false, true),
+        ] {
+            for is_held in [false, true] {
+                let (store, _directory) = create_store();
+                let store = PolicyStore { has_trial, ..store };
+                store_policy(&store, &PolicyRecord { adopted: verdict.is_none(), verdict, ..adopted.clone() });
+                std::fs::write(store.released_directory.0.join("policy.supervisor.json"), "").unwrap();
+                is_held.then(|| store.hold_releases().unwrap());
+                is_withdrawn.then(|| store.withdraw_policy().unwrap());
+                store_policy(&store, &adopted);
+                if is_held { store.approve_release(None) } else { store.resume_releases() }.unwrap();
+                let is_recorded = store.released_directory.0.join("policy.resumption.json").exists();
+                assert_eq!(is_recorded, expected, "{verdict:?} {has_trial} {is_withdrawn} {is_held}");
+            }
+        }
     }
 
     #[test]
