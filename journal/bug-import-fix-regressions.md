@@ -1,4 +1,4 @@
-# The first fixes of import broke ordinary files (partly open)
+# The first fixes of import broke ordinary files
 
 **Found by** a tester of those fixes, who compared them with the two earlier builds. None was released. Each has a test in
 `crates/task/tests/import/misreadings.rs` or `tests/test_init.py`.
@@ -27,8 +27,11 @@ A second tester found that four of these repairs broke other files:
 | `daily-meter-with-night-load` | A restart had to end near 0 | Or be the only fall in 23 hours |
 | `live-similar-tag-read-as-sensor` | A stream cannot see a later overlap | There, a certain name excludes the others for good |
 
-A second cut row within 30 rows of the first, or one among a file's first 31, is still read if only an empty last field is missing.
+A second cut row within 30 rows of the first, or one among a file's first 31, was still read if only an empty last field was missing, because only earlier rows
+counted. Now up to 64 later rows count too: an isolated short row is damaged if it is the only one, or if there are 20 padded rows for each short one. That ratio keeps
+such rows below the 5% that refuse a log. The tests are `short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields` and
+`rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read`.
 
 The lesson: each rule was written against the one file that showed its bug, and the existing tests had no near miss on the other side.
 
-**Expected failure.** `short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields` shows the cut row that is still read.
+**Limits.** A live stream cannot read ahead. Adjacent cut rows at a file's start, or a cut last row of a file with at most 31, look like one of Excel's unpadded blocks.

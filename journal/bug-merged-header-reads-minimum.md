@@ -1,4 +1,4 @@
-# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
+# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum)
 
 Found by a tester of the plant's side.
 
@@ -7,7 +7,7 @@ Found by a tester of the plant's side.
 **Cause.** A merged cell's text is in its first column, and the labels below it were not read.
 
 **Fix.** If that column is labelled as a minimum or maximum, and the next has a label but no name, the file is not read. The message
-asks to move the name to the intended column. Only English labels and `Min.`/`Max.` are recognized.
+asks to move the name to the intended column.
 
 **Test.** `a_name_over_several_statistics_is_refused_unless_its_column_is_no_extreme`.
 
@@ -17,4 +17,6 @@ asks to move the name to the intended column. Only English labels and `Min.`/`Ma
 `Min value` still gave the minimum. Now a label's first word counts, and one of the unnamed columns after it must be labelled as another
 statistic. The test above and `the_unit_min_before_an_unnamed_column_is_no_minimum` show both.
 
-**Still open.** Swedish labels give the minimum. The expected failure is `name_over_several_statistics_gives_no_minimum_in_any_language`.
+**Other languages.** Swedish labels still gave the minimum. `Statistic::parse_label` now knows the word stems of most European languages, Chinese, Japanese and
+Korean, in any word of a label. Test: `name_over_several_statistics_gives_no_minimum_in_any_language`. A word outside that list still passes.
+Deciding by the order of the values was rejected: a value before its two alarm limits is ordered too.

@@ -22,5 +22,8 @@ An unlabelled one must hold mostly units. Units next to the header win, unless t
 
 Test: `units_next_to_the_header_take_precedence_over_a_row_above`.
 
-**Cost and open case.** A row with units for only the first columns is ignored again above an empty or short line, because a legend has the same cells.
-`a_single_unit_applies_above_an_empty_line` is an expected failure.
+**Units for only the first columns** were ignored above an empty or short line, because a legend has the same cells. `find_short_unit_row` now uses the task: the only
+labelled row applies if its units fit those columns' quantities, and no line above names another column. After an unrelated key and value it is ambiguous, and refused.
+Tests: `a_single_unit_applies_above_an_empty_line`, `a_single_unit_in_a_list_of_keys_applies_only_to_the_column_that_the_list_names`.
+
+**Cost.** A file with `Rated power,45` above `Unit,MW`, whose second column is a power without a unit, needs `unit`.

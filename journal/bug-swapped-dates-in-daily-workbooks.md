@@ -10,7 +10,8 @@ Case: `swapped-dates-in-daily-workbooks`. **Found by** the tester of fbedf45. Re
 
 **Tests.** `test_swapped_dates_in_daily_workbooks_are_refused`; `test_correct_workbooks_of_separate_periods_may_differ_in_date_format` is the control.
 
-**Cost.** None known.
+**A log of only the days 1 to 12** still passed if it had a sheet per day or lacked a day. It is now refused by the same share, if it has three dates and only sheets.
+Tests: `test_swapped_daily_workbooks_without_a_text_date_are_refused`; `test_monthly_workbooks_beside_another_export_are_read` is the control.
 
-**Open.** A log of only the days 1 to 12 passes if it has a sheet per day or lacks a day. Refusing it would refuse correct monthly samples.
-`test_swapped_daily_workbooks_without_a_text_date_are_refused` is an expected failure.
+**Cost.** Workbooks that really hold only the same day, 1 to 12, of consecutive months are refused, as one such sheet already was. As CSV they are read.
+One or two swapped daily workbooks, or such a log beside another format, still pass.

@@ -1,4 +1,4 @@
-# A value came from another tag's column, or from a cut row (partly open)
+# A value came from another tag's column, or from a cut row
 
 **Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
 
@@ -10,9 +10,12 @@
 | `truncated-row-accepted` | A short row passed if it reached the last used column | It is damaged, unless the last column is often empty | `short_row_...` |
 | `non-latin-header-not-recognized` | Any cell without ASCII letters, or with `1:00`, passed for a timestamp | Only ASCII starts a date, and an offset is no time | `header_and_units_...` |
 
-**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's. A wide file whose only match is `return (SP)` is still read as `return`.
+**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's.
 A live stream uses a doubtful name until it has seen the exact one.
 
 **Cost.** A log in which a doubtful name precedes the exact one is read twice.
 
-**Expected failure.** `tag_of_a_setpoint_is_not_read_as_an_absent_sensor`.
+**A setpoint for an absent sensor.** `return (SP)` was still read as `return` if it was the only match, and `init` proposed it, since brackets counted as a unit.
+Now brackets that name a setpoint match no sensor, unless a setpoint has the same tag or the sensor's name says setpoint. A site that means it gives the whole name.
+Tests: `tag_of_a_setpoint_is_not_read_as_an_absent_sensor`, `test_draft_takes_no_setpoint_for_an_absent_sensor`. `(PV)` still matches a setpoint, because some
+exports append it to every tag.

@@ -14,5 +14,8 @@ Refusing every other zone's offset refused `(CET +01:00)` with `time_zone = "UTC
 
 **Test.** `a_label_of_the_site_zone_is_no_fixed_offset`.
 
-**Cost and open cases.** A plain `UTC` before unknown words is ignored again, since `UTC at the gateway` resembles `UTC converted to local`. As in 0.2.0, a final
-`UTC` or `GMT` counts whatever precedes it: `(local, not UTC)`, `(BST/GMT)`, `(Etc/GMT-1)`. `a_zone_applies_among_unknown_words` is an expected failure.
+**A plain `UTC` or `GMT`** was then ignored before unknown words, and counted at the end whatever preceded it. `HeaderZone::parse_plain_utc` now applies it unless a
+negation, a conversion or another name of the zone revokes it. An unknown remark in its brackets may do either, so it is refused where the two readings differ.
+`Etc/GMT-1` has POSIX's sign. Tests: `a_zone_applies_among_unknown_words`, `a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it`.
+
+**Cost.** Logs with such names move to their true times, or need another name. A conversion in unknown words outside brackets is read as UTC.

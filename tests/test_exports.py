@@ -243,6 +243,14 @@ def test_correct_workbooks_of_separate_periods_may_differ_in_date_format(check_l
     assert report["transition_count"] == 24 * 22 - 2
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-swapped-dates-in-daily-workbooks.md")
 def test_swapped_daily_workbooks_without_a_text_date_are_refused(check_log):
     assert "day and month" in check_log(create_daily_workbooks(range(1, 11), is_swapped=True))
+    assert "day and month" in check_log(create_daily_workbooks([1, 2, 3, 5, 6, 7], is_swapped=True))
+    assert check_log(create_daily_workbooks(range(1, 11), is_swapped=False))["transition_count"] == 24 * 10 - 1
+
+
+def test_monthly_workbooks_beside_another_export_are_read(check_log):
+    days = [create_dated_workbook((2024, month, 1), 1, lambda time: time) for month in range(1, 5)]
+    text = "timestamp,load,supply,reward\n2024-01-15 00:00,1,80,-1\n2024-01-15 01:00,1,80,-1\n"
+    members = [("other.csv", text), *((f"{index}.xlsx", save_workbook(day)) for index, day in enumerate(days))]
+    assert check_log(create_zip(members))["transition_count"] == 4 * 23 + 1

@@ -209,6 +209,12 @@ def draft_site_with_columns(run_command, directory, columns):
     return (directory / "site.toml").read_text()
 
 
+@pytest.mark.parametrize("name", ["remote_temperature (SP)", "remote_temperature [degC] (SP)"])
+def test_draft_takes_no_setpoint_for_an_absent_sensor(run_command, tmp_path, name):
+    config = tomllib.loads(draft_site_with_columns(run_command, tmp_path, {name: 70}))
+    assert config["format"]["columns"]["remote_temperature"] == {"tag": "?"}
+
+
 def test_limit_examples_are_in_the_plants_units(run_command, tmp_path):
     text = draft_site_with_columns(
         run_command, tmp_path, {"remote_temperature [degF]": 160, "remote_pressure [kPa]": 90}

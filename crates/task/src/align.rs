@@ -8,7 +8,7 @@ use crate::file_coverage::list_file_coverages;
 use crate::format::{Duplicates, RewardAggregation};
 pub(crate) use crate::held_rows::HeldValues;
 use crate::held_rows::{aggregate_present_rewards, hold_values};
-use crate::read::ambiguity::{check_daylight_saving, check_year_order};
+use crate::read::ambiguity::{check_daylight_saving, check_year_order, check_year_plausibility};
 use crate::read::{Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
 use crate::reward_rows::{find_fine_reward_interval, invalidate_incomplete_sums};
@@ -63,6 +63,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         local_period,
         zoned_period,
         two_digit_year_file,
+        two_digit_year_dates,
         mut report,
         ..
     } = rows;
@@ -84,6 +85,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         for series in &all_series {
             check_year_order(&table.timestamps[series.rows.clone()], &file_name, settings, &mut report);
         }
+        check_year_plausibility(&two_digit_year_dates, &file_name, settings, &mut report);
     }
     if settings.format.time_zone.is_none() {
         local_period.iter().for_each(|period| check_daylight_saving(&table.timestamps, period, settings, &mut report));

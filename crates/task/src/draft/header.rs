@@ -1,12 +1,11 @@
 //! Finds an export's header and the role of each column without a task, by the names that historians use.
 
 use crate::read::csv::MAX_HEADER_LINE;
-use crate::read::layout::{
-    TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, find_unit_row_above, normalize_name,
-};
+use crate::read::layout::{TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, normalize_name};
 use crate::read::neighbors::{Neighbors, add_renamed_copies};
 use crate::read::number::is_number;
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
+use crate::read::unit_rows::find_unit_row_above;
 use crate::rows::normalize_column_name;
 use crate::units::is_unit_cell;
 

@@ -6,7 +6,7 @@ use super::profile::{ExportProfile, TagProfile};
 use crate::Task;
 use crate::rows::normalize_column_name;
 use crate::schema::{Field, Schema, Slot};
-use crate::units::{find_conversion, find_quantity, is_known_unit, list_conversions};
+use crate::units::{find_conversion, find_quantity, is_known_unit, list_conversions, strip_unit};
 
 /// Each concept with its English, German and Scandinavian words. One of four or more letters may be part of a compound.
 const CONCEPTS: [(&str, &str); 15] = [
@@ -73,15 +73,34 @@ pub(super) fn is_setpoint_name(name: &str) -> bool {
     list_concepts(name, None).iter().any(|concept| ["setpoint", "action", "offset"].contains(&concept.as_str()))
 }
 
+/// Returns true for a name such as `supply (SP)`, which only its trailing brackets mark as a setpoint.
+pub(crate) fn has_setpoint_qualifier(name: &str) -> bool {
+    strip_unit(name).is_some_and(|base| !is_setpoint_name(base) && list_concepts(name, None).contains("setpoint"))
+}
+
+/// Returns true if `name` is that of a setpoint by its brackets, but `field` is none by its role or its name.
+pub(crate) fn is_setpoint_of_sensor(name: &str, field: &Field, schema: &Schema) -> bool {
+    let is_action = matches!(field.slot, Slot::Action(_)) || schema.base_slots.contains(&Some(field.slot));
+    !is_action && has_setpoint_qualifier(name) && !is_setpoint_name(&field.name)
+}
+
 fn has_other_quantity(field: &Field, tag: &TagProfile) -> bool {
     let units = tag.unit.as_ref().zip(field.unit.as_ref());
     units.is_some_and(|(tag_unit, unit)| is_known_unit(tag_unit) && find_conversion(tag_unit, unit).is_err())
 }
 
 /// Returns the tags that have the field's name, or else those whose names mean the same.
-fn list_namesakes<'a>(field: &Field, tags: &'a [TagProfile], tag_concepts: &[BTreeSet<String>]) -> Vec<&'a TagProfile> {
-    let exact: Vec<_> =
-        tags.iter().filter(|tag| normalize_column_name(&tag.name) == normalize_column_name(&field.name)).collect();
+fn list_namesakes<'a>(
+    field: &Field,
+    schema: &Schema,
+    tags: &'a [TagProfile],
+    tag_concepts: &[BTreeSet<String>],
+) -> Vec<&'a TagProfile> {
+    let has_field_name = |tag: &&TagProfile| {
+        normalize_column_name(&tag.name) == normalize_column_name(&field.name)
+            && !is_setpoint_of_sensor(&tag.name, field, schema)
+    };
+    let exact: Vec<_> = tags.iter().filter(has_field_name).collect();
     if !exact.is_empty() {
         return exact;
     }
@@ -101,8 +120,10 @@ fn list_namesakes<'a>(field: &Field, tags: &'a [TagProfile], tag_concepts: &[BTr
 pub(super) fn match_columns<'a>(task: &Task, export: &'a ExportProfile) -> Result<Vec<ColumnMatch<'a>>, String> {
     let (schema, tags) = (Schema::new(task)?, &export.tags);
     let tag_concepts: Vec<_> = tags.iter().map(|tag| list_concepts(&tag.name, tag.unit.as_deref())).collect();
-    let fields: Vec<_> =
-        schema.get_logged_fields().map(|(_, field)| (field, list_namesakes(field, tags, &tag_concepts))).collect();
+    let fields: Vec<_> = schema
+        .get_logged_fields()
+        .map(|(_, field)| (field, list_namesakes(field, &schema, tags, &tag_concepts)))
+        .collect();
     let count_claims = |tag: &TagProfile| {
         fields.iter().filter(|(_, tags)| matches!(tags[..], [only] if std::ptr::eq(only, tag))).count()
     };

@@ -4,7 +4,7 @@
 //! refuses until the plant has answered.
 
 mod header;
-mod matching;
+pub(crate) mod matching;
 mod profile;
 mod site_file;
 mod survey;

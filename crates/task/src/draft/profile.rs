@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use jiff::tz::TimeZone;
 
+use super::matching::has_setpoint_qualifier;
 use super::survey::{Reading, Survey, TagSample};
 use crate::error::quote_cell;
 use crate::format::{DateOrder, DecimalMark};
@@ -172,7 +173,10 @@ impl TagProfile {
         values.retain(|value| (low - margin..=high + margin).contains(value));
         let count_rates = |sign: f64| rates.iter().filter(|&rate| rate * sign > 0.0).count();
         let is_meter = count_rates(1.0) >= 10 + 50 * count_rates(-1.0);
-        let name = strip_unit(&tag.name).filter(|_| has_brackets).unwrap_or(&tag.name).into();
+        let name = strip_unit(&tag.name)
+            .filter(|_| has_brackets && !has_setpoint_qualifier(&tag.name))
+            .unwrap_or(&tag.name)
+            .into();
         Some(Self { name, unit, values, intervals, seconds, is_meter })
     }
 

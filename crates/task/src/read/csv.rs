@@ -7,15 +7,17 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
 
-use super::layout::{Layout, LayoutError, find_unit_row_above};
+use super::layout::{Layout, LayoutError};
 use super::lost_updates::DamagedRow;
 use super::number::is_number;
+use super::row_lengths::{RowLength, RowLengths};
 use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_cell};
 use super::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
 use super::timestamp::{has_clock_time, resembles_timestamp};
+use super::unit_rows::{fill_missing_units, find_short_unit_row, find_unit_row_above};
 use crate::settings::Settings;
-use crate::units::{StatedUnit, is_same_unit, is_unit_cell, resembles_unit};
-use crate::{ImportError, LogFormat, RECORDED_LOG_PREAMBLE};
+use crate::units::{is_unit_cell, resembles_unit};
+use crate::{ImportError, ImportErrorKind, LogFormat, RECORDED_LOG_PREAMBLE};
 
 pub(crate) const MAX_HEADER_LINE: u64 = 100;
 
@@ -45,34 +47,6 @@ pub(crate) struct CsvSource<'a> {
     has_preamble_units: bool,
     row_lengths: RowLengths,
     has_ended: bool,
-}
-
-/// Tells an export that omits empty trailing fields from one whose short rows were cut, or lack a column.
-#[derive(Default)]
-struct RowLengths {
-    /// The rows with a value in the last named column, and the others.
-    filled_count: usize,
-    other_count: usize,
-    /// The complete rows with an empty last column since the last short row. A value restarts a count below the limit.
-    padded_count: usize,
-}
-
-impl RowLengths {
-    /// After this many filled rows, short rows no longer count as evidence that the column is often empty.
-    const MAX_FILLED_COUNT: usize = 10;
-
-    /// Excel pads only those blocks of 16 rows in which the column has a value, so at most 30 padded rows in a run.
-    const MAX_BLOCK_PADDED_COUNT: usize = 30;
-
-    /// Returns true if the row is short, although the last column usually has a value or empty fields are written.
-    fn record_row(&mut self, is_short: bool, is_filled: bool) -> bool {
-        let writes_empty_fields = self.padded_count > Self::MAX_BLOCK_PADDED_COUNT;
-        let is_cut = is_short && (writes_empty_fields || self.filled_count > 4 * self.other_count + 1);
-        self.padded_count = if is_short || is_filled && !writes_empty_fields { 0 } else { self.padded_count + 1 };
-        self.filled_count += usize::from(is_filled);
-        self.other_count += usize::from(!is_filled && (!is_cut || self.filled_count < Self::MAX_FILLED_COUNT));
-        is_cut
-    }
 }
 
 impl<'a> CsvSource<'a> {
@@ -149,7 +123,8 @@ impl<'a> CsvSource<'a> {
                         row_lengths: RowLengths::default(),
                         has_ended: false,
                     };
-                    source.read_preamble_units();
+                    let rows = source.read_preamble_units();
+                    source.read_short_unit_row(&rows)?;
                     return Ok(source);
                 }
                 Err(_) if lines.text.trim().is_empty() => {}
@@ -164,7 +139,8 @@ impl<'a> CsvSource<'a> {
         self.record.delimiter
     }
 
-    fn read_preamble_units(&mut self) {
+    /// Returns the cells of the preamble's lines.
+    fn read_preamble_units(&mut self) -> Vec<Vec<String>> {
         let preamble = std::mem::take(&mut self.preamble);
         let split_line = |text: &String| {
             self.record.split_text(text);
@@ -175,6 +151,32 @@ impl<'a> CsvSource<'a> {
             self.record.split_text(&preamble[index]);
             self.has_preamble_units = self.read_unit_row();
         }
+        rows
+    }
+
+    /// Only for the first header. Between rows, any line of units applies.
+    fn read_short_unit_row(&mut self, rows: &[Vec<String>]) -> Result<(), ImportError> {
+        let row = find_short_unit_row(rows, &self.layout, self.settings).filter(|_| !self.has_preamble_units);
+        let Some(row) = row else { return Ok(()) };
+        if !row.is_ambiguous {
+            self.layout = Arc::new(Layout { units: rows[row.index].clone(), ..Layout::clone(&self.layout) });
+            self.has_preamble_units = true;
+        } else if !self.has_unit_row_below().map_err(|cause| self.label.create_read_error(cause))? {
+            let name = &self.settings.schema.fields[row.field_index].name;
+            let message = format!(
+                "{}: the line that starts with {:?} may or may not state the unit of {name}; give it as \
+                 format.columns.{name}.unit",
+                self.label.name, rows[row.index][0]
+            );
+            return Err(ImportError::new(ImportErrorKind::UnexpectedUnit, message));
+        }
+        Ok(())
+    }
+
+    fn has_unit_row_below(&mut self) -> std::io::Result<bool> {
+        let line = if self.kind == TextKind::Stream { None } else { self.lines.peek_line(0)? };
+        self.record.split_text(line.unwrap_or_default());
+        Ok(self.record.list_cells().any(is_unit_cell))
     }
 
     /// Returns true if the record is a row of units, which then apply to the rows after it.
@@ -234,7 +236,30 @@ impl<'a> CsvSource<'a> {
         }
     }
 
-    fn check_record(&mut self, last_used_column: usize) -> Result<(), SkipCause> {
+    /// Returns the lengths of the rows after the current one, if they decide whether it was cut.
+    fn peek_row_lengths(&mut self) -> std::io::Result<Vec<RowLength>> {
+        let mut lengths = Vec::new();
+        if self.kind == TextKind::File
+            && self.record.count_cells() < self.layout.names.len()
+            && self.row_lengths.needs_lookahead()
+            && RowLength::classify_record(&self.record, &self.layout) == Some(RowLength::Short)
+        {
+            let mut record = Record::new(self.record.delimiter);
+            for index in 0..RowLengths::LOOKAHEAD_LINE_COUNT {
+                let Some(line) = self.lines.peek_line(index)? else { break };
+                record.split_text(line);
+                match RowLength::classify_record(&record, &self.layout) {
+                    Some(length) => lengths.push(length),
+                    None if record.list_cells().all(str::is_empty) => {}
+                    // It may be a header with other columns.
+                    None => break,
+                }
+            }
+        }
+        Ok(lengths)
+    }
+
+    fn check_record(&mut self, last_used_column: usize, later_rows: &[RowLength]) -> Result<(), SkipCause> {
         let (cell_count, column_count) = (self.record.count_cells(), self.layout.names.len());
         if let Some(line) = self.unusable_header_line {
             let cause = format!("the header on line {line} lacks the timestamp or all other columns");
@@ -246,12 +271,8 @@ impl<'a> CsvSource<'a> {
         {
             Ok(())
         } else {
-            let last_column = self.layout.names.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
-            let is_filled = !trim_cell(self.record.get_cell(last_column)).is_empty();
-            // A title or a footer is short too.
-            let is_data =
-                cell_count > 1 && resembles_timestamp(trim_cell(self.record.get_cell(self.layout.groups[0].timestamp)));
-            let is_cut = is_data && self.row_lengths.record_row(cell_count <= last_column, is_filled);
+            let length = RowLength::classify_record(&self.record, &self.layout);
+            let is_cut = length.is_some_and(|length| self.row_lengths.record_row(length, later_rows));
             match last_used_column < cell_count {
                 true if !is_cut => Ok(()),
                 true => Err(SkipCause::Damaged("it has fewer fields than the header".into())),
@@ -319,7 +340,9 @@ impl<'a> CsvSource<'a> {
                 }
                 // Units that apply to no row must cause no error.
                 batch.layout = self.layout.clone();
-            } else if let Err(cause) = self.check_record(used_columns[used_columns.len() - 1]) {
+            } else if let later_rows = self.peek_row_lengths()?
+                && let Err(cause) = self.check_record(used_columns[used_columns.len() - 1], &later_rows)
+            {
                 self.skip_damaged_row(line, cause, true, &mut batch);
             } else {
                 for (builder, &column) in builders.iter_mut().zip(&used_columns) {
@@ -342,20 +365,6 @@ impl Iterator for CsvSource<'_> {
         let result = (!self.has_ended).then(|| self.read_batch())?;
         self.has_ended |= result.is_err();
         Some(result.map_err(|cause| self.label.create_read_error(cause)))
-    }
-}
-
-/// Completes `units` from those of `layout`, unless the two rows contradict each other.
-fn fill_missing_units(units: &mut Vec<String>, layout: &Layout) {
-    units.resize(units.len().max(layout.units.len()), String::new());
-    let is_consistent = layout.list_value_columns().into_iter().all(|column| {
-        let [unit, earlier_unit] = [&*units, &layout.units].map(|cells| StatedUnit::from_cell(cells.get(column)?));
-        unit.zip(earlier_unit).is_none_or(|(unit, earlier_unit)| is_same_unit(unit.symbol, earlier_unit.symbol))
-    });
-    for (cell, earlier_cell) in units.iter_mut().zip(&layout.units).filter(|_| is_consistent) {
-        if StatedUnit::from_cell(cell).is_none() {
-            cell.clone_from(earlier_cell);
-        }
     }
 }
 

@@ -19,7 +19,7 @@ use super::lost_updates::{DamagedRow, LostUpdateTracker};
 use super::numeric_time::StreamSample;
 use super::source::{Batch, FileLabel, SkipCause, get_cell};
 use super::swapped_dates::report_swapped_date;
-use super::tag_spellings::is_certain_match;
+use super::tag_spellings::{is_certain_match, is_setpoint_of_tag};
 use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
 use super::{RawRows, SKIPPED_SERIES};
@@ -218,6 +218,7 @@ impl<'a> FileReader<'a> {
         }
         if self.timestamp_parser.has_two_digit_year() {
             rows.two_digit_year_file.get_or_insert_with(|| self.label.name.clone());
+            rows.two_digit_year_dates.extend(std::mem::take(&mut self.timestamp_parser.two_digit_year_dates));
         }
         let TimestampParser { has_seen_offset, has_seen_local_time, .. } = self.timestamp_parser;
         for (is_seen, period) in
@@ -240,6 +241,8 @@ impl<'a> FileReader<'a> {
             report_swapped_date(&self.label.name, dates, &mut rows.report);
         } else if is_sheet {
             rows.swap_evidence.merge_evidence(evidence);
+        } else {
+            rows.swap_evidence.has_other_rows |= self.timestamp_parser.has_seen_date();
         }
     }
 
@@ -438,7 +441,9 @@ impl<'a> FileReader<'a> {
         let rank_tag =
             |index: usize| Some((column_name.rank_match(&tags[index].tag, &normalize_name(&tags[index].tag))?, index));
         let (rank, tag_index) = (0..tags.len()).filter_map(rank_tag).min()?;
-        if tags[tag_index].shared_name.as_ref().is_some_and(|shared| have_conflicting_separators(name, shared)) {
+        if tags[tag_index].shared_name.as_ref().is_some_and(|shared| have_conflicting_separators(name, shared))
+            || is_setpoint_of_tag(name, &tags[tag_index], self.settings)
+        {
             return None;
         }
         let is_certain = is_certain_match(name, &tags[tag_index].tag, rank);
@@ -479,8 +484,8 @@ impl<'a> FileReader<'a> {
                  from the name"
             }
             TimestampError::UnusableHeaderZone => {
-                "has an offset in its column's name that is unreadable, or labels another zone than format.time_zone; \
-                 write a fixed offset as in \"Time (UTC+01:00)\", or remove it from the name"
+                "has an offset in its column's name that is unreadable, has an unknown remark, or labels another zone \
+                 than format.time_zone; write a fixed offset as in \"Time (UTC+01:00)\", or remove it from the name"
             }
             TimestampError::TimeWithoutDate if group.date.is_none() && !self.timestamp_parser.has_seen_date() => {
                 "has no date; give the column that holds it as format.date_column"

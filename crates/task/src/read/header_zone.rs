@@ -17,6 +17,10 @@ pub(super) enum HeaderZone {
     Standard(Offset),
     /// Any offset of a zone, such as that of the export's date in "(GMT+02:00) Europe/Berlin".
     Label(Offset),
+    /// GMT among other words: the label of a zone that has this offset in winter, and otherwise fixed.
+    Greenwich,
+    /// UTC with a remark that may or may not revoke it.
+    UncertainUtc,
     Unrecognized,
 }
 
@@ -40,6 +44,26 @@ static NEUTRAL_TEXT: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 
+/// Matches the lower-case text before a UTC that does not apply, as in "local, not UTC".
+static NEGATION: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?:^|\P{L})(?:not|non|without|nicht|kein|ikke|inte|ej)[ _-]+(?:in )?$"));
+/// Matches the lower-case text before a GMT that is one of a zone's names, as in "BST/GMT" or "Europe/London GMT".
+static OTHER_ZONE_NAME: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?:^|\P{L})(?:(?:bst|ist|west|local) ?(?:/|or|and|&) ?$|europe/)"));
+/// Matches the lower-case text after a UTC that was converted to the site's time.
+static CONVERSION: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?x)lo[ck]al|ortszeit|offset|convert|adjust|daylight|s[uo]mm[ae]r|[>→]|[+-]\s?[0-9]|(?:europe|america|asia)/
+        |(?:^|\P{L})(?:to|dst|[cmw]es?[tz]|ees?t|[bi]st)(?:\P{L}|$)",
+    )
+});
+/// Matches the lower-case text after a UTC that only confirms it.
+static CONFIRMATION: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?:not|non|no|without|from)[ _-]+(?:local|dst|offset)|coordinated|universal|zone|clock|server|based|utc|gmt",
+    )
+});
+
 /// Returns false for the letters in "Dutch" or "mgmt".
 fn is_utc_word(name: &str, found: &Match) -> bool {
     let (prefix, word, suffix) = (&name[..found.start()], found.as_str(), &name[found.end()..]);
@@ -50,7 +74,30 @@ fn is_utc_word(name: &str, found: &Match) -> bool {
     is_boundary(prefix, word) || is_boundary(word, suffix) && !name[..found.end()].to_lowercase().ends_with("mgmt")
 }
 
+fn is_neutral(text: &str) -> bool {
+    NEUTRAL_TEXT.is_match(&normalize_name(text))
+}
+
 impl HeaderZone {
+    /// `word` is "utc" or "gmt" without an offset, in a lower-case name.
+    fn parse_plain_utc(prefix: &str, word: &str, suffix: &str) -> Option<Self> {
+        let suffix = CONFIRMATION.replace_all(suffix, "");
+        let bracketed_text =
+            suffix.split_once([')', ']']).map(|(text, _)| text).filter(|text| !text.contains(['(', '[']));
+        Some(match () {
+            () if NEGATION.is_match(prefix) => return None,
+            () if OTHER_ZONE_NAME.is_match(prefix) => Self::Label(Offset::UTC),
+            () if is_neutral(&suffix) => Self::Fixed(Offset::UTC),
+            () if CONVERSION.is_match(&suffix) => return None,
+            () if CITY_LIST.is_match(&suffix) => Self::Standard(Offset::UTC),
+            // Windows' name of the British zone.
+            () if word == "gmt" && suffix.contains("standard") => Self::Label(Offset::UTC),
+            () if word == "gmt" => Self::Greenwich,
+            () if bracketed_text.is_none_or(is_neutral) => Self::Fixed(Offset::UTC),
+            () => Self::UncertainUtc,
+        })
+    }
+
     /// Returns `None` if `name` states no offset. `is_declared` confirms that an offset is fixed.
     pub fn parse_name(name: &str, is_declared: bool) -> Option<Self> {
         let name = name.replace(['−', '–'], "-");
@@ -67,9 +114,12 @@ impl HeaderZone {
         };
         let Some(offset) = offset else { return (!word.is_empty()).then_some(Self::Unrecognized) };
         let (prefix, suffix) = (&name[..word.start], &name[word.end + offset_length..]);
-        let is_neutral = |text| NEUTRAL_TEXT.is_match(&normalize_name(text));
         if offset_length == 0 {
-            return is_neutral(suffix).then_some(Self::Fixed(offset));
+            return Self::parse_plain_utc(prefix, &name[word], suffix);
+        }
+        if prefix.ends_with("etc/") {
+            // The IANA names have POSIX's sign.
+            return Some(Self::Fixed(-offset));
         }
         let ends_with_utc_offset = !word.is_empty() && !suffix.contains(char::is_alphanumeric);
         Some(match ends_with_utc_offset || is_neutral(prefix) && is_neutral(suffix) {

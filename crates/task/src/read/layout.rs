@@ -4,13 +4,14 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::control_status::ControlColumns;
 use super::neighbors::{Neighbors, add_renamed_copies};
-use super::number::is_number;
-use super::source::{FileLabel, trim_cell};
+use super::source::FileLabel;
+use super::statistic_labels::Statistic;
+use super::tag_spellings::is_setpoint_of_tag;
 use super::text::has_invalid_bytes;
 use crate::error::quote_cell;
 use crate::schema::Slot;
 use crate::settings::Settings;
-use crate::units::{StatedUnit, is_known_unit, is_unit_cell, resembles_unit, strip_unit};
+use crate::units::{StatedUnit, is_known_unit, strip_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, READING_COLUMN_PREFIX};
 
 /// Normalized names of a column that holds each row's unit.
@@ -19,8 +20,6 @@ pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
 /// A trend export names a tag's two columns by the tag and one of each of these.
 pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
 pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
-const EXTREME_LABELS: [&str; 4] = ["min", "minimum", "max", "maximum"];
-const AVERAGE_LABELS: [&str; 6] = ["avg", "ave", "average", "mean", "mittel", "mittelwert"];
 
 /// Indexes of a file's columns.
 #[derive(Clone)]
@@ -106,6 +105,7 @@ impl Layout {
                 header.find_suffixed_column(&tag.tag, &TREND_TIME_SUFFIXES)?;
                 header.find_suffixed_column(&tag.tag, &TREND_VALUE_SUFFIXES)
             });
+            let column = column.filter(|&column| !is_setpoint_of_tag(&names[column], tag, settings));
             let is_shared = |name: &String| {
                 tag.shared_name.as_deref().is_some_and(|shared| name == shared || strip_unit(name) == Some(shared))
             };
@@ -217,18 +217,13 @@ impl Layout {
     /// `get_label` returns a column's cell in the row below the header.
     pub fn find_merged_name<'a>(&self, get_label: impl Fn(usize) -> &'a str) -> Option<&str> {
         let is_merged = |&column: &usize| {
-            let get_first_word = |column: usize| {
-                let mut words = get_label(column).split(|character: char| !character.is_alphabetic());
-                words.next().unwrap_or("").to_lowercase()
-            };
-            let label = get_first_word(column);
-            // `min` is also a unit, so only another statistic shows that the row holds labels.
-            let is_other_statistic =
-                |word: String| word != label && EXTREME_LABELS.iter().chain(&AVERAGE_LABELS).any(|name| *name == word);
+            let find_statistic = |column: usize| Statistic::parse_label(get_label(column));
             let is_unnamed =
                 |&other: &usize| self.names.get(other).is_none_or(String::is_empty) && !get_label(other).is_empty();
-            EXTREME_LABELS.contains(&label.as_str())
-                && (column + 1..).take_while(is_unnamed).map(get_first_word).any(is_other_statistic)
+            // `min` is also a unit, so only another statistic shows that the row holds labels.
+            find_statistic(column).filter(|&first| first != Statistic::Average).is_some_and(|first| {
+                (column + 1..).take_while(is_unnamed).filter_map(find_statistic).any(|other| other != first)
+            })
         };
         self.list_value_columns().into_iter().find(is_merged).map(|column| self.names[column].as_str())
     }
@@ -328,51 +323,6 @@ impl<'a> Header<'a> {
     fn add_missing_column(&mut self, tag: &str, setting: &str) {
         self.problems.push(describe_missing_column(tag, setting));
     }
-}
-
-/// Returns the index of the row of units among `rows`, which precede a header with `column_count` columns. Away from the
-/// header, a row must show that its cells follow the columns, which `Unit,kW` in a legend or a list of settings does not.
-pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_sheet: bool) -> Option<usize> {
-    let list_cells = |index: usize| rows[index].iter().map(|cell| trim_cell(cell));
-    let list_units = |index| list_cells(index).filter(|cell| is_unit_cell(cell) || resembles_unit(cell));
-    // A single letter such as `F` may be a data type.
-    let count_long_units = |index| list_units(index).filter(|cell| cell.len() > 1).count();
-    let measure_width = |index| list_cells(index).rposition(|cell| !cell.is_empty()).map_or(0, |column| column + 1);
-    let get_label = |index| normalize_name(list_cells(index).next().unwrap_or_default()).replace(['.', ':', '#'], "");
-    let is_labelled = |index| UNIT_COLUMN_NAMES.contains(&get_label(index).as_str());
-    let is_aligned = |index: usize| is_sheet || rows[index].len() == column_count;
-    let follows_columns = |index: usize| {
-        let width = measure_width(index);
-        let precedes_wide_rows = (index + 1..rows.len()).all(|later_index| measure_width(later_index) > 2);
-        let has_empty_cell = list_cells(index).take(width).skip(1).any(str::is_empty);
-        width + usize::from(width > 2) >= column_count
-            || count_long_units(index) > 0 && (has_empty_cell || precedes_wide_rows)
-    };
-    let is_evident = |index| {
-        let stated_count = list_cells(index).skip(1).filter(|cell| StatedUnit::from_cell(cell).is_some()).count();
-        !list_cells(index).any(|cell| is_number(cell) && cell != "1")
-            && 4 * list_units(index).count() >= 3 * stated_count
-            && count_long_units(index) > usize::from(!get_label(index).is_empty())
-    };
-    let list_candidates = || (0..rows.len()).rev().filter(|&index| list_units(index).next().is_some());
-    // An export that omits trailing empty fields still leaves the time column's cell empty.
-    let is_indented =
-        |index: usize| get_label(index).is_empty() && rows[index].len() < column_count && is_evident(index);
-    let adjacent_index =
-        list_candidates().next().filter(|&index| index + 1 == rows.len() && (is_aligned(index) || is_indented(index)));
-    let distant_indexes: Vec<_> =
-        list_candidates().filter(|&index| is_labelled(index) || is_aligned(index) && is_evident(index)).collect();
-    // Several such rows are a legend.
-    let [index] = distant_indexes[..] else { return adjacent_index };
-    // Single letters may be data types, if the row has a title of its own, as in `Type,F,F`.
-    let has_title = |index| {
-        let title = list_cells(index).next().unwrap_or_default().trim_end_matches(':');
-        title.len() > 1 && title.chars().all(|character| character.is_alphabetic() || character == ' ')
-    };
-    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0 && has_title(index))
-        && (is_sheet || rows[index].len() <= column_count)
-        && follows_columns(index);
-    if is_preferred { Some(index) } else { adjacent_index }
 }
 
 fn is_separator(character: char) -> bool {

@@ -23,12 +23,15 @@ pub(crate) mod number;
 pub(crate) mod numeric_time;
 pub(crate) mod parquet;
 mod raw_rows;
+mod row_lengths;
 mod source;
+mod statistic_labels;
 mod swapped_dates;
 pub(crate) mod tag_spellings;
 pub(crate) mod text;
 pub(crate) mod time_spelling;
 pub(crate) mod timestamp;
+pub(crate) mod unit_rows;
 mod workbook;
 
 use ambiguity::{FilePeriod, Purpose, UnitUsage, check_ambiguities};

@@ -1,7 +1,8 @@
 //! The rows that have been read so far, where each came from, and the checks that span files.
 
-use std::collections::{HashMap, TryReserveError};
+use std::collections::{BTreeSet, HashMap, TryReserveError};
 
+use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 
 use super::ambiguity::{FilePeriod, UnitUsage};
@@ -107,6 +108,8 @@ pub(crate) struct RawRows {
     pub local_period: Option<FilePeriod>,
     /// The first file whose dates were read with a trailing two-digit year, without `timestamp_format`.
     pub two_digit_year_file: Option<String>,
+    /// The day-first dates of all such files.
+    pub two_digit_year_dates: BTreeSet<Date>,
     /// One for each of [`Settings::tags`].
     pub(super) tag_spellings: Vec<TagSpellings>,
     /// Damaged rows that are not merely truncated.
@@ -134,6 +137,7 @@ impl RawRows {
             zoned_period: None,
             local_period: None,
             two_digit_year_file: None,
+            two_digit_year_dates: BTreeSet::new(),
             tag_spellings: vec![TagSpellings::default(); settings.tags.len()],
             unreadable_row_count: 0,
             is_memory_full: false,

@@ -14,6 +14,8 @@ pub(super) struct SwapEvidence {
     text_dates: BTreeSet<Date>,
     /// A date is of the kind that such a conversion would not give it.
     is_refuted: bool,
+    /// The log also has rows that are not in a sheet.
+    pub has_other_rows: bool,
 }
 
 fn swap_day_and_month(date: &Date) -> Date {
@@ -46,11 +48,22 @@ impl SwapEvidence {
     /// For the merged evidence of several sheets. They may differ in format, so the swapped reading must also fill most
     /// days of its period.
     pub fn find_swapped_date_across_sheets(&self) -> Option<[Date; 2]> {
-        let dates = self.find_swapped_date(false)?;
+        // Without text dates, the sheets could be monthly additions to another export.
+        let dates = if self.text_dates.is_empty() && !self.has_other_rows {
+            self.find_asymmetric_date()?
+        } else {
+            self.find_swapped_date(false)?
+        };
         let spanned_day_count =
             self.count_spanned_days(&self.converted_dates.iter().map(swap_day_and_month).collect())?;
         let date_count = self.converted_dates.len() + self.text_dates.len();
         (self.converted_dates.len() > 2 && 4 * date_count > 3 * spanned_day_count).then_some(dates)
+    }
+
+    /// Returns the last date that a swap would change, and its swapped reading.
+    fn find_asymmetric_date(&self) -> Option<[Date; 2]> {
+        let date = self.converted_dates.iter().rfind(|date| date.day() != date.month()).filter(|_| !self.is_refuted)?;
+        Some([*date, swap_day_and_month(date)])
     }
 
     /// Includes the text dates.
@@ -62,7 +75,7 @@ impl SwapEvidence {
     /// Returns a date and its swapped reading, if that reading fits the file at least as well. `is_sheet` accepts
     /// evidence without text dates, which a log of only the days 1 to 12 lacks.
     pub fn find_swapped_date(&self, is_sheet: bool) -> Option<[Date; 2]> {
-        let date = self.converted_dates.iter().rfind(|date| date.day() != date.month()).filter(|_| !self.is_refuted)?;
+        let dates = self.find_asymmetric_date()?;
         let swapped_dates: BTreeSet<_> = self.converted_dates.iter().map(swap_day_and_month).collect();
         let count_spanned_days = |dates| self.count_spanned_days(dates);
         let is_swapped = if self.text_dates.is_empty() {
@@ -70,6 +83,6 @@ impl SwapEvidence {
         } else {
             count_spanned_days(&swapped_dates)? <= count_spanned_days(&self.converted_dates)?
         };
-        is_swapped.then(|| [*date, swap_day_and_month(date)])
+        is_swapped.then_some(dates)
     }
 }

@@ -1,5 +1,8 @@
-//! Tells another spelling of a tag in a long layout from another tag with a similar name.
+//! Tells another spelling of a tag from another tag with a similar name.
 
+use super::layout::normalize_name;
+use crate::draft::matching::is_setpoint_of_sensor;
+use crate::settings::{FieldSettings, Settings};
 use crate::units::{is_known_unit, strip_unit};
 
 /// The names that have matched one configured tag.
@@ -80,6 +83,17 @@ impl TagSpellings {
             Some([first.name.as_str(), second.name.as_str()])
         })
     }
+}
+
+/// Returns true if `name`, which matches a sensor's `tag`, is that sensor's setpoint, as `supply (SP)` is for `supply`.
+pub(super) fn is_setpoint_of_tag(name: &str, tag: &FieldSettings, settings: &Settings) -> bool {
+    let get_field = |tag: &FieldSettings| &settings.schema.fields[tag.field_index];
+    // A sensor may be mapped to a setpoint's tag on purpose.
+    let mut sharing_tags = settings.tags.iter().filter(|other| other.tag == tag.tag);
+    normalize_name(name) != normalize_name(&tag.tag)
+        && sharing_tags.all(|tag| {
+            settings.is_sensor(get_field(tag)) && is_setpoint_of_sensor(name, get_field(tag), &settings.schema)
+        })
 }
 
 /// Returns true if `name` differs from `tag` only in case, word separators and a known unit. `rank` is that of

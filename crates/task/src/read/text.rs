@@ -135,7 +135,7 @@ impl Record {
 
 pub(crate) struct LineReader<'a> {
     input: BufReader<LineEndNormalizer<Box<dyn Read + 'a>>>,
-    /// Lines that were read in search of a closing quote.
+    /// Lines that were read by [`Self::peek_line`].
     lookahead: VecDeque<String>,
     /// The current line without its end. A longer line than [`MAX_LINE_BYTES`] is cut one byte after that.
     pub text: String,
@@ -190,16 +190,21 @@ impl<'a> LineReader<'a> {
         self.line -= 1;
     }
 
+    /// Returns the line that follows the current one after `index` others, without consuming it.
+    pub fn peek_line(&mut self, index: usize) -> io::Result<Option<&str>> {
+        while self.lookahead.len() <= index {
+            let Some(line) = self.read_input_line(String::new())? else { return Ok(None) };
+            self.lookahead.push_back(line);
+        }
+        Ok(Some(&self.lookahead[index]))
+    }
+
     /// Extends the current line, which has an open quote, to a whole record. Returns false, and consumes nothing, if
     /// the quote is a stray one that would swallow rows of `column_count` cells.
     pub fn join_quoted_lines(&mut self, record: &mut Record, column_count: usize) -> io::Result<bool> {
         let mut text = self.text.clone();
         for index in 0..MAX_RECORD_LINE_COUNT {
-            if index == self.lookahead.len() {
-                let Some(line) = self.read_input_line(String::new())? else { break };
-                self.lookahead.push_back(line);
-            }
-            let line = &self.lookahead[index];
+            let Some(line) = self.peek_line(index)? else { break };
             let quoted_part = line.split('"').next().unwrap_or_default();
             let is_row = quoted_part.matches(char::from(record.delimiter)).count() + 1 >= column_count;
             // A closing quote precedes a delimiter or the line end. Any other one opens the first cell of a row.

@@ -1,11 +1,11 @@
 //! Timestamps as text, as numbers and as Arrow types.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::TimestampMicrosecondType;
-use jiff::civil::{DateTime, Time};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::{Pieces, PiecesOffset};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
@@ -83,6 +83,8 @@ pub(crate) struct TimestampParser {
     failed_search_counts: HashMap<usize, usize>,
     date_joiner: DateJoiner,
     pub(super) swap_evidence: SwapEvidence,
+    /// The dates that were read as day, month and a two-digit year, which could also be year, month and day.
+    pub two_digit_year_dates: BTreeSet<Date>,
     pub has_seen_offset: bool,
     pub has_seen_local_time: bool,
 }
@@ -106,6 +108,14 @@ impl TimestampParser {
         self.pattern.contains("/%y") || self.pattern.contains(".%y")
     }
 
+    /// `date` was read with `self.pattern`.
+    fn record_pattern_date(&mut self, date: Date) {
+        self.swap_evidence.record_date(date, false);
+        if self.pattern.starts_with("%d/%m/%y") || self.pattern.starts_with("%d.%m.%y") {
+            self.two_digit_year_dates.insert(date);
+        }
+    }
+
     /// Returns true if the site's zone is on daylight saving at `microseconds`, and `offset` is its standard offset.
     fn is_standard_offset_in_summer(&self, microseconds: i64, offset: Offset) -> bool {
         let time = Timestamp::UNIX_EPOCH + SignedDuration::from_micros(microseconds);
@@ -113,6 +123,10 @@ impl TimestampParser {
             let next_offset = || zone.following(time).next().map(|transition| transition.offset());
             zone.to_offset(time) > offset && next_offset() == Some(offset)
         })
+    }
+
+    fn is_site_time_utc(&self, microseconds: i64) -> bool {
+        self.time_zone.as_ref().is_none_or(|zone| zone.to_offset(convert_timestamp(microseconds)) == Offset::UTC)
     }
 
     /// Returns the offset of a local time by its column's name, or `None` if `time_zone` applies.
@@ -135,6 +149,8 @@ impl TimestampParser {
             Some(HeaderZone::Fixed(offset) | HeaderZone::FixedOrStandard(offset)) => Ok(Some(offset)),
             Some(HeaderZone::Standard(offset)) if is_site_offset(offset, true) => Ok(None),
             Some(HeaderZone::Label(offset)) if is_site_offset(offset, false) => Ok(None),
+            Some(HeaderZone::Greenwich) => Ok((!is_site_offset(Offset::UTC, false)).then_some(Offset::UTC)),
+            Some(HeaderZone::UncertainUtc) if self.is_site_time_utc(local_microseconds) => Ok(None),
             // UTC is no local zone, so it does not contradict the offset.
             Some(HeaderZone::Label(offset)) if self.time_zone.as_ref().and_then(TimeZone::iana_name) == Some("UTC") => {
                 Ok(Some(offset))
@@ -200,7 +216,7 @@ impl TimestampParser {
             };
         }
         if let Some((date_time, _)) = self.is_pattern_exact.then(|| parse_pattern(&self.pattern, cell)).flatten() {
-            self.swap_evidence.record_date(date_time.date(), false);
+            self.record_pattern_date(date_time.date());
             return self.convert_date_time(date_time, None);
         }
         if let Some(number) = parse_numeric_timestamp(cell) {
@@ -229,7 +245,7 @@ impl TimestampParser {
             Some((date_time, _)) => date_time,
             None => self.search_patterns(&text, cell)?,
         };
-        self.swap_evidence.record_date(date_time.date(), false);
+        self.record_pattern_date(date_time.date());
         if is_end_of_day {
             date_time = date_time.tomorrow().map_err(|_| TimestampError::Unrecognized)?;
         }

@@ -137,7 +137,9 @@ fn similar_tag_in_a_long_layout_is_another_tag() {
     }
     let csv = create_long_csv("tag,timestamp,value", |time| format!("load (avg),{time},900"));
     assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [900.0; 3]);
-    let csv = create_long_csv("tag,timestamp,value", |time| format!("load (avg),{time},900\nload (SP),{time},900"));
+    let csv = create_long_csv("tag,timestamp,value", |time| format!("load (avg),{time},900\nload (SP),{time},70"));
+    assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [900.0; 3]);
+    let csv = create_long_csv("tag,timestamp,value", |time| format!("load (avg),{time},900\nload (raw),{time},900"));
     assert_refused(csv, "", &["both match load"]);
 }
 
@@ -426,9 +428,7 @@ fn stream_ignores_a_similar_tag_whose_first_reading_is_the_newest() {
     assert!(loads.len() >= 3 && loads.iter().all(|&load| load == 900.0), "{loads:?}");
 }
 
-/// See `journal/bug-misread-time.md`.
 #[test]
-#[should_panic(expected = "the year was read as the day")]
 fn leading_two_digit_year_is_not_misread_in_a_log_of_one_day() {
     let csv = create_indexed_csv((0..100).map(|index| format_time(300 * index).strftime("%y/%m/%d %H:%M")));
     if let Ok((_, report)) = import_file(csv, "") {
@@ -436,18 +436,22 @@ fn leading_two_digit_year_is_not_misread_in_a_log_of_one_day() {
     }
 }
 
-/// See `journal/bug-wrong-column.md`.
 #[test]
-#[should_panic(expected = "the setpoint's tag was read as the sensor")]
 fn tag_of_a_setpoint_is_not_read_as_an_absent_sensor() {
     let header = HEADER.replace("load", "load (SP)");
     let result = import_file(create_csv(&header, 5, |index| format_row(300 * index, index, "-1")), "");
     assert!(result.is_err(), "the setpoint's tag was read as the sensor");
+    let csv = create_long_csv("tag,timestamp,value", |time| format!("load [kW] (SP),{time},900"));
+    assert_refused(csv, "", &["\"load\" is missing", "load [kW] (SP)"]);
+    assert_clean(CLEAN_CSV.replace("load", "load (SP)"), "columns.load = 'load (SP)'");
+    assert_clean(CLEAN_CSV.replace("load,setpoint", "load (PV),TC1 (SP)"), "columns.setpoint = 'TC1'");
+    let shared_format = "columns = { load = 'TC1', setpoint = 'TC1' }";
+    let task = TASK.replace("kW", "degC");
+    let (log, _) = import_files(&task, &[CLEAN_CSV.replace("setpoint", "TC1 (SP)")], shared_format).unwrap();
+    assert_eq!(list_loads(&log), log.actions);
 }
 
-/// See `journal/bug-import-fix-regressions.md`.
 #[test]
-#[should_panic(expected = "the truncated value in row 10 was read")]
 fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields() {
     for truncated_index in [50, 10] {
         let csv = create_csv("timestamp,reward,setpoint,outdoor_temperature,load,comment", 100, |index| {
@@ -458,14 +462,58 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
     }
 }
 
-/// See `journal/bug-merged-header-reads-minimum.md`.
 #[test]
-#[should_panic(expected = "the minimum was read under Lägsta")]
 fn name_over_several_statistics_gives_no_minimum_in_any_language() {
-    for labels in ["Min,Avg,Max", "Lägsta,Medel,Högsta"] {
+    for labels in [
+        "Min,Avg,Max",
+        "Lägsta,Medel,Högsta",
+        "Pienin,Keskiarvo,Suurin",
+        "Мин.,Сред.,Макс.",
+        "最小值,平均值,最大值",
+        "Valeur mini,Moyenne,Valeur maxi",
+        "Mínimo,Media,Máximo",
+    ] {
         let header = format!("timestamp,reward,setpoint,outdoor_temperature,load,,\n,,,,{labels}");
         let csv = create_csv(&header, 5, |index| format!("{},-1,80,3,800,900,1000", format_time(300 * index)));
         let has_minimum = import_file(csv, "").is_ok_and(|(log, _)| list_loads(&log).contains(&800.0));
         assert!(!has_minimum, "the minimum was read under {labels}");
     }
+    for labels in ["Medel,Lägsta,Högsta", "Wert,Minimum,Maximum", "Ist,Soll,Grenze", "Wert [l/min],Max,Status"] {
+        let header = format!("timestamp,reward,setpoint,outdoor_temperature,load,,\n,,,,{labels}");
+        let csv = create_csv(&header, 5, |index| format!("{},-1,80,3,900,800,1000", format_time(300 * index)));
+        assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [900.0; 5], "{labels}");
+    }
+}
+
+#[test]
+fn rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read() {
+    let count_damaged_rows = |row_count, is_short: &dyn Fn(i64) -> bool| {
+        let csv = create_csv(&format!("{HEADER},comment"), row_count, |index| {
+            format_row(300 * index, index, if is_short(index) { "-1" } else { "-1," })
+        });
+        import_file(csv, "").unwrap().1.damaged_row_count
+    };
+    assert_eq!(count_damaged_rows(5, &|index| index == 0), 1);
+    assert_eq!(count_damaged_rows(200, &|index| [3, 9, 100, 110].contains(&index)), 4);
+    assert_eq!(count_damaged_rows(200, &|index| (index + 1) / 16 % 2 == 1), 0);
+    assert_eq!(count_damaged_rows(200, &|index| index % 4 == 0), 0);
+    assert_eq!(count_damaged_rows(200, &|index| index < 100), 0);
+}
+
+#[test]
+fn two_digit_year_needs_a_setting_only_if_it_is_more_plausible_first() {
+    let create_log = |dates: &[&str]| {
+        create_indexed_csv(dates.iter().flat_map(|date| ["12:00", "12:05"].map(|time| format!("{date} {time}"))))
+    };
+    let import_first_date = |dates: &[&str], format| {
+        import_file(create_log(dates), format).unwrap().1.first_timestamp.unwrap().strftime("%F").to_string()
+    };
+    for dates in [&["24/03/14"][..], &["24.03.14"], &["24/03/14", "24/03/15", "24/03/17"]] {
+        assert_refused(create_log(dates), "", &["if the year comes first", "format.timestamp_format"]);
+        assert_eq!(import_first_date(dates, "date_order = 'day_first'"), "2014-03-24");
+    }
+    assert_eq!(import_first_date(&["14/03/24"], ""), "2024-03-14");
+    assert_eq!(import_first_date(&["24.03.14", "25.03.14"], ""), "2014-03-24");
+    let today = Timestamp::now();
+    assert_eq!(import_first_date(&[&today.strftime("%d.%m.%y").to_string()], ""), today.strftime("%F").to_string());
 }

@@ -343,9 +343,7 @@ fn a_label_of_the_site_zone_is_no_fixed_offset() {
     }
 }
 
-/// Open: see `journal/bug-zone-label-read-as-fixed-offset.md`.
 #[test]
-#[should_panic(expected = "misread names: 4")]
 fn a_zone_applies_among_unknown_words() {
     let cases = [
         ("UTC at the gateway", "Europe/Berlin", 12),
@@ -355,4 +353,31 @@ fn a_zone_applies_among_unknown_words() {
     ];
     let misread_count = cases.iter().filter(|(name, zone, hour)| import_noon_hour(name, zone, 7) != *hour).count();
     assert!(misread_count == 0, "misread names: {misread_count}");
+}
+
+#[test]
+fn a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it() {
+    for (names, zone, expected_hour) in [
+        (&["Time (UTC) at the gateway", "timestamp_utc_gateway", "GMT of the reading"][..], "Europe/Berlin", 12),
+        (
+            &["Time (UTC, not local)", "Time (UTC time zone)", "Local time in UTC", "Time (Etc/UTC)"],
+            "Europe/Berlin",
+            12,
+        ),
+        (&["Time without UTC offset", "UTC to CET", "Time (UTC+DST)", "Zeit (nicht UTC)"], "Europe/Berlin", 10),
+        (&["Time (UTC/GMT +1)", "Time UTC (+1)", "Time (UTC) Europe/Berlin"], "Europe/Berlin", 10),
+        (&["Time (UTC/GMT)"], "Europe/Berlin", 12),
+        (&["Time (Etc/GMT+5)"], "Europe/Berlin", 17),
+        (&["Time (UTC) Dublin, Lisbon", "Time (GMT) London", "Time (BST or GMT)"], "Europe/London", 11),
+        (&["Date/GMT", "UTC at the gateway"], "Europe/London", 12),
+        (&["Time (UTC, see manual)"], "UTC", 12),
+    ] {
+        for name in names {
+            assert_eq!(import_noon_hour(name, zone, 7), expected_hour, "{name}");
+        }
+    }
+    let csv = create_indexed_csv(["2024-07-01 12:00", "2024-07-01 12:05"]);
+    for name in ["timestamp (UTC omregnet til dansk tid)", "timestamp (BST/GMT)", "timestamp (GMT Standard Time)"] {
+        assert_refused(csv.replace("timestamp", name), BERLIN, &["column's name"]);
+    }
 }

@@ -171,9 +171,26 @@ fn units_next_to_the_header_take_precedence_over_a_row_above() {
     assert_clean(format!("Units,°C,MW,°C,\n\n{partial_units}"), "");
 }
 
-/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
 #[test]
-#[should_panic(expected = "the unit is ignored")]
 fn a_single_unit_applies_above_an_empty_line() {
     assert_eq!(import_second_column("Unit,MW,,,\n"), 500.0, "the unit is ignored");
+}
+
+#[test]
+fn a_single_unit_in_a_list_of_keys_applies_only_to_the_column_that_the_list_names() {
+    for (preamble, expected) in [
+        ("Report\nUnit,MW\n", 500.0),
+        ("Tag,load\nUnit,MW\n", 500.0),
+        ("Tag,reward\nUnit,MW\n", 0.5),
+        ("Tag,load\nUnit,-\nTag,grid\nUnit,MW\n", 0.5),
+        ("Plant,North\nUnit,kW\n", 0.5),
+        ("Plant,North\nUnit,Boiler 1\n", 0.5),
+    ] {
+        assert_eq!(import_second_column(preamble), expected, "{preamble}");
+    }
+    let create_log = |header: &str| format!("Rated temperature,200\nUnit,°F\n\n{}", CLEAN_CSV.replace(HEADER, header));
+    assert_refused(create_log(HEADER), "", &["may or may not", "format.columns.outdoor_temperature.unit"]);
+    assert_clean(create_log(HEADER), "columns.outdoor_temperature.unit = 'degC'");
+    assert_clean(create_log(&format!("{HEADER}\n,°C,kW,°C,")), "");
+    assert_clean(create_log(&HEADER.replace("temperature", "temperature [°C]")), "");
 }

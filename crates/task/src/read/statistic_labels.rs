@@ -1,0 +1,39 @@
+//! The labels of the columns that an export writes under one name, such as `Min`, `Avg` and `Max`.
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Statistic {
+    Minimum,
+    Average,
+    Maximum,
+}
+
+/// The starts of each statistic's words, in the languages of Europe and East Asia.
+const STEMS: [(Statistic, &str); 3] = [
+    (
+        Statistic::Minimum,
+        "min mín low lägst lavest lægst pienin alin niedrig tiefst kleinst laagst najniż najmn nejniž nejmen najniž \
+         legkisebb vähim mažiaus мин мін наим ελάχ 最小 最低 최소 최저",
+    ),
+    (
+        Statistic::Average,
+        "avg ave mean mittel mittl durchschn medel middel snitt gennemsn gjennomsn gns keski kesk gemid moy med méd \
+         promed śred śr prům priem átlag povpr prosj prosek vidut vidēj ortalama сред серед μέσ 平均 평균",
+    ),
+    (
+        Statistic::Maximum,
+        "max máx maks massim high peak högst højest høyest størst störst suurin ylin höchst größt hoogst najwyż najwię \
+         nejvy nejvě najvy legnagyobb suurim didžiaus макс наиб μέγ 最大 最高 최대 최고",
+    ),
+];
+
+impl Statistic {
+    /// Reads the first word of `label` that names a statistic. A unit, as in `Value [min]` or `l/min`, names none.
+    pub fn parse_label(label: &str) -> Option<Self> {
+        let label = label.to_lowercase();
+        let text = label.split(['[', '(']).find(|text| !text.is_empty())?;
+        text.split([' ', '_', '-', '.']).find_map(|word| {
+            let has_stem = |(_, stems): &(Self, &str)| stems.split(' ').any(|stem| word.starts_with(stem));
+            Some(STEMS.into_iter().find(has_stem)?.0)
+        })
+    }
+}

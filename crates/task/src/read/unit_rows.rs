@@ -1,0 +1,124 @@
+//! Finds the row of units among the lines above a header.
+
+use super::layout::{ColumnName, Layout, UNIT_COLUMN_NAMES, ValueColumn, normalize_name};
+use super::number::is_number;
+use super::source::trim_cell;
+use crate::settings::Settings;
+use crate::units::{StatedUnit, find_conversion, is_same_unit, is_unit_cell, resembles_unit};
+
+fn get_row_label(row: &[String]) -> String {
+    normalize_name(row.first().map_or("", |cell| trim_cell(cell))).replace(['.', ':', '#'], "")
+}
+
+fn has_unit_label(row: &[String]) -> bool {
+    UNIT_COLUMN_NAMES.contains(&get_row_label(row).as_str())
+}
+
+fn measure_row_width(row: &[String]) -> usize {
+    row.iter().rposition(|cell| !trim_cell(cell).is_empty()).map_or(0, |column| column + 1)
+}
+
+/// Returns the index of the row of units among `rows`, which precede a header with `column_count` columns. Away from the
+/// header, a row must show that its cells follow the columns, which `Unit,kW` in a legend or a list of settings does not.
+pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_sheet: bool) -> Option<usize> {
+    let list_cells = |index: usize| rows[index].iter().map(|cell| trim_cell(cell));
+    let list_units = |index| list_cells(index).filter(|cell| is_unit_cell(cell) || resembles_unit(cell));
+    // A single letter such as `F` may be a data type.
+    let count_long_units = |index| list_units(index).filter(|cell| cell.len() > 1).count();
+    let measure_width = |index: usize| measure_row_width(&rows[index]);
+    let get_label = |index: usize| get_row_label(&rows[index]);
+    let is_labelled = |index: usize| has_unit_label(&rows[index]);
+    let is_aligned = |index: usize| is_sheet || rows[index].len() == column_count;
+    let follows_columns = |index: usize| {
+        let width = measure_width(index);
+        let precedes_wide_rows = (index + 1..rows.len()).all(|later_index| measure_width(later_index) > 2);
+        let has_empty_cell = list_cells(index).take(width).skip(1).any(str::is_empty);
+        width + usize::from(width > 2) >= column_count
+            || count_long_units(index) > 0 && (has_empty_cell || precedes_wide_rows)
+    };
+    let is_evident = |index| {
+        let stated_count = list_cells(index).skip(1).filter(|cell| StatedUnit::from_cell(cell).is_some()).count();
+        !list_cells(index).any(|cell| is_number(cell) && cell != "1")
+            && 4 * list_units(index).count() >= 3 * stated_count
+            && count_long_units(index) > usize::from(!get_label(index).is_empty())
+    };
+    let list_candidates = || (0..rows.len()).rev().filter(|&index| list_units(index).next().is_some());
+    // An export that omits trailing empty fields still leaves the time column's cell empty.
+    let is_indented =
+        |index: usize| get_label(index).is_empty() && rows[index].len() < column_count && is_evident(index);
+    let adjacent_index =
+        list_candidates().next().filter(|&index| index + 1 == rows.len() && (is_aligned(index) || is_indented(index)));
+    let distant_indexes: Vec<_> =
+        list_candidates().filter(|&index| is_labelled(index) || is_aligned(index) && is_evident(index)).collect();
+    // Several such rows are a legend.
+    let [index] = distant_indexes[..] else { return adjacent_index };
+    // Single letters may be data types, if the row has a title of its own, as in `Type,F,F`.
+    let has_title = |index| {
+        let title = list_cells(index).next().unwrap_or_default().trim_end_matches(':');
+        title.len() > 1 && title.chars().all(|character| character.is_alphabetic() || character == ' ')
+    };
+    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0 && has_title(index))
+        && (is_sheet || rows[index].len() <= column_count)
+        && follows_columns(index);
+    if is_preferred { Some(index) } else { adjacent_index }
+}
+
+/// A row such as `Unit,MW` whose shape does not show that it follows the columns, but whose units would convert them.
+pub(super) struct ShortUnitRow {
+    pub index: usize,
+    /// The first field that it would convert.
+    pub field_index: usize,
+    /// It continues a list of keys and values, so it may be the unit of the value above it.
+    pub is_ambiguous: bool,
+}
+
+/// For `rows` in which [`find_unit_row_above`] finds none. Ignores a legend, which has several rows of units or names
+/// other columns, and columns whose unit is known from their name or the site's config.
+pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, settings: &Settings) -> Option<ShortUnitRow> {
+    let labelled_indexes: Vec<_> = (0..rows.len()).filter(|&index| has_unit_label(&rows[index])).collect();
+    let [index] = labelled_indexes[..] else { return None };
+    let (row, width) = (&rows[index], measure_row_width(&rows[index]));
+    let mut field_index = None;
+    for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
+        let Some(unit) = row.get(column).filter(|_| column > 0).and_then(|cell| StatedUnit::from_cell(cell)) else {
+            continue;
+        };
+        let tag = &settings.tags[tag_index?];
+        let Some(task_unit) = &settings.schema.fields[tag.field_index].unit else { continue };
+        find_conversion(unit.symbol, task_unit).ok()?;
+        // A single letter may be a data type.
+        if unit.symbol.len() > 1
+            && !is_same_unit(unit.symbol, task_unit)
+            && tag.is_unit_undeclared
+            && !StatedUnit::from_name(&layout.names[column], None).is_some_and(|unit| unit.is_certain)
+        {
+            field_index.get_or_insert(tag.field_index);
+        }
+    }
+    let list_named_columns = |cell: &String| -> Vec<usize> {
+        let is_named = |&column: &usize| {
+            !cell.is_empty() && ColumnName::new(&layout.names[column]).rank_match(cell, &normalize_name(cell)).is_some()
+        };
+        (1..layout.names.len()).filter(is_named).collect()
+    };
+    let field_index = field_index.filter(|_| width <= layout.names.len())?;
+    let named_columns: Vec<_> =
+        rows[..index].iter().filter_map(|row| row.get(1)).flat_map(list_named_columns).collect();
+    let continues_list = rows[..index].last().is_some_and(|previous| measure_row_width(previous) == width);
+    let is_ambiguous = continues_list && named_columns.is_empty();
+    named_columns.iter().all(|&column| column == 1).then_some(ShortUnitRow { index, field_index, is_ambiguous })
+}
+
+/// Completes `units` from those of `layout`, unless the two rows contradict each other.
+pub(super) fn fill_missing_units(units: &mut Vec<String>, layout: &Layout) {
+    units.resize(units.len().max(layout.units.len()), String::new());
+    let is_consistent = layout.list_value_columns().into_iter().all(|column| {
+        let [unit, earlier_unit] = [&*units, &layout.units].map(|cells| StatedUnit::from_cell(cells.get(column)?));
+        unit.zip(earlier_unit).is_none_or(|(unit, earlier_unit)| is_same_unit(unit.symbol, earlier_unit.symbol))
+    });
+    for (cell, earlier_cell) in units.iter_mut().zip(&layout.units).filter(|_| is_consistent) {
+        if StatedUnit::from_cell(cell).is_none() {
+            cell.clone_from(earlier_cell);
+        }
+    }
+}
