@@ -17,6 +17,9 @@ use crate::settings::Settings;
 use crate::table::{SeriesRows, Table, check_working_memory};
 use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
 
+/// Bounds the rows that a chain skips to start at a multiple of the step.
+const MAX_GRID_SEARCH_STEP_COUNT: usize = 6;
+
 pub(crate) struct AlignedRows {
     pub table: Table,
     /// They cover the table, in order. A terminal row is the last of its chain.
@@ -294,10 +297,15 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
         while start < end {
             // In a log with several rows per step, the rows at multiples of the step are the ones that other sites
             // and a coarser export have.
-            let grid_row = find_row(table, start, find_grid_time(table.timestamps[start], settings));
+            // If a short gap hides the first of them, the chain from `start` would otherwise stay between them.
+            let later_rows = std::iter::successors(find_successor(table, start), |&row| find_successor(table, row));
+            let continued_rows =
+                later_rows.take(MAX_GRID_SEARCH_STEP_COUNT).filter(|&row| find_successor(table, row).is_some());
+            let mut grid_rows = (std::iter::once(start).chain(continued_rows))
+                .filter_map(|row| find_row(table, row, find_grid_time(table.timestamps[row], settings)));
             let is_usable =
                 |&row: &usize| find_successor(table, row).is_some() && !(start..row).any(|row| table.is_terminal(row));
-            let (chain_start, mut row) = (kept_count, grid_row.filter(is_usable).unwrap_or(start));
+            let (chain_start, mut row) = (kept_count, grid_rows.find(is_usable).unwrap_or(start));
             loop {
                 let successor = find_successor(table, row);
                 let step_rows = row..successor.unwrap_or(row + 1);

@@ -381,3 +381,17 @@ fn a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it() {
         assert_refused(csv.replace("timestamp", name), BERLIN, &["column's name"]);
     }
 }
+
+#[test]
+fn a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap() {
+    for missing_minutes in [&[20][..], &[20, 21], &[20, 21, 22, 23], &[18, 19, 20], &[20, 25], &[20, 30], &[0], &[5]] {
+        let minutes = (0..101).filter(|minute| !missing_minutes.contains(minute));
+        let rows: String =
+            minutes.map(|minute| format!("{},1,{minute},80,-1\n", START_SECONDS + 60 * minute)).collect();
+        let loads = list_loads(&import_file(format!("{HEADER}\n{rows}"), "reward_aggregation = 'mean'").unwrap().0);
+        assert!(loads.len() >= 18 && loads.iter().all(|load| load % 5.0 == 0.0), "{missing_minutes:?}: {loads:?}");
+    }
+    // A logger that changes its phase keeps the rows of both phases.
+    let csv = create_indexed_csv([120, 420, 720, 900, 1200].map(|seconds| START_SECONDS + seconds));
+    assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [0.0, 1.0, 2.0, 3.0, 4.0]);
+}
