@@ -10,7 +10,7 @@ Stopping two workers was enough, and so was the leader's own isolation.
 **Fix.**
 - The timeout is gone. Only the answers of all holders that are still members prove a loss. Other nodes' failures are
   ignored, or a dead worker or an unused admission would make a round wait for an upload that is really lost.
-- At most f holders are workers, at ingestion and in each repair, so the loss of all workers delays no round.
+- At most f holders were workers, so that the loss of all workers delayed no round. [Now none counts](bug-worker-copy-stalls-run.md).
 - The leader also asks a node that reaches a holder which it cannot reach itself.
 - The driver plans again after 20 s of waiting, so that the finish-by time still ends the run.
 

@@ -1,4 +1,4 @@
-//! Keeps every version on every replica, and every pending upload on f+1 nodes that include a replica.
+//! Keeps every version on every replica, and every pending upload on f+1 replicas.
 //!
 //! Each node repairs its own files, since only it can see that they are missing. The leader replaces the copies of
 //! nodes that have left or stopped answering.
@@ -77,9 +77,10 @@ impl Coordinator {
         })
     }
 
-    /// Gives each of `receipts` f+1 verified copies among `nodes`, and records the holders.
+    /// Gives each of `receipts` f+1 verified copies on the replicas among `nodes`, and records the holders.
     pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
-        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, nodes));
+        let replicas: Vec<_> = nodes.iter().filter(|node| node.role != NodeRole::Worker).cloned().collect();
+        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &replicas));
         repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
@@ -204,10 +205,11 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Returns the pending uploads with fewer than f+1 reachable holders or no replica among them, and the membership.
+/// Returns the pending uploads that fewer than f+1 reachable replicas or no voter hold, and the replicas.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
-        let nodes = ledger.list_nodes()?;
+        let mut nodes = ledger.list_nodes()?;
+        nodes.retain(|node| node.role != NodeRole::Worker);
         let reachable: Vec<_> =
             nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
         let mut receipts = Vec::new();

@@ -39,7 +39,7 @@ impl Coordinator {
 
     /// [`Self::rank_peers`] with so few other nodes that any `copy_count` of the result include a replica.
     ///
-    /// Rounds need only a majority of the replicas, so they must not depend on uploads that only workers hold.
+    /// Rounds need only a majority of the voters, so they must not depend on uploads that only learners hold.
     pub fn select_holder_candidates(
         &self,
         nodes: &[Node],
@@ -60,7 +60,7 @@ impl Coordinator {
         peer.name == self.config.name
     }
 
-    /// Makes `bytes` durable on f+1 nodes that include a replica. This node is one of them if `write_own_copy` succeeds.
+    /// Makes `bytes` durable on f+1 replicas. This node gets a copy if `write_own_copy` succeeds.
     pub async fn store_copies(
         &self,
         key: BlobKey,
@@ -68,11 +68,11 @@ impl Coordinator {
         write_own_copy: impl Future<Output = Result<(), BlobError>>,
     ) -> Result<Blob> {
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
-        nodes.retain(|node| key.round.is_some() || node.role != NodeRole::Worker);
         let (own_id, size_bytes) = (self.get_node_id()?, bytes.len() as u64);
-        // A worker also keeps a copy beside a sole replica, so that it can score the upload.
-        let is_worker = nodes.iter().any(|node| node.id == own_id && node.role == NodeRole::Worker);
-        let required_count = count_required_copies(&nodes).max(1 + usize::from(is_worker));
+        nodes.retain(|node| node.role != NodeRole::Worker || node.id == own_id);
+        // A worker keeps a copy so that it can score the upload. That copy is extra, since it can fail with f replicas.
+        let is_worker = nodes.iter().any(|node| node.role == NodeRole::Worker);
+        let required_count = count_required_copies(&nodes) + usize::from(is_worker);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 
         let (nodes, bytes) = (&nodes, &bytes);

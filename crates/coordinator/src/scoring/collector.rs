@@ -145,7 +145,7 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
     let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
     let permit_count = if size_bytes > MAX_SMALL_UPLOAD_BYTES { PERMITS_PER_SCORING_SLOT as u32 } else { 1 };
     nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
-    // Every upload has a copy on a replica, but workers exist to take the scoring off the replicas.
+    // Every upload has copies on replicas, but workers exist to take the scoring off the replicas.
     let is_worker = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Worker);
     let mut ranked_peers = coordinator.rank_peers(&nodes, hash, &holders);
     ranked_peers.sort_by_cached_key(|peer| (peer.health.get_sort_key(), !is_worker(peer)));

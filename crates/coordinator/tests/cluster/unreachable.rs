@@ -149,3 +149,25 @@ async fn run_ends_at_its_finish_time_while_every_task_directory_hangs() {
     let run = cluster.operator.get_run(run.run).await.unwrap();
     assert!(run.finished_at_ms.is_some(), "the run is active 15 s after finish_by_ms");
 }
+
+#[tokio::test]
+async fn round_merges_every_upload_after_a_worker_and_a_replica_have_stopped() {
+    let mut cluster = Cluster::start_with(REPLICA_COUNT, 1, 20, |_| {}).await;
+    cluster.start_run(1).await;
+    let (round, mut uploads) = (cluster.wait_until_opened(1).await, Vec::new());
+    for site_index in 0..round.quorum_size as usize - 1 {
+        let upload = send_upload_to(&cluster, site_index % (REPLICA_COUNT + 1), site_index, &round).await;
+        let holders = cluster.list_holders(&upload);
+        assert!(holders.iter().filter(|&&holder| holder < REPLICA_COUNT).count() >= 2, "the holders are {holders:?}");
+        uploads.push(upload);
+    }
+    restart_without_workers(&mut cluster, |_| {});
+    for index in 0..REPLICA_COUNT {
+        cluster.wait_until_ready(index).await;
+    }
+    cluster.stop_node(cluster.find_leader().await);
+    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
+    for upload in uploads {
+        assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Merged);
+    }
+}
