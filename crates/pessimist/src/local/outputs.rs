@@ -26,8 +26,10 @@ use crate::output::format_reason;
 pub struct Outputs {
     night: Night,
     ledger: Vec<u8>,
-    /// Absent if the release in effect belongs to another task than this night's.
+    /// The policy of the release in effect.
     released_policy: Option<Vec<u8>>,
+    /// False if the release in effect belongs to another task than this night's.
+    is_task_released: bool,
     upload_bytes_max: u64,
     /// The number of uploads that were rejected for their contents.
     rejection_counts: BTreeMap<(SiteId, String), usize>,
@@ -47,7 +49,7 @@ impl Outputs {
         let released_task_hash = night.released_version.as_ref().map(|version| version.manifest.task_hash);
         let release =
             night.status.release.filter(|_| released_task_hash == night.status.run.as_ref().map(|run| run.task_hash));
-        let released_policy = match release {
+        let released_policy = match night.status.release {
             Some(release) => Some(client.download_onnx(release.version).await?),
             None => None,
         };
@@ -73,6 +75,7 @@ impl Outputs {
             night,
             ledger,
             released_policy,
+            is_task_released: release.is_some(),
             upload_bytes_max,
             rejection_counts,
             site_config_paths,
@@ -99,7 +102,7 @@ impl Outputs {
                     .inspect_err(|error| eprintln!("warning: cannot evaluate the released policy: {error:#}"))
                     .ok();
             }
-        } else if self.night.status.release.is_none() && output_directory.join(POLICY_FILE).exists() {
+        } else if output_directory.join(POLICY_FILE).exists() {
             std::fs::remove_file(output_directory.join(POLICY_FILE)).context("cannot remove the withdrawn policy")?;
         }
         // The pages read every log again, which would delay the exit after a signal.
@@ -154,7 +157,7 @@ impl Outputs {
         let get_seconds = |round: &Round| Some(round.closed_at_ms?.saturating_sub(round.opened_at_ms) as f64 / 1000.0);
         Summary {
             final_version: status.state.latest_version,
-            released_version: status.release.filter(|_| self.released_policy.is_some()).map(|release| release.version),
+            released_version: status.release.filter(|_| self.is_task_released).map(|release| release.version),
             status: status.run.as_ref().map(|run| run.status),
             error: self.check_outcome().err().map(|error| error.to_string()),
             wall_seconds: wall_time.as_secs_f64(),
@@ -179,7 +182,7 @@ impl Outputs {
         if self.is_release_from_run(run) {
             return Ok(());
         }
-        let failure = run.describe_failure().or_else(|| self.released_policy.is_none().then(|| run.describe_outcome()));
+        let failure = run.describe_failure().or_else(|| (!self.is_task_released).then(|| run.describe_outcome()));
         match (failure, self.night.rounds.iter().rfind(|round| round.reason.is_some())) {
             (None, _) => Ok(()),
             (Some(failure), None) => bail!(failure),
