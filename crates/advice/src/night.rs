@@ -26,14 +26,11 @@ impl AdviceHistory<'_> {
                 && assignment.map_or_else(is_reserved, |(is_policy, _)| !is_policy)
         };
         let mut model = SiteModel::from_trial_log(task, log, &is_own_row)?;
-        let step_microseconds = (1e6 * task.step_seconds).round() as i64;
         let mut own_rows = Vec::new();
         for segment in &log.segments {
-            let get_time =
-                |row: usize| segment.start_microseconds + (row - segment.start_row) as i64 * step_microseconds;
             let rows = segment.start_row..segment.end_row - 1;
             own_rows.extend(rows.filter(|&row| {
-                !log.has_policy_action(row) && is_own_row(&log.series_names[segment.series_index], get_time(row))
+                !log.has_policy_action(row) && is_own_row(&log.series_names[segment.series_index], log.timestamps[row])
             }));
         }
         if !own_rows.is_empty() {

@@ -130,7 +130,7 @@ impl LogSource {
         }
         let log = log.map_or_else(|| self.import_files(task), Ok)?;
         let trial = self.load_trial(task, &log)?;
-        let violation_rates = trial.iter().flat_map(|trial| trial.measure_violations(task));
+        let violation_rates = trial.iter().flat_map(|trial| trial.measure_violations());
         // Without the states, advised rows would count as the own controller's. The critics do not distinguish them.
         let site_model = match self.check_advice_states() {
             Ok(()) => {

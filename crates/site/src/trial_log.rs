@@ -43,8 +43,8 @@ impl<'a> TrialLog<'a> {
         SavingsEstimator::fit_log(&self.log, self.assignments.as_ref()?)
     }
 
-    pub fn measure_violations(&self, task: &Task) -> Vec<ViolationRates> {
-        ViolationRates::measure_constraints(task, &self.log, self.assignments.as_ref())
+    pub fn measure_violations(&self) -> Vec<ViolationRates> {
+        ViolationRates::measure_constraints(&self.log, self.assignments.as_ref())
     }
 
     pub(crate) fn report_savings(&self) -> Option<SavingsReport> {

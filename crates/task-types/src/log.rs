@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{ActionLimits, Task};
 
-/// Rows of one series that are exactly one step apart. It holds at least one transition.
+/// Rows of one series that are one step apart, within the tolerance of import. It holds at least one transition.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Segment {
     /// Index into [`Log::series_names`].
@@ -73,6 +73,8 @@ pub struct OmittedStep {
 pub struct Log {
     pub observation_count: usize,
     pub action_count: usize,
+    /// The Unix time of each row in microseconds. A count of steps would drift if a logger is slightly slow.
+    pub timestamps: Vec<i64>,
     /// Row-major, `[rows, observation_count]`.
     pub observations: Vec<f32>,
     /// Row-major, `[rows, action_count]`.
@@ -177,6 +179,7 @@ impl Log {
             ..*segment
         }));
         self.series_names.extend_from_slice(&other.series_names);
+        self.timestamps.extend_from_slice(&other.timestamps);
         self.observations.extend_from_slice(&other.observations);
         self.actions.extend_from_slice(&other.actions);
         self.rewards.extend_from_slice(&other.rewards);
@@ -222,6 +225,7 @@ impl Log {
         Self {
             observation_count: self.observation_count,
             action_count: self.action_count,
+            timestamps: segments.iter().flat_map(|segment| &self.timestamps[segment.get_rows()]).copied().collect(),
             observations: copy_rows(&self.observations, self.observation_count),
             actions: copy_rows(&self.actions, self.action_count),
             rewards: copy_rows(&self.rewards, 1),
@@ -270,6 +274,7 @@ impl LogBuilder {
         let log = Log {
             observation_count,
             action_count,
+            timestamps: Vec::with_capacity(row_count),
             observations: Vec::with_capacity(row_count * observation_count),
             actions: Vec::with_capacity(row_count * action_count),
             rewards: Vec::with_capacity(row_count),
@@ -298,6 +303,7 @@ impl LogBuilder {
     pub fn push_row(&mut self, observation: &[f32], action: &[f32], reward: f32, is_terminal: bool) {
         assert!(!self.log.series_names.is_empty(), "start_segment must precede push_row");
         assert_eq!((observation.len(), action.len()), (self.log.observation_count, self.log.action_count));
+        self.log.timestamps.push(self.compute_next_timestamp());
         self.log.observations.extend_from_slice(observation);
         self.log.actions.extend_from_slice(action);
         self.log.rewards.push(reward);
@@ -313,19 +319,25 @@ impl LogBuilder {
         self.log
     }
 
+    fn compute_next_timestamp(&self) -> i64 {
+        let row_count = self.open_segment.get_rows().len();
+        self.open_segment.start_microseconds + (row_count as f64 * self.step_microseconds).round() as i64
+    }
+
     fn close_segment(&mut self) {
+        let start_microseconds = self.compute_next_timestamp();
         let (log, segment) = (&mut self.log, self.open_segment);
-        let row_count = segment.get_rows().len();
-        if row_count > 1 || segment.is_terminal {
+        if segment.get_rows().len() > 1 || segment.is_terminal {
             log.segments.push(segment);
         } else {
+            log.timestamps.truncate(segment.start_row);
             log.observations.truncate(segment.start_row * log.observation_count);
             log.actions.truncate(segment.start_row * log.action_count);
             log.rewards.truncate(segment.start_row);
         }
         self.open_segment = Segment {
             series_index: segment.series_index,
-            start_microseconds: segment.start_microseconds + (row_count as f64 * self.step_microseconds).round() as i64,
+            start_microseconds,
             start_row: log.count_rows(),
             end_row: log.count_rows(),
             is_terminal: false,

@@ -121,11 +121,14 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         if is_absent(Slot::Action(index)) { absent_limits } else { settings.actions[index].limits }
     };
 
-    let Table { observation_count, action_count, mut observations, mut actions, mut rewards, .. } = table;
+    let Table { observation_count, action_count, mut timestamps, mut observations, mut actions, mut rewards, .. } =
+        table;
+    timestamps.shrink_to_fit();
     [&mut observations, &mut actions, &mut rewards].into_iter().for_each(Vec::shrink_to_fit);
     let log = Log {
         observation_count,
         action_count,
+        timestamps,
         observations,
         actions,
         rewards,

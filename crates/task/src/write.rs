@@ -11,7 +11,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
 
-use crate::{Log, Segment, Task};
+use crate::{Log, Task};
 
 const BATCH_ROW_COUNT: usize = 4096;
 /// The writer buffers one row group, about 20 MB at 20 columns.
@@ -52,7 +52,7 @@ pub fn write_csv(task: &Task, log: &Log, path: &Path) -> Result<(), WriteError> 
         let mut cell = String::new();
         for (segment, row) in log.segments.iter().flat_map(|segment| segment.get_rows().map(move |row| (segment, row)))
         {
-            writer.write_field(jiff::Timestamp::from_microsecond(get_microseconds(task, segment, row))?.to_string())?;
+            writer.write_field(jiff::Timestamp::from_microsecond(log.timestamps[row])?.to_string())?;
             if task.columns.series.is_some() {
                 writer.write_field(&log.series_names[segment.series_index])?;
             }
@@ -84,10 +84,6 @@ fn write_file(
     result.map_err(|source| WriteError { path: path.into(), source })
 }
 
-fn get_microseconds(task: &Task, segment: &Segment, row: usize) -> i64 {
-    segment.start_microseconds + ((row - segment.start_row) as f64 * task.step_seconds * 1e6).round() as i64
-}
-
 fn build_batches(task: &Task, log: &Log) -> impl Iterator<Item = Result<RecordBatch, Cause>> {
     let starts = (0..log.count_rows()).step_by(BATCH_ROW_COUNT);
     starts.map(|start| build_batch(task, log, start..log.count_rows().min(start + BATCH_ROW_COUNT)))
@@ -95,7 +91,7 @@ fn build_batches(task: &Task, log: &Log) -> impl Iterator<Item = Result<RecordBa
 
 fn build_batch(task: &Task, log: &Log, rows: std::ops::Range<usize>) -> Result<RecordBatch, Cause> {
     let segments: Vec<_> = rows.clone().map(|row| (row, log.find_segment(row))).collect();
-    let timestamps = segments.iter().map(|&(row, segment)| get_microseconds(task, segment, row));
+    let timestamps = log.timestamps[rows.clone()].iter().copied();
     let timestamps = TimestampMicrosecondArray::from_iter_values(timestamps).with_timezone_utc();
     let mut columns: Vec<(&String, ArrayRef)> = vec![(&task.columns.timestamp, Arc::new(timestamps))];
     if let Some(name) = &task.columns.series {

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use jiff::Timestamp;
 use pessimist_safety::SitePolicy;
-use pessimist_task::{Log, Role, Segment, Task};
+use pessimist_task::{Log, Role, Task};
 
 use crate::trial::{DitherCorrelation, GROUP_BLOCK_COUNT};
 use crate::{Schedule, TrialConfig, TrialState};
@@ -135,8 +135,8 @@ impl TrialAssignments {
     /// `find_assignment` takes the series and the start of each block that `log` touches.
     fn assign_blocks(&mut self, log: &Log, find_assignment: impl Fn(&str, i64) -> Option<Assignment>) {
         for segment in &log.segments {
-            let [first, last] = [segment.start_row, segment.end_row - 1]
-                .map(|row| self.schedule.find_block_index(self.get_row_time(segment, row)));
+            let [first, last] =
+                [segment.start_row, segment.end_row - 1].map(|row| self.schedule.find_block_index(log.timestamps[row]));
             // The block before the first one carries heat into it.
             for index in first - 1..=last {
                 let series = &log.series_names[segment.series_index];
@@ -144,10 +144,6 @@ impl TrialAssignments {
                 self.blocks.extend(assignment.map(|assignment| ((segment.series_index, index), assignment)));
             }
         }
-    }
-
-    pub(super) fn get_row_time(&self, segment: &Segment, row: usize) -> i64 {
-        segment.start_microseconds + (row - segment.start_row) as i64 * self.step_microseconds
     }
 
     /// Returns `None` outside the trial.

@@ -118,10 +118,10 @@ fn solve_regression(gram: DMatrix<f64>) -> Option<DVector<f64>> {
 fn list_windows(log: &Log, assignments: &TrialAssignments) -> Vec<Window> {
     let (schedule, mut windows) = (&assignments.schedule, Vec::new());
     for segment in &log.segments {
-        let find_window = |row| schedule.find_block_index(WINDOWS_PER_BLOCK * assignments.get_row_time(segment, row));
+        let find_window = |row: usize| schedule.find_block_index(WINDOWS_PER_BLOCK * log.timestamps[row]);
         let rows: Vec<_> = (segment.start_row..segment.end_row - 1).collect();
         for rows in rows.chunk_by(|&left, &right| find_window(left) == find_window(right)) {
-            let start_microseconds = assignments.get_row_time(segment, rows[0]);
+            let start_microseconds = log.timestamps[rows[0]];
             windows.push(Window {
                 series_index: segment.series_index,
                 block_index: schedule.find_block_index(start_microseconds),

@@ -190,7 +190,7 @@ fn violations_under_the_policy_do_not_count_against_the_own_controller() {
     let [(savings, _), _] = trial.measure_days([0..60, 0..30]);
     let ViolationChange { baseline_percent, policy_percent } = savings.violations.unwrap();
     assert!(baseline_percent == 0.0 && policy_percent > 10.0, "{savings:?}");
-    let rates = &ViolationRates::measure_constraints(&TASK, &trial.log, trial.load_assignments().as_ref())[0];
+    let rates = &ViolationRates::measure_constraints(&trial.log, trial.load_assignments().as_ref())[0];
     assert_eq!(rates.find_rise().unwrap().baseline_percent, 0.0);
 
     let cases = [(0.03, 0.33), (0.0, 0.1), (0.6, 1.0), (5.0, 6.5)];
@@ -213,7 +213,7 @@ fn measure_temperatures(get_temperature: impl Fn(i64) -> Option<f64>) -> (Measur
     let source = TrialSource { config: Some(&CONFIG), policy_path, site_id: Some("0"), start };
     let assignments = TrialAssignments::load_files(source, &task, &log).unwrap().unwrap();
     let savings = SavingsEstimator::fit_log(&log, &assignments).unwrap().measure_trial().unwrap();
-    (savings, ViolationRates::measure_constraints(&task, &log, Some(&assignments)).remove(0))
+    (savings, ViolationRates::measure_constraints(&log, Some(&assignments)).remove(0))
 }
 
 #[test]
@@ -256,5 +256,29 @@ fn saving_is_unbiased_on_a_network_that_settles_slowly() {
             (0.85..1.15).contains(&ratio),
             "the saving is biased with settling_fraction {settling_fraction}: {ratio}"
         );
+    }
+}
+
+#[test]
+fn rows_of_a_slow_or_fast_logger_stay_in_their_blocks() {
+    let schedule = Schedule::new(&CONFIG, "0", TASK.step_seconds);
+    let is_policy = |seconds: i64| schedule.assign_block("", schedule.find_block_index(seconds * 1_000_000), 5).0;
+    for row_seconds in [STEP_SECONDS, STEP_SECONDS + 10, STEP_SECONDS - 10] {
+        let timestamps: Vec<_> = (0..90 * STEPS_PER_DAY).map(|row| row * row_seconds).collect();
+        let mut rng = StdRng::seed_from_u64(0);
+        let mut create_column = |baseline: f64, policy: f64| -> Vec<_> {
+            let values = timestamps.iter().map(|&seconds| if is_policy(seconds) { policy } else { baseline });
+            values.map(|value| value + rng.random_range(-0.1..0.1)).collect()
+        };
+        let values = [(1.0, 1.0), (1.0, 1.0), (80.0, 80.0), (80.0, 77.0), (-10.0, -9.0)];
+        let columns = values.map(|(baseline, policy)| create_column(baseline, policy));
+        let names = ["load", "wind", "temperature", "supply", "reward"];
+        let columns: Vec<_> = names.into_iter().zip(columns.iter().map(Vec::as_slice)).collect();
+        let (log, _) = import_columns(&TASK, &Default::default(), &timestamps, &[], &columns).unwrap();
+        let (policy_path, start) = (Path::new("absent/policy.onnx"), Some(Timestamp::UNIX_EPOCH));
+        let source = TrialSource { config: Some(&CONFIG), policy_path, site_id: Some("0"), start };
+        let assignments = TrialAssignments::load_files(source, &TASK, &log).unwrap().unwrap();
+        let savings = SavingsEstimator::fit_log(&log, &assignments).unwrap().measure_trial().unwrap();
+        assert!((savings.percent.mean - 10.0).abs() < 1.0, "a row every {row_seconds} s: {savings:?}");
     }
 }

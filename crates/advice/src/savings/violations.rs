@@ -1,7 +1,7 @@
 //! How often a log violates its constraints. A plant's page and its heartbeat share the rule for a rise.
 
 use pessimist_protocol::wire::ViolationRise;
-use pessimist_task::{Log, LoggedConstraint, Task};
+use pessimist_task::{Log, LoggedConstraint};
 
 use super::{MICROSECONDS_PER_DAY, TrialAssignments, WeightedSum};
 
@@ -24,11 +24,9 @@ pub struct ViolationRates {
 
 impl ViolationRates {
     /// Returns the rates of each constraint that the plant measures.
-    pub fn measure_constraints(task: &Task, log: &Log, assignments: Option<&TrialAssignments>) -> Vec<Self> {
+    pub fn measure_constraints(log: &Log, assignments: Option<&TrialAssignments>) -> Vec<Self> {
         let rows = log.segments.iter().flat_map(|segment| {
-            let get_offset = |row: usize| (1e6 * task.step_seconds * (row - segment.start_row) as f64).round() as i64;
-            let rows = segment.get_transition_rows();
-            rows.map(move |row| (row, segment.series_index, segment.start_microseconds + get_offset(row)))
+            segment.get_transition_rows().map(|row| (row, segment.series_index, log.timestamps[row]))
         });
         let end_time = rows.clone().map(|(.., time)| time).max().unwrap_or(0);
         let mut sums = vec![[WeightedSum::default(); 3]; log.constraints.len()];

@@ -65,7 +65,7 @@ impl DitherCorrelation {
             for segment in &log.segments {
                 let series = &log.series_names[segment.series_index];
                 for row in segment.start_row + 1..segment.end_row.saturating_sub(delay) {
-                    let time = segment.start_microseconds + (row - segment.start_row) as i64 * step;
+                    let time = log.timestamps[row];
                     if time.rem_euclid(hold) < step && !schedule.is_reserved_for_baseline(series, time) {
                         let [level, previous_level] =
                             [0, 1].map(|lag| schedule.draw_dither_level(series, action, time.div_euclid(hold) - lag));

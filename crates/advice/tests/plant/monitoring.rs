@@ -231,7 +231,7 @@ fn a_violation_beyond_the_sensors_range_is_reported() {
     let savings = MeasuredSavings::from_log(&log, advisor.get_trial_state().unwrap()).unwrap();
     assert!((2.5..6.0).contains(&savings.violations.unwrap().policy_percent), "{savings:?}");
     assert!((0.8..1.0).contains(&savings.missing_days), "{savings:?}");
-    assert!(ViolationRates::measure_constraints(&TASK, &log, None)[0].recent_percent.unwrap() > 2.5);
+    assert!(ViolationRates::measure_constraints(&log, None)[0].recent_percent.unwrap() > 2.5);
 }
 
 #[test]
@@ -241,7 +241,7 @@ fn a_sensor_that_stays_beyond_its_range_is_no_violation() {
         plant.stuck_reading = stuck_reading;
         plant.run_steps(2 * STEPS_PER_DAY, |_| Decision::decline_row(1, None));
     }
-    assert_eq!(ViolationRates::measure_constraints(&TASK, &plant.import_log(), None)[0].recent_percent, Some(0.0));
+    assert_eq!(ViolationRates::measure_constraints(&plant.import_log(), None)[0].recent_percent, Some(0.0));
 }
 
 /// See `journal/bug-bad-quality-on-overrange.md`.

@@ -110,6 +110,7 @@ fn a_learner_restored_on_a_longer_log_gives_the_same_upload_unless_an_earlier_ro
     let last_row = log.count_rows() - 1;
     log.rewards[last_row] += 1.0;
     log.rewards.push(0.0);
+    log.timestamps.push(2 * log.timestamps[last_row] - log.timestamps[last_row - 1]);
     log.observations.extend_from_within(last_row * log.observation_count..);
     log.actions.extend_from_within(last_row * log.action_count..);
     log.segments.last_mut().unwrap().end_row += 1;

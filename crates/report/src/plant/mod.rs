@@ -35,12 +35,8 @@ struct Plant<'a> {
 
 impl<'a> Plant<'a> {
     fn new(config: &'a SiteConfig, task: &'a Task, log: &'a Log, trial: Option<TrialLog<'a>>) -> Self {
-        let rows = log.segments.iter().flat_map(|segment| {
-            let start_seconds = segment.start_microseconds as f64 / 1e6;
-            segment
-                .get_transition_rows()
-                .map(move |row| (row, start_seconds + (row - segment.start_row) as f64 * task.step_seconds))
-        });
+        let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
+        let rows = rows.map(|row| (row, log.timestamps[row] as f64 / 1e6));
         let end_seconds = rows.clone().map(|(_, seconds)| seconds).fold(f64::MIN, f64::max);
         let start_seconds = end_seconds - f64::from(RECENT_DAY_COUNT) * SECONDS_PER_DAY;
         Self {
@@ -49,8 +45,8 @@ impl<'a> Plant<'a> {
             log,
             recent_rows: rows.filter(|&(_, seconds)| seconds > start_seconds).map(|(row, _)| row).collect(),
             violation_rates: match &trial {
-                Some(trial) => trial.measure_violations(task),
-                None => ViolationRates::measure_constraints(task, log, None),
+                Some(trial) => trial.measure_violations(),
+                None => ViolationRates::measure_constraints(log, None),
             },
             trial,
         }

@@ -39,7 +39,7 @@ impl Sample {
     pub fn from_log(task: &Task, log: &Log) -> Result<Self, Error> {
         let shape = (task.observations.len(), task.actions.len());
         check_shape("the log", (log.observation_count, log.action_count), shape)?;
-        let log = log.copy_segments(&select_windows(log, task.step_seconds));
+        let log = log.copy_segments(&select_windows(log));
         if log.segments.is_empty() || ![&log.observations, &log.actions, &log.rewards].iter().all(|v| are_all_finite(v))
         {
             return Err(Error::Invalid("the log has no transition, or a non-finite value".into()));
@@ -158,8 +158,7 @@ impl Sample {
 
     /// Returns the Unix time of `row`.
     pub fn get_microseconds(&self, row: usize) -> i64 {
-        let segment = self.log.find_segment(row);
-        segment.start_microseconds + ((row - segment.start_row) as f64 * self.task.step_seconds * 1e6) as i64
+        self.log.timestamps[row]
     }
 
     /// Returns runs of consecutive transitions, each about a twelfth of the horizon long, in order.

@@ -51,7 +51,7 @@ impl fmt::Display for Variation {
 /// Returns the usable variation of each action that the site has.
 pub fn measure_variation(task: &Task, log: &Log) -> Result<Vec<Variation>, Error> {
     // The allocations below abort on failure.
-    let row_count: usize = select_windows(log, task.step_seconds).iter().map(|window| window.get_rows().len()).sum();
+    let row_count: usize = select_windows(log).iter().map(|window| window.get_rows().len()).sum();
     let column_count = log.observation_count + log.action_count + task.constraints.len() + 1;
     let byte_count = PEAK_BYTES_PER_VALUE * (row_count + column_count) * column_count;
     check_available_memory(byte_count).map_err(|_| {

@@ -11,7 +11,7 @@ const RECENT_ROW_COUNT: usize = MAX_ROW_COUNT / 3;
 const MIN_SHUTDOWN_ROW_COUNT: usize = 24;
 
 /// Returns the newest windows and evenly spaced older ones, by start time. Shutdowns are left out if anything remains.
-pub fn select_windows(log: &Log, step_seconds: f64) -> Vec<Segment> {
+pub fn select_windows(log: &Log) -> Vec<Segment> {
     let length = if log.count_rows() > MAX_ROW_COUNT { WINDOW_ROW_COUNT } else { MAX_ROW_COUNT };
     let (mut running, mut shutdowns) = (Vec::new(), Vec::new());
     for segment in &log.segments {
@@ -19,8 +19,7 @@ pub fn select_windows(log: &Log, step_seconds: f64) -> Vec<Segment> {
             // Consecutive windows share a row, but an episode of one row is a transition by itself.
             let is_single_step = segment.is_terminal && segment.get_rows().len() == 1;
             for start_row in (rows.start..rows.end - usize::from(!is_single_step)).step_by(length) {
-                let elapsed_microseconds = ((start_row - segment.start_row) as f64 * step_seconds * 1e6) as i64;
-                let start_microseconds = segment.start_microseconds + elapsed_microseconds;
+                let start_microseconds = log.timestamps[start_row];
                 let end_row = rows.end.min(start_row + length + 1);
                 let is_terminal = segment.is_terminal && end_row == segment.end_row;
                 let windows = if is_shutdown { &mut shutdowns } else { &mut running };
