@@ -15,6 +15,25 @@ revocation, or a withdrawal or rollback that is later than the last release. Any
 
 **Cost.** One request from each site after a restore.
 
-**Limits.** A list cannot be verified after a new signing key, and an agent of 0.2.0 sends none. If the restored cluster has
-made a release, the withdrawal is not recorded, so a plant that missed it and holds its policy keeps that policy.
-That is still open. The expected failure is `test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_cluster`.
+## After a new signing key
+
+The list lacked that key's signature, and was refused. The ledger now keeps the sites that the restore still awaited, and
+accepts one list from each with the keys that the restore had. Waiting for the site would have accepted the same list.
+Accepting such lists from every site was rejected: any site could then revoke operators with a revoked node's keys, for good.
+
+**Tests:** `only_the_first_list_of_an_unreported_site_needs_no_signature_of_a_later_key`, and the first test with `has_new_key`.
+
+**Cost.** One log entry for each late site. Until it has returned a list, such a site can forge one with a revoked node's keys.
+
+## After a release of the restored cluster
+
+The withdrawal's number could be taken, so it was dropped, and a plant that held its policy kept it. The ledger now stores
+it apart from the records. Polls list it in `lost_reversals`, and a site ends each policy with a lower number and an earlier
+time that it undoes. `releases rollback` skips those releases.
+
+Skipping release numbers in every forced restore would also work, but the fault test requires them to have no gap there.
+
+**Tests:** `test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_cluster` and
+`rollback_skips_a_release_whose_withdrawal_returned_after_a_later_release`.
+
+**Limits.** An agent of 0.2.0 sends no list, and ignores the field. `status` does not name a plant that still runs such a policy.

@@ -13,4 +13,7 @@
 
 **Cost.** A replica's removal verifies the version blobs once more. `keys revoke node` is refused in the same case.
 A node of 0.2.0 that handles the request does not check, nor does a node that joins under an existing name.
-Once a model is lost everywhere, even a node that never joined needs `--force`.
+
+**Regression.** Once a model was lost everywhere, even a node that never joined needed `--force`. A replica that has never
+been a voter is now asked only if a restore admitted it, since only then can its disk hold files that no voter gave it.
+The test is `test_node_that_never_joined_holds_no_copy_unless_a_restore_admitted_it`.

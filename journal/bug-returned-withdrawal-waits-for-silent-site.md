@@ -19,6 +19,5 @@ breaks P4, so the view has a separate field, `returned_release`.
 **Tests:** `test_returned_reversal_applies_while_the_restore_waits_for_a_silent_site`,
 `returned_releases_are_known_during_the_restore_if_they_undo_one` and `result_of_a_restore_replaces_an_abandoned_withdrawal`.
 
-**Cost.** The list ends no long poll, so it takes up to 10 s to reach a plant. A new `releases withdraw` is still refused
-during a restore, since its number is unknown; `finish-restore --force` must come first.
-That is still open. The expected failure is `test_operator_withdraws_the_release_while_a_restore_waits_for_a_silent_site`.
+**Cost.** The list ends no long poll, so it takes up to 10 s to reach a plant.
+A new withdrawal has [its own entry](bug-withdrawal-refused-during-restore.md).

@@ -11,4 +11,4 @@
 **Test:** `test_revocation_and_rotation_each_add_a_signing_key` requires a single key before either event.
 
 **Cost.** None. A 0.2.0 backup with a revoked identity or a rotated authority still gets a new key, since the old one may be stolen.
-Lists that arrive after that are refused, as after any change of the key.
+After that, only a site that the restore [still awaited](bug-forced-restore-ignores-late-withdrawal.md) can return a list.

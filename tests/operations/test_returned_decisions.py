@@ -1,9 +1,12 @@
 """Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
 
+import json
+
 import pytest
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
+from tools.harness.https import send_request
 
 
 def has_policy(cluster, name):
@@ -57,7 +60,14 @@ def test_status_names_a_plant_exactly_while_it_runs_an_undone_release(cluster):
     assert is_reported()
 
 
-def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet):
+def count_signing_keys(fleet):
+    reply = send_request(fleet.addresses["a"], fleet.root / "west/credentials", "POST", "/v1/poll", {})
+    # The member holds 64 hexadecimal digits for each key.
+    return len(json.loads(reply.parse_json()["revocations"])["signature"]) // 64
+
+
+@pytest.mark.parametrize("has_new_key", [False, True])
+def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet, has_new_key):
     fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
     create_backup(fleet)
     fleet.stop_process("south")
@@ -69,46 +79,63 @@ def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
     fleet.run_command("finish-restore", "--force")
+    if has_new_key:
+        fleet.run_command("keys", "revoke", "monitor", "monitor")
+        wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
     fleet.start_agent("west")
     fleet.start_agent("north")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
     assert fleet.get_site("south")["status"] == "revoked"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the restored cluster's release is the later one")
-def test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_cluster(fleet):
+@pytest.mark.parametrize("is_number_reused", [False, True])
+def test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_cluster(fleet, is_number_reused):
     fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
-    fleet.run_command("policy", "hold", machine="west")
     create_backup(fleet)
+    if is_number_reused:
+        fleet.run_command("releases", "create", 1)
+        fleet.wait_for_policy("west", 1)
+    fleet.run_command("policy", "hold", machine="west")
     fleet.stop_process("south")
     fleet.stop_process("west")
     fleet.run_command("sites", "revoke", "south")
     fleet.run_command("releases", "withdraw")
-    fleet.wait_for_health("north", "release", lambda release: release == 2)
+    fleet.wait_for_health("north", "release", lambda release: release == 2 + is_number_reused)
     fleet.stop_process("north")
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
     fleet.run_command("finish-restore", "--force")
     fleet.run_command("releases", "create", 2)
+    fleet.start_agent("west")
+    wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
+    assert has_policy(fleet, "west")
     fleet.start_agent("north")
     # One signed list holds both the revocation and the withdrawal.
     wait_until(lambda: fleet.get_site("south")["status"] == "revoked", "the return of the list")
-    fleet.start_agent("west")
-    wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
-    if has_policy(fleet, "west"):
-        pytest.fail("west keeps the withdrawn policy")
+    wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
+    fleet.wait_for_policy("north", 2)
+    fleet.run_command("policy", "resume", machine="west")
+    fleet.wait_for_policy("west", 2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the withdrawal's release number is unknown")
 def test_operator_withdraws_the_release_while_a_restore_waits_for_a_silent_site(fleet):
-    fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
+    fleet.complete_run()
     create_backup(fleet)
+    for version in (1, 2):
+        fleet.run_command("releases", "create", version)
+    for name in ("south", "west"):
+        fleet.wait_for_policy(name, 2)
     fleet.stop_process("south")
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
-    assert "south" in get_restore(fleet)["awaited_sites"]
-    result = fleet.run_process("releases", "withdraw")
-    if result.returncode != 0 and "restor" in result.stderr:
-        pytest.fail(result.stderr)
-    result.check_returncode()
+    fleet.run_command("releases", "withdraw")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
+    assert "south" in get_restore(fleet)["awaited_sites"]
+
+    fleet.start_agent("south")
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    wait_until(lambda: not has_policy(fleet, "south"), "the removal of the policy at south")
+    assert fleet.run_command("status")["release"] is None
+    assert fleet.run_command("releases", "rollback")["release"]["version"] == 2
+    for name in ("south", "west"):
+        fleet.wait_for_policy(name, 2)

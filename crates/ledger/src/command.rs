@@ -193,7 +193,8 @@ pub enum Command {
         target: u64,
         now_ms: u64,
     },
-    /// Returns the plants to their own controllers, and holds releases. Returns `Release`.
+    /// Returns the plants to their own controllers, and holds releases. Returns `Release`. During a restore it has
+    /// a higher number than `release`.
     WithdrawRelease {
         release: u64,
         now_ms: u64,
@@ -242,6 +243,12 @@ pub enum Command {
         key: SigningKey,
         access_hash: Hash,
     },
+    /// Like `AdoptRevocations`, once for each site for which `Queries::is_site_unreported` holds. The list needs only
+    /// the signatures of the keys that the restore had.
+    AdoptLateDecisions {
+        site: SiteId,
+        list: String,
+    },
 }
 
 impl Command {
@@ -265,6 +272,7 @@ impl Command {
                 3
             }
             Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
+            Self::AdoptLateDecisions { .. } => 3,
             Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
             _ => 1,
         }

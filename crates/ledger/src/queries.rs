@@ -8,9 +8,9 @@ use crate::release_history::{
 use crate::signing::Keyring;
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release, Revision,
-    Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId, SiteStatus, StoreError,
-    StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
+    Blob, BlobKind, Change, ChangeKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
+    Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId, SiteStatus,
+    StoreError, StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -278,10 +278,12 @@ pub trait Queries: ReadStore {
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
         let releases = self.list_releases(None, usize::MAX)?;
         let (runs, changes) = (self.list_runs(None, usize::MAX)?, self.list_changes(None, usize::MAX)?);
-        let mut targets = Vec::new();
+        let (mut targets, lost_reversals) = (Vec::new(), self.list_lost_reversals()?);
         for release in trace_rollback_targets(&releases, count_version_1_releases(&releases, &runs, &changes)) {
+            let is_undone = lost_reversals.iter().any(|reversal| reversal.undoes_earlier_release(&release));
             if targets.len() < limit
-                && (release.is_withdrawal || get_existing_version(self, release.version)?.manifest.is_releasable())
+                && (release.is_withdrawal
+                    || !is_undone && get_existing_version(self, release.version)?.manifest.is_releasable())
             {
                 targets.push(release);
             }
@@ -312,15 +314,18 @@ pub trait Queries: ReadStore {
     /// Tells whether `text` is a signed list of an earlier epoch with a revocation, withdrawal or rollback that this
     /// ledger lacks. A site can return one after the restore has ended without it.
     fn has_lost_decisions(&self, text: &str) -> StoreResult<bool> {
-        let state = self.get_state()?;
-        let is_signed = Keyring::load_keys(self)?.is_some_and(|keys| keys.verify_json(text.as_bytes()));
-        let list = is_signed.then(|| serde_json::from_str::<SignedDecisions>(text).ok()).flatten();
-        let Some(list) = list.filter(|list| list.epoch < state.epoch && state.version.ledger >= 3) else {
-            return Ok(false);
-        };
-        let known = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
-        let last = self.list_releases(None, 1)?.pop().unwrap_or_default();
-        Ok(has_later_reversal(&list.releases, &last) || list.revocations.iter().any(|entry| !known.contains(entry)))
+        Keyring::load_keys(self)?.map_or(Ok(false), |keys| verify_lost_decisions(self, &keys, text))
+    }
+
+    /// Tells whether the last restore ended without `site`, which has returned no list since.
+    fn is_site_unreported(&self, site: &SiteId) -> StoreResult<bool> {
+        let (_, sites) = tables::UNREPORTED_SITES.get_record(self, &())?.unwrap_or_default();
+        Ok(sites.contains(site) && self.get_state()?.restore.is_none())
+    }
+
+    /// Lists the withdrawals and rollbacks that a site returned after a later release. No policy that they undid may run.
+    fn list_lost_reversals(&self) -> StoreResult<Vec<Release>> {
+        Ok(tables::LOST_REVERSALS.get_record(self, &())?.unwrap_or_default())
     }
 
     /// Returns the text that sites keep for `Command::AdoptRevocations`.
@@ -328,8 +333,7 @@ pub trait Queries: ReadStore {
         let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
         let mut releases = self.list_releases(None, usize::MAX)?;
         let last = releases.first().copied();
-        releases
-            .retain(|release| Some(*release) == last || release.is_withdrawal || release.restored_release.is_some());
+        releases.retain(|release| Some(*release) == last || release.is_reversal());
         if revocations.is_empty() && releases.is_empty() {
             return Ok(None);
         }
@@ -352,6 +356,13 @@ pub trait Queries: ReadStore {
         tables::CHANGES.list_before(self, before.as_ref(), limit)
     }
 
+    /// Tells whether a restore, and no operator since, admitted the member `node`. Its disk may then hold earlier blobs.
+    fn is_admitted_by_restore(&self, node: &str) -> StoreResult<bool> {
+        let (changes, addition) = (self.list_changes(None, usize::MAX)?, Change::describe_node_addition(node));
+        let mut changes = changes.iter().take_while(|change| change.kind != ChangeKind::Restore);
+        Ok(self.get_state()?.epoch > 0 && changes.all(|change| change.description != addition))
+    }
+
     /// Lists the operators' changes in ascending order.
     fn list_changes_after(&self, after: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
         tables::CHANGES.list_after(self, after.as_ref(), limit)
@@ -364,6 +375,35 @@ pub trait Queries: ReadStore {
 }
 
 impl<S: ReadStore + ?Sized> Queries for S {}
+
+/// `Queries::has_lost_decisions`, with the keys that must have signed `text`.
+pub(crate) fn verify_lost_decisions(
+    store: &(impl ReadStore + ?Sized),
+    keys: &Keyring,
+    text: &str,
+) -> StoreResult<bool> {
+    let state = store.get_state()?;
+    let list = keys.verify_json(text.as_bytes()).then(|| serde_json::from_str::<SignedDecisions>(text).ok()).flatten();
+    let Some(list) = list.filter(|list| list.epoch < state.epoch && state.version.ledger >= 3) else {
+        return Ok(false);
+    };
+    let known = tables::REVOCATIONS.get_record(store, &())?.unwrap_or_default().revocations;
+    Ok(list.revocations.iter().any(|entry| !known.contains(entry))
+        || !list_unknown_reversals(store, list.releases)?.is_empty())
+}
+
+/// Returns the withdrawals and rollbacks among the `returned` releases that are neither recorded nor listed as lost.
+pub(crate) fn list_unknown_reversals(
+    store: &(impl ReadStore + ?Sized),
+    mut returned: Vec<Release>,
+) -> StoreResult<Vec<Release>> {
+    // A restore can change the other fields of a record.
+    let get_key = |release: &Release| (release.release, release.released_at_ms);
+    let known = [store.list_releases(None, usize::MAX)?, store.list_lost_reversals()?].concat();
+    let known_keys: BTreeSet<_> = known.iter().map(get_key).collect();
+    returned.retain(|release| release.is_reversal() && !known_keys.contains(&get_key(release)));
+    Ok(returned)
+}
 
 /// Returns a version that another record refers to.
 pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {

@@ -48,8 +48,7 @@ pub(crate) fn follows_restored_release(release: &Release, last: &Release) -> boo
 
 /// Tells whether a withdrawal or rollback among the `returned` releases follows `last`.
 pub(crate) fn has_later_reversal(returned: &[Release], last: &Release) -> bool {
-    let mut reversals = returned.iter().filter(|release| release.is_withdrawal || release.restored_release.is_some());
-    reversals.any(|release| follows_restored_release(release, last))
+    returned.iter().any(|release| release.is_reversal() && follows_restored_release(release, last))
 }
 
 /// Counts the oldest releases that may have been made under ledger version 1. The ledger does not record when it was

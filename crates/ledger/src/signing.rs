@@ -49,6 +49,16 @@ impl Keyring {
         Ok(SIGNING_KEY.get_record(store, &())?.map(|first| Self([vec![first], rotated.keys].concat())))
     }
 
+    pub(crate) fn count_keys(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Keeps the oldest `key_count` keys.
+    pub(crate) fn truncate_keys(mut self, key_count: usize) -> Self {
+        self.0.truncate(key_count);
+        self
+    }
+
     /// `object` is a JSON object with at least one member.
     pub(crate) fn sign_json(&self, mut object: Vec<u8>) -> Vec<u8> {
         object.pop();

@@ -1,5 +1,6 @@
 //! The key layout: one prefix byte per table, then a key whose bytes sort in the table's order.
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use serde::Serialize;
@@ -60,6 +61,12 @@ pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 /// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
 pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
+/// The number of the withdrawal that an operator made during the current restore.
+pub const RESTORE_WITHDRAWAL: Table<(), u64> = Table::new(34);
+/// The withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
+pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
+/// The number of signing keys at the end of the last restore, and the awaited sites that have returned no list since.
+pub const UNREPORTED_SITES: Table<(), (usize, BTreeSet<SiteId>)> = Table::new(36);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

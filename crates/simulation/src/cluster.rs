@@ -284,6 +284,7 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         diagnosis: None,
         undone_releases: Vec::new(),
         returned_release: None,
+        lost_reversals: Vec::new(),
         revision: SiteView::compute_revision(&state, site_status),
         epoch: state.epoch,
         is_restoring: state.restore.is_some(),

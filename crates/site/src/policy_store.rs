@@ -401,6 +401,7 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: undone_releases.into(),
+            lost_reversals: Vec::new(),
             received_at_ms: get_now_ms(),
         });
         store.remove_undone_policies().unwrap();
@@ -545,6 +546,7 @@ mod tests {
                 epoch: 0,
                 current,
                 undone_releases: vec![[2, 2]],
+                lost_reversals: Vec::new(),
                 received_at_ms: get_now_ms() - age_ms,
             };
             assert!(store.update_release_state(state.clone()));
@@ -565,6 +567,7 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: vec![[2, 2]],
+            lost_reversals: Vec::new(),
             received_at_ms: get_now_ms(),
         });
         store.remove_undone_policies().unwrap_err();
@@ -691,6 +694,7 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: vec![[1, 1]],
+            lost_reversals: Vec::new(),
             received_at_ms: 0,
         });
         store.remove_undone_policies().unwrap_err();

@@ -18,6 +18,9 @@ pub(crate) struct ReleaseState {
     pub(crate) current: Release,
     /// Inclusive ranges of release numbers.
     pub(crate) undone_releases: Vec<[u64; 2]>,
+    /// See `SiteView::lost_reversals`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) lost_reversals: Vec<Release>,
     /// When the site first heard of `current`, by its own clock.
     pub(crate) received_at_ms: u64,
 }
@@ -31,6 +34,7 @@ impl ReleaseState {
             epoch: view.epoch.saturating_sub(view.is_restoring.into()),
             current,
             undone_releases: view.undone_releases.clone(),
+            lost_reversals: view.lost_reversals.clone(),
             received_at_ms: get_now_ms(),
         })
     }
@@ -41,9 +45,10 @@ impl ReleaseState {
         if is_later_release((&reported.current, reported.epoch), (&self.current, self.epoch)) {
             return Some(reported);
         }
-        let adds_ranges =
-            reported.current == self.current && self.undone_releases.is_empty() && !reported.undone_releases.is_empty();
-        adds_ranges.then_some(Self { received_at_ms: self.received_at_ms, ..reported })
+        let adds_ranges = self.undone_releases.is_empty() && !reported.undone_releases.is_empty();
+        let adds_reversals = reported.lost_reversals.len() > self.lost_reversals.len();
+        (reported.current == self.current && (adds_ranges || adds_reversals))
+            .then_some(Self { received_at_ms: self.received_at_ms, ..reported })
     }
 
     pub(crate) fn is_replacement_expected(&self) -> bool {
@@ -63,7 +68,8 @@ impl ReleaseState {
         let current = &self.current;
         // A restore that never heard from this site may have used the number of `release` again.
         let is_earlier = release.release < current.release || release.released_at_ms < current.released_at_ms;
-        let is_listed = self.undone_releases.iter().any(|&[first, last]| (first..=last).contains(&release.release));
+        let is_listed = self.undone_releases.iter().any(|&[first, last]| (first..=last).contains(&release.release))
+            || self.lost_reversals.iter().any(|reversal| reversal.undoes_earlier_release(release));
         is_earlier
             && !release.is_withdrawal
             && (current.undoes_release(release) || (is_listed && release.hash != current.hash))

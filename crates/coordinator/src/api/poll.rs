@@ -168,6 +168,7 @@ fn read_site_view(
             withdrawal,
             returned_release: releases.first().copied().filter(|&last| Some(last) != release.or(withdrawal)),
             undone_releases: list_undone_releases(&releases),
+            lost_reversals: ledger.list_lost_reversals()?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,

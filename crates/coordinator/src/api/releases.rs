@@ -98,6 +98,8 @@ async fn roll_back_release(
 }
 
 /// Return all plants to their own controllers, and hold releases
+///
+/// During a restore, the withdrawal's number skips all that the lost history can have used.
 #[utoipa::path(post, path = "/v1/releases/withdrawal", tag = "operator", responses((status = OK, description = "The withdrawal", body = Release)))]
 async fn withdraw_release(
     State(coordinator): CoordinatorState,

@@ -62,18 +62,22 @@ async fn report_history(
 
 /// Return the signed list of revocations and releases during a restore
 ///
-/// Afterwards it is accepted only if it holds a revocation, withdrawal or rollback that the restore lost.
+/// Afterwards it has an effect only if it holds a revocation, withdrawal or rollback that the restore lost.
 #[utoipa::path(post, path = "/v1/restore/revocations", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
 async fn restore_revocations(
     State(coordinator): CoordinatorState,
-    _: SiteCaller,
-    Json(request): Json<RevocationsRequest>,
+    caller: SiteCaller,
+    Json(RevocationsRequest { revocations: list }): Json<RevocationsRequest>,
 ) -> Result<StatusCode> {
-    if !coordinator.read_ledger(|ledger| ledger.has_lost_decisions(&request.revocations))? {
-        require_restore(&coordinator)?;
-    }
-    coordinator.propose_command(Command::AdoptRevocations { list: request.revocations }).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let command = if coordinator.read_ledger(|ledger| ledger.is_site_unreported(&caller.id))? {
+        Command::AdoptLateDecisions { site: caller.id, list }
+    } else {
+        if !coordinator.read_ledger(|ledger| ledger.has_lost_decisions(&list))? {
+            require_restore(&coordinator)?;
+        }
+        Command::AdoptRevocations { list }
+    };
+    coordinator.propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// Return manifests during a restore

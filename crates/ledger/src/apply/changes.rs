@@ -71,7 +71,7 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
         },
         (Command::RevokeIdentity { identity }, _) => (ChangeKind::RevokeKey, format!("revoked {identity}")),
         (Command::RecordNodeRequest { request, node }, _) => match request {
-            NodeRequest::Add => (ChangeKind::AddNode, format!("asked to add node {node}")),
+            NodeRequest::Add => (ChangeKind::AddNode, Change::describe_node_addition(node)),
             NodeRequest::Remove => (ChangeKind::RemoveNode, format!("asked to remove node {node}")),
             NodeRequest::ResumeWithout => {
                 (ChangeKind::ResumeWithoutNode, format!("asked to resume without node {node}"))

@@ -164,6 +164,7 @@ impl Ledger<'_> {
             }
             Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
             Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
+            Command::AdoptLateDecisions { site, list } => self.adopt_late_decisions(&site, &list)?,
             Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
             Command::OperatorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}

@@ -2,9 +2,9 @@
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::tables::{RELEASES, SCORES};
+use crate::tables::{RELEASES, RESTORE_WITHDRAWAL, SCORES};
 use crate::{
-    CommandError, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Run, RunStatus,
+    CommandError, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Restore, Run, RunStatus,
     is_fleet_check,
 };
 
@@ -87,16 +87,50 @@ impl Ledger<'_> {
     }
 
     pub(super) fn withdraw_release(&mut self, number: u64, now_ms: u64) -> Outcome<Release> {
+        // Any lower number is that of a repeated or outdated request.
+        let first_number = match RESTORE_WITHDRAWAL.get_record(self.store, &())? {
+            Some(withdrawal) => self.store.list_releases(Some(withdrawal), 1)?.pop().unwrap_or_default().release + 1,
+            None => self.state.last_release + 1,
+        };
+        if let Some(restore) = self.state.restore.clone()
+            && self.has_version_3_rules()
+            && number >= first_number
+        {
+            return self.withdraw_during_restore(&restore, now_ms);
+        }
         if let Some(existing) = self.find_repeated_release(number, |release| release.is_withdrawal)? {
             return Ok(existing);
         }
-        // After a restore, plants can hold a release whose record is lost.
+        let withdrawal = self.create_withdrawal(self.state.latest_version, now_ms)?;
+        self.set_release_hold(Some(HoldReason::Withdrawal));
+        self.append_release(withdrawal)
+    }
+
+    /// Skips every number that the lost history can have used, so that the withdrawal follows all of its releases.
+    /// A restore makes no other release, so a repetition gets the same withdrawal.
+    fn withdraw_during_restore(&mut self, restore: &Restore, now_ms: u64) -> Outcome<Release> {
+        let withdrawal = match RESTORE_WITHDRAWAL.get_record(self.store, &())? {
+            Some(number) => RELEASES.get_existing(self.store, &number)?,
+            None => {
+                // The restore can still replace an adopted version, unless a release names it.
+                let first_version = self.store.list_versions(0, 1)?.pop().map(|version| version.manifest.version);
+                // `round_bound` allows for one round in each `MIN_ROUND_MS`, and so for as many releases.
+                let release = self.state.last_release.max(restore.highest_seen.release) + restore.round_bound + 1;
+                self.append_release(Release { release, ..self.create_withdrawal(first_version, now_ms)? })?
+            }
+        };
+        RESTORE_WITHDRAWAL.put_record(self.store, &(), &withdrawal.release)?;
+        self.set_release_hold(Some(HoldReason::Withdrawal));
+        Ok(withdrawal)
+    }
+
+    /// It names `default_version` if nothing was released. After a restore, plants can hold a release whose record is lost.
+    fn create_withdrawal(&self, default_version: Option<u64>, now_ms: u64) -> Outcome<Release> {
         let released_version = self.store.list_releases(None, 1)?.pop().map(|release| release.version);
         let version = released_version
-            .or(self.state.latest_version)
+            .or(default_version)
             .ok_or_else(|| CommandError::InvalidArgument("there is no version to withdraw".into()))?;
-        self.set_release_hold(Some(HoldReason::Withdrawal));
-        self.append_release(Release { is_withdrawal: true, ..self.create_release(version, now_ms)? })
+        Ok(Release { is_withdrawal: true, ..self.create_release(version, now_ms)? })
     }
 
     /// Returns the result of an earlier attempt of an operator's command, or checks that `number` can be released now.

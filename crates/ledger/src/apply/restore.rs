@@ -6,7 +6,9 @@
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::signing::Keyring;
-use crate::tables::{FINISHED_RESTORE, MANIFESTS, ROUNDS, SITES, WITHHELD_RELEASE, get_blob_table};
+use crate::tables::{
+    FINISHED_RESTORE, MANIFESTS, RESTORE_WITHDRAWAL, ROUNDS, SITES, UNREPORTED_SITES, WITHHELD_RELEASE, get_blob_table,
+};
 use crate::{
     Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, Round, RunStatus,
     SiteHistory, SiteId, SiteStatus, StoreResult, Version, VersionKind, is_fleet_check,
@@ -55,6 +57,7 @@ impl Ledger<'_> {
         let mut sites = SITES.list_all(self.store)?;
         sites.retain(|site| matches!(site.status, SiteStatus::Active | SiteStatus::Suspended));
         FINISHED_RESTORE.delete_record(self.store, &())?;
+        RESTORE_WITHDRAWAL.delete_record(self.store, &())?;
         self.state.epoch = epoch;
         self.state.restore = Some(Restore {
             started_at_ms: now_ms,
@@ -266,6 +269,9 @@ impl Ledger<'_> {
             if must_hold {
                 WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
             }
+            let key_count = Keyring::load_keys(self.store)?.map_or(0, |keys| keys.count_keys());
+            let unreported_sites = restore.awaited_sites.iter().cloned().collect();
+            UNREPORTED_SITES.put_record(self.store, &(), &(key_count, unreported_sites))?;
             match gap {
                 Some(_) => FINISHED_RESTORE.delete_record(self.store, &())?,
                 None => FINISHED_RESTORE.put_record(self.store, &(), &restore)?,

@@ -1,8 +1,9 @@
 //! The releases that sites return to a restored cluster, in the signed text that also holds the revocations.
 
 use super::{Ledger, Outcome};
+use crate::queries::list_unknown_reversals;
 use crate::release_history::{follows_restored_release, has_later_reversal};
-use crate::tables::{RELEASES, RETURNED_RELEASES, WITHHELD_RELEASE};
+use crate::tables::{LOST_REVERSALS, RELEASES, RESTORE_WITHDRAWAL, RETURNED_RELEASES, WITHHELD_RELEASE};
 use crate::{HoldReason, Queries, Release};
 
 impl Ledger<'_> {
@@ -21,25 +22,36 @@ impl Ledger<'_> {
     }
 
     pub(super) fn adopt_returned_releases(&mut self) -> Outcome<()> {
+        let withdrawal_number = RESTORE_WITHDRAWAL.get_record(self.store, &())?;
+        RESTORE_WITHDRAWAL.delete_record(self.store, &())?;
         let Some((_, releases)) = RETURNED_RELEASES.get_record(self.store, &())? else { return Ok(()) };
         RETURNED_RELEASES.delete_record(self.store, &())?;
-        self.record_returned_releases(releases)
+        self.record_returned_releases(releases, withdrawal_number)
     }
 
     /// Applies a withdrawal or rollback that returns after the end of the restore, and holds releases as that end does.
+    /// One that precedes the last release only ends the policies that it undid.
     pub(super) fn adopt_late_releases(&mut self, releases: Vec<Release>) -> Outcome<()> {
         if has_later_reversal(&releases, &self.store.list_releases(None, 1)?.pop().unwrap_or_default()) {
-            self.record_returned_releases(releases)?;
+            self.record_returned_releases(releases.clone(), None)?;
             self.set_release_hold(Some(HoldReason::Restore));
             WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
+        }
+        let unknown_reversals = list_unknown_reversals(self.store, releases)?;
+        if !unknown_reversals.is_empty() {
+            let reversals = [self.store.list_lost_reversals()?, unknown_reversals].concat();
+            LOST_REVERSALS.put_record(self.store, &(), &reversals)?;
         }
         Ok(())
     }
 
     /// Records the returned releases that follow the ledger's last one, unless their models are lost. A withdrawal or
     /// rollback is recorded in any case, since sites must end the policies that it undid.
-    fn record_returned_releases(&mut self, releases: Vec<Release>) -> Outcome<()> {
-        let last = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
+    ///
+    /// With `before`, both kinds of release count only if their numbers are lower.
+    fn record_returned_releases(&mut self, mut releases: Vec<Release>, before: Option<u64>) -> Outcome<()> {
+        releases.retain(|release| before.is_none_or(|before| release.release < before));
+        let last = self.store.list_releases(before, 1)?.pop().unwrap_or_default();
         let mut has_current_release = false;
         for mut release in releases.into_iter().filter(|release| follows_restored_release(release, &last)) {
             self.state.last_release = self.state.last_release.max(release.release);

@@ -1,9 +1,10 @@
 //! The grow-only revocation list.
 
 use super::{Ledger, Outcome, require};
+use crate::queries::verify_lost_decisions;
 use crate::signing::Keyring;
-use crate::tables::{ENROLMENT_EPOCHS, RETAINED_SUSPENSIONS, REVOCATIONS};
-use crate::{CommandError, Queries, Revocation, RunSpec, SignedDecisions, Site, SiteStatus};
+use crate::tables::{ENROLMENT_EPOCHS, RETAINED_SUSPENSIONS, REVOCATIONS, UNREPORTED_SITES};
+use crate::{CommandError, Queries, Revocation, RunSpec, SignedDecisions, Site, SiteId, SiteStatus};
 
 impl Ledger<'_> {
     pub(super) fn revoke_identity(&mut self, identity: String) -> Outcome<()> {
@@ -41,6 +42,25 @@ impl Ledger<'_> {
         if !keys.verify_json(text.as_bytes()) {
             return Ok(());
         }
+        self.adopt_decisions(text)
+    }
+
+    /// Had the restore waited for `site`, it would have added no signing key, so `text` needs no later signature.
+    /// This holds for one list only, since a revoked node has the earlier keys.
+    pub(super) fn adopt_late_decisions(&mut self, site: &SiteId, text: &str) -> Outcome<()> {
+        require!(self.store.is_site_unreported(site)?, Outdated, "no restore has ended without the list of {site}");
+        let (key_count, mut sites) = UNREPORTED_SITES.get_existing(self.store, &())?;
+        if let Some(keys) = Keyring::load_keys(self.store)?.filter(|_| key_count > 0)
+            && verify_lost_decisions(self.store, &keys.truncate_keys(key_count), text)?
+        {
+            self.adopt_decisions(text)?;
+        }
+        sites.remove(site);
+        Ok(UNREPORTED_SITES.put_record(self.store, &(), &(key_count, sites))?)
+    }
+
+    /// The caller has verified the signatures of `text`.
+    fn adopt_decisions(&mut self, text: &str) -> Outcome<()> {
         let list: SignedDecisions = serde_json::from_str(text)
             .map_err(|_| CommandError::InvalidArgument("the text is not a revocation list".into()))?;
         // A list of 0.2.0 has neither `epoch` nor `enrolled_sites`, so any site in it may have enrolled again.

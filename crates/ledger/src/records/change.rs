@@ -52,6 +52,12 @@ pub struct Change {
     pub site: Option<SiteId>,
 }
 
+impl Change {
+    pub(crate) fn describe_node_addition(node: &str) -> String {
+        format!("asked to add node {node}")
+    }
+}
+
 /// A point in the history of what operators can change. Its text is `EPOCH.SEQUENCE`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {

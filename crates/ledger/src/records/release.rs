@@ -31,6 +31,17 @@ impl Release {
         self.is_withdrawal || skips_installed && self.version != installed.version
     }
 
+    /// Like [`Self::undoes_release`], for a release of a lost history, whose numbers a restore may have used again.
+    pub fn undoes_earlier_release(&self, installed: &Self) -> bool {
+        installed.release < self.release
+            && installed.released_at_ms <= self.released_at_ms
+            && self.undoes_release(installed)
+    }
+
+    pub(crate) fn is_reversal(&self) -> bool {
+        self.is_withdrawal || self.restored_release.is_some()
+    }
+
     /// Returns the number of the release that first made this decision.
     pub(crate) fn get_origin(&self) -> u64 {
         self.restored_release.unwrap_or(self.release)

@@ -690,3 +690,71 @@ fn suspension_in_the_backup_outlasts_a_lost_enrolment_in_a_legacy_list() {
     ledger.apply_valid(create_enrolment(2, "third"));
     assert_eq!(ledger.store.get_site(&get_site_id(2)).unwrap().unwrap().status, SiteStatus::Suspended);
 }
+
+#[test]
+fn withdrawal_during_a_restore_follows_every_lost_release() {
+    let backup = create_signed_ledger(CHECK_ID, &[101.0]);
+    let mut lost = backup.clone();
+    lost.run_night(&[102.0]);
+    lost.run_night(&[103.0]);
+    let mut ledger = recover_versions(&backup, &lost, &[3]);
+    assert_eq!(ledger.apply_invalid(Command::WithdrawRelease { release: 1, now_ms: 1 }), CommandError::Restoring);
+    // A clock that is behind the lost history's must not matter.
+    let command = Command::WithdrawRelease { release: 2, now_ms: 1 };
+    let Response::Release(withdrawal) = ledger.apply_valid(command.clone()) else { panic!("expected a release") };
+    assert!(withdrawal.release > lost.get_state().last_release);
+    return_decisions(&mut ledger, &lost);
+    assert_eq!(ledger.apply_valid(command), Response::Release(withdrawal));
+    assert_eq!(list_undone_releases(&ledger.store.list_known_releases(0).unwrap()), [[1, withdrawal.release - 1]]);
+    let release = withdrawal.release + 1;
+    assert_eq!(
+        ledger.apply_invalid(Command::ReleaseVersion { release, version: 1, now_ms: 2 }),
+        CommandError::Restoring
+    );
+
+    report_backup_history(&mut ledger, 0..1);
+    finish_restore(&mut ledger, false);
+    assert_eq!(ledger.store.get_withdrawal().unwrap(), Some(withdrawal));
+    assert!(!ledger.store.has_lost_decisions(&lost.store.get_signed_revocations().unwrap().unwrap()).unwrap());
+    assert_eq!(roll_back_release(&mut ledger), Some(3));
+}
+
+#[test]
+fn rollback_skips_a_release_whose_withdrawal_returned_after_a_later_release() {
+    let backup = create_signed_ledger(CHECK_ID, &[101.0, 102.0]);
+    let mut lost = backup.clone();
+    lost.apply_valid(Command::WithdrawRelease { release: 2, now_ms: lost.now_ms });
+    let mut ledger = recover_versions(&backup, &lost, &[]);
+    finish_restore(&mut ledger, true);
+    for (release, version) in [(2, 1), (3, ledger.get_state().latest_version.unwrap())] {
+        ledger.apply_valid(Command::ReleaseVersion { release, version, now_ms: lost.now_ms + release });
+    }
+    let list_targets = |ledger: &Harness| {
+        Vec::from_iter(ledger.store.list_rollback_targets(10).unwrap().into_iter().map(|target| target.release))
+    };
+    assert_eq!(list_targets(&ledger), [2, 1]);
+    return_decisions(&mut ledger, &lost);
+    assert_eq!(list_targets(&ledger), [2]);
+}
+
+#[test]
+fn only_the_first_list_of_an_unreported_site_needs_no_signature_of_a_later_key() {
+    let (mut ledger, mut lost) = restore_with_enrolled_site();
+    lost.apply_valid(Command::RevokeIdentity { identity: "operator first".into() });
+    lost.apply_valid(Command::WithdrawRelease { release: 2, now_ms: lost.now_ms });
+    finish_restore(&mut ledger, true);
+    ledger.apply_valid(Command::RotateSigningKey { key: SigningKey([1; 32]), access_hash: Hash([1; 32]) });
+    let create_command = |site, list: &str| Command::AdoptLateDecisions { site: get_site_id(site), list: list.into() };
+    let list = lost.store.get_signed_revocations().unwrap().unwrap();
+    ledger.assert_outdated(Command::AdoptRevocations { list: list.clone() });
+    ledger.assert_outdated(create_command(0, &list));
+
+    let mut forged = ledger.clone();
+    forged.apply_valid(create_command(2, &list.replace("first", "other")));
+    assert!(forged.store.list_revoked_identities().unwrap().is_empty());
+
+    ledger.apply_valid(create_command(2, &list));
+    assert_eq!(ledger.store.list_revoked_identities().unwrap(), ["operator first"]);
+    assert_eq!(ledger.store.get_withdrawal().unwrap(), lost.store.get_withdrawal().unwrap());
+    ledger.assert_outdated(create_command(2, &list));
+}
