@@ -1,4 +1,4 @@
-# An old disk revived an exclusion that had ended
+# An old disk revived an exclusion that had ended (partly open)
 
 Case `old-exclusion-revived-fork`, from a tester of release 0.2.0. **Fixed unless the old disk's machine has also rebooted.**
 
@@ -23,6 +23,14 @@ prevent it: their disks and messages equal those after a power loss of both at t
 continue without c. Removing b at the waiver, or a lease on the exclusion, changes neither disk. Only giving up
 `resume-without`, or the unattended recovery beside an excluded replica, would close it. The expected failure is
 `old_disk_and_waived_replica_wait_after_a_power_loss`.
+
+The same holds for a removed b. With c excluded and unreachable, a and b see no difference between these:
+
+1. Both disks are copied. Both machines lose power, and boot.
+2. Both disks are copied. The cluster replaces c and b with d and e, and commits. a and b boot from the copies, cut off from d and e.
+
+The [sites' proofs](bug-waiver-with-old-disk.md) would tell, but a and b recover before any arrives. Waiting for one would make
+every such reboot depend on a site.
 
 **Tests.** `crates/consensus/src/tests/old_disks.rs`. The case needs `exclusion_delay_seconds = 20` since the default grew.
 

@@ -1,6 +1,6 @@
 //! Which voters answer this node on the Raft port, and whom it waits for.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -55,6 +55,17 @@ struct Table {
     registration_refusal: Option<String>,
     isolated_leader_ids: BTreeSet<NodeId>,
     waived_names: BTreeSet<String>,
+    /// The highest log index among the voters that answered the last poll.
+    last_log_index: Option<(Cluster, u64)>,
+    /// The highest index that [`Consensus::record_commit`] has received for each history.
+    committed_indexes: BTreeMap<Cluster, u64>,
+}
+
+impl Table {
+    /// With a majority answering, this proves that a disk is old, since every majority holds every committed entry.
+    fn lacks_committed_entry(&self) -> bool {
+        self.last_log_index.is_some_and(|(cluster, index)| self.committed_indexes.get(&cluster) > Some(&index))
+    }
 }
 
 impl ContactTable {
@@ -72,6 +83,8 @@ impl ContactTable {
         table.silent_since = voters.iter().map(|voter| (voter.id, find_silence(voter))).collect();
         table.rolled_back_name = poll.find_unrepaired_rollback().map(|report| report.peer.name.clone());
         table.has_intact_majority = poll.has_majority(cluster, |_| true) && table.rolled_back_name.is_none();
+        let last_log_ids = poll.list_voter_reports(cluster).filter_map(|report| report.last_log_id);
+        table.last_log_index = last_log_ids.map(|id| (cluster, id.index)).max();
         let is_complete = table.silent_since.values().all(Option::is_none);
         let is_cut_off = poll.list_voter_reports(cluster).all(|report| Some(report.node_id) == own_id);
         // A poll during which a partition ends can miss a voter that runs.
@@ -146,6 +159,7 @@ impl Consensus {
             status.leader.is_some_and(|id| node.contact.lock_table().isolated_leader_ids.contains(&id));
         let admitted_at = node.contact.lock_table().admitted_at;
         let registration_refusal = node.contact.lock_table().registration_refusal.clone();
+        let lacks_committed_entry = node.contact.lock_table().lacks_committed_entry();
         Contact {
             registration_refusal,
             has_quorum: !is_leader_isolated
@@ -157,7 +171,7 @@ impl Consensus {
                 Phase::Recovering { waiting_for } => waiting_for,
                 _ => list_names(&|id| has_stage(ExclusionStage::Ending) && exclusion.remaining_ids.contains(id)),
             },
-            has_intact_majority: node.contact.lock_table().has_intact_majority,
+            has_intact_majority: node.contact.lock_table().has_intact_majority && !lacks_committed_entry,
         }
     }
 
@@ -171,9 +185,17 @@ impl Consensus {
         }
     }
 
+    /// Records that an entry was committed, which the caller has verified. A waiver must not lose it.
+    pub fn record_commit(&self, cluster_id: u64, epoch: u64, index: u64) {
+        let mut table = self.node.contact.lock_table();
+        let highest_index = table.committed_indexes.entry(Cluster { id: cluster_id, epoch }).or_default();
+        *highest_index = index.max(*highest_index);
+    }
+
     /// Stops waiting for the silent voter `name`, as if it had answered with an empty disk, until it answers again.
     ///
-    /// This can lose committed entries only if another voter has, or later gets, an old disk without a runtime record.
+    /// This can lose committed entries only if another voter has, or later gets, an old disk that neither a runtime
+    /// record nor [`Self::record_commit`] exposes.
     pub fn waive_voter(&self, name: &str) -> Result<(), Error> {
         let contact = self.get_contact();
         if !contact.awaited_names.iter().any(|awaited| awaited == name) {
@@ -183,6 +205,12 @@ impl Consensus {
             return Err(Error::InvalidRequest(format!(
                 "the disk of {rolled_back_name} is an old copy, and only a silent replica can have what it lacks; \
                  start {name}, or run `pessimist override-quorum` if it is lost for good"
+            )));
+        }
+        if self.node.contact.lock_table().lacks_committed_entry() {
+            return Err(Error::InvalidRequest(format!(
+                "a site has seen changes that no running replica has; start {name}, or run \
+                 `pessimist override-quorum` if it is lost for good"
             )));
         }
         if !contact.has_intact_majority {

@@ -5,6 +5,7 @@ mod admission;
 mod certificates;
 mod changes;
 mod cluster;
+mod commit_proofs;
 mod connection_limits;
 mod connections;
 mod internal;

@@ -102,6 +102,11 @@ impl Authority {
         self.trust.get_pem()
     }
 
+    /// Returns a MAC of `message`, under a key that is derived from the authority's for `context` alone.
+    pub fn compute_mac(&self, context: &str, message: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(&blake3::derive_key(context, self.issuer.key().serialized_der()), message)
+    }
+
     pub fn compute_cluster_id(&self) -> String {
         self.trust.compute_cluster_id()
     }

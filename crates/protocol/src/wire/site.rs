@@ -8,6 +8,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::SiteHealth;
 
+/// Carries an opaque proof of a commit in a replica's replies to a site, which sends the last one with each request.
+pub const COMMIT_HEADER: &str = "Pessimist-Commit";
+
 /// The body of `POST /v1/poll`, which is both a site's long poll and its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
