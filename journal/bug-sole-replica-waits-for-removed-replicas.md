@@ -1,4 +1,4 @@
-# Open: the last replica waits for the removed ones (sole-replica-waits-for-removed-replicas)
+# The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 
 Found by a tester of the unreleased 0.3.0. Release 0.2.0 has it too.
 
@@ -16,3 +16,4 @@ The change is undone in full, since `nodes` also catches a wrong `--sole-replica
 
 **Tests.** `only_remaining_replica_waits_for_the_replicas_in_its_configuration` fails with that attempt.
 `only_remaining_replica_restarts_without_the_removed_ones` is an expected failure.
+Both start a with the same disk, record and configuration, and with b and c silent, so no rule passes both.

@@ -59,4 +59,4 @@ The model of membership changes found two faults in the released rule, which pol
 | The same with `--recoveries 2` | not finished in 25 minutes |
 
 Numbering the partners by their states halved the first five-replica row. For the last row, `stages.rs` replaces each log
-with one bit. It has 137,696 states, and fails with one release fewer in either rule.
+with one bit. It had 137,696 states (4,781 since it numbers the partners too), and fails with one release fewer in either rule.

@@ -83,7 +83,6 @@ pub async fn maintain_exclusion(node: &Node, storage: &Storage) -> StorageResult
     }
 }
 
-/// Proposes one voter or the largest minority, which are the cases that [`rules::may_accept_barrier`] covers.
 fn create_proposal(node: &Node, own_id: NodeId, voters: &[Member]) -> Exclusion {
     let is_overdue = |id: &NodeId| {
         let delay = node.config.exclusion_delay;
@@ -93,10 +92,17 @@ fn create_proposal(node: &Node, own_id: NodeId, voters: &[Member]) -> Exclusion 
     };
     let (excluded_ids, remaining_ids): (BTreeSet<_>, _) = voters.iter().map(|voter| voter.id).partition(is_overdue);
     let minority_size = (voters.len() - 1) / 2;
-    if minority_size == 0 || ![1, minority_size].contains(&excluded_ids.len()) || !remaining_ids.contains(&own_id) {
+    if !(1..=minority_size).contains(&excluded_ids.len()) || !remaining_ids.contains(&own_id) {
         return Exclusion::default();
     }
     Exclusion { stage: ExclusionStage::Inactive, excluded_ids, remaining_ids }
+}
+
+async fn fetch_reports(node: &Node, partners: &[&Member]) -> Vec<Option<NodeReport>> {
+    join_all(partners.iter().map(async |partner| {
+        node.transport.fetch_report(&node.transport.get_address(partner.id, &partner.peer)).await.ok()
+    }))
+    .await
 }
 
 /// `released_ids` collects the partners that have released this node during the stage `Ending`.
@@ -117,10 +123,7 @@ async fn find_next_stage(
     }
     let partners: Vec<_> =
         voters.iter().filter(|voter| voter.id != own_id && exclusion.remaining_ids.contains(&voter.id)).collect();
-    let reports = join_all(partners.iter().map(async |partner| {
-        node.transport.fetch_report(&node.transport.get_address(partner.id, &partner.peer)).await.ok()
-    }))
-    .await;
+    let reports = fetch_reports(node, &partners).await;
     let check_all =
         |check: &dyn Fn(&NodeReport) -> bool| reports.iter().all(|report| report.as_ref().is_some_and(check));
     let proposal = create_proposal(node, own_id, voters);
@@ -145,11 +148,17 @@ async fn find_next_stage(
             sleep(STEP_INTERVAL).await;
             let own = node.create_report().ok().filter(|own| own.has_caught_up)?;
             let get_position = |report: &NodeReport| Fence { vote: report.vote, last_log_id: report.last_log_id };
-            check_all(&|report| {
-                let stage = exclusion.find_stage(report).unwrap_or_default();
-                report.has_caught_up && rules::may_store_exclusion(get_position(&own), get_position(report), stage)
-            })
-            .then_some(Stored)
+            let get_stage = |report: &NodeReport| exclusion.find_stage(report).unwrap_or_default();
+            let is_covered = check_all(&|report| {
+                report.has_caught_up
+                    && rules::may_store_exclusion(get_position(&own), get_position(report), get_stage(report))
+            });
+            let is_confirmed = |(first, second): (&Option<NodeReport>, Option<NodeReport>)| {
+                first.as_ref().zip(second).is_some_and(|(first, second)| {
+                    rules::is_still_binding(first.incarnation, second.incarnation, get_stage(&second))
+                })
+            };
+            (is_covered && reports.iter().zip(fetch_reports(node, &partners).await).all(is_confirmed)).then_some(Stored)
         }
         Stored => None,
         Ending => {

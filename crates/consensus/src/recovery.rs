@@ -152,8 +152,11 @@ async fn obtain_fence(node: &Node, storage: &Storage) -> Result<NodeFence, Resta
 fn may_accept_barrier(poll: &Poll, Identity { cluster, node_id }: Identity) -> bool {
     let voters = poll.get_voters(cluster);
     let is_release = |report: &&NodeReport| report.node_id != node_id && !report.exclusion.binds_node(node_id);
+    let is_inactive =
+        |report: &&&NodeReport| report.has_caught_up && report.exclusion.stage == ExclusionStage::Inactive;
+    let releases: Vec<_> = poll.list_voter_reports(cluster).filter(is_release).collect();
     voters.iter().all(|voter| voter.id != node_id)
-        || rules::may_accept_barrier(voters.len(), poll.list_voter_reports(cluster).filter(is_release).count())
+        || rules::may_accept_barrier(voters.len(), releases.len(), releases.iter().filter(is_inactive).count())
 }
 
 fn may_trust_reports(node: &Node, poll: &Poll, identity: Identity) -> bool {

@@ -133,9 +133,21 @@ pub fn may_readmit(voter_count: usize, release_count: usize) -> bool {
 /// Whether a voter may take its fence from a barrier, after `release_count` other voters have released it since its start.
 ///
 /// It may have forgotten that it was blocking. With five or more voters, its partners can commit without it and without
-/// one excluded voter, which may be among those counted.
-pub fn may_accept_barrier(voter_count: usize, release_count: usize) -> bool {
-    voter_count < 5 || may_readmit(voter_count, release_count.saturating_sub(1))
+/// the excluded voters, which may be among those counted.
+///
+/// `inactive_count` of the releases came from voters that had caught up and were `Inactive`. A partner among these proves
+/// that a majority has left every exclusion for which this voter's reports can still count. See [`is_still_binding`].
+pub fn may_accept_barrier(voter_count: usize, release_count: usize, inactive_count: usize) -> bool {
+    // Beside the largest minority, no barrier commits without this voter.
+    let excluded_count = (voter_count.saturating_sub(1) / 2).saturating_sub(1);
+    let discounted_count = if inactive_count > excluded_count { 1 } else { excluded_count };
+    excluded_count == 0 || may_readmit(voter_count, release_count.saturating_sub(discounted_count))
+}
+
+/// Whether a partner's second report lets a `Blocking` node store the exclusion. It must have been requested after the
+/// first reports of all partners, so that all of them were blocking before any could forget it.
+pub fn is_still_binding(first_incarnation: u64, second_incarnation: u64, stage: ExclusionStage) -> bool {
+    first_incarnation == second_incarnation && stage.binds_partners()
 }
 
 /// Whether [`decide_from_reports`] may omit the minority, given the stages of all remaining voters.

@@ -9,6 +9,7 @@ use pessimist_ledger::RoundTiming;
 use pessimist_simulation::PlantedBug;
 use pessimist_simulation::faults::simulate_faults;
 use pessimist_simulation::recovery::membership::MembershipModel;
+use pessimist_simulation::recovery::stages::StageModel;
 use pessimist_simulation::recovery::{RecoveryModel, Verdict, check_model};
 use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 use rayon::prelude::*;
@@ -40,6 +41,8 @@ enum Command {
     Recovery(RecoveryModel),
     /// Model-check membership changes with old disks.
     Membership(MembershipModel),
+    /// Model-check the exclusion of one voter of five, or two of seven.
+    Stages(StageModel),
 }
 
 #[derive(Args)]
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
             true
         }
         Command::Recovery(model) => print_verdict(check_model(model, rayon::current_num_threads())),
+        Command::Stages(model) => print_verdict(check_model(model, rayon::current_num_threads())),
         Command::Membership(model) => print_verdict(check_model(model, rayon::current_num_threads())),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

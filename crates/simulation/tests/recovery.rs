@@ -1,5 +1,6 @@
 //! Model checks of restart recovery at sizes that take seconds. journal/recovery-model.md has the larger ones.
 
+use clap::ValueEnum;
 use pessimist_simulation::recovery::membership::{MembershipFlaw, MembershipModel, parse_node_set};
 use pessimist_simulation::recovery::stages::{StageFlaw, StageModel};
 use pessimist_simulation::recovery::{Flaw, RecoveryModel, check_model};
@@ -111,8 +112,16 @@ fn growth_and_replacement_lose_no_committed_entry_and_need_each_of_their_rules()
 #[test]
 fn exclusion_of_one_of_five_needs_exactly_its_releases() {
     for flaw in [None, Some(StageFlaw::EarlyBarrier), Some(StageFlaw::EarlyReadmission)] {
-        let verdict = check_model(StageModel { flaw }, 4);
+        let verdict = check_model(StageModel { partner_count: 4, flaw }, 4);
         println!("{flaw:?}: {verdict:?}");
         assert_eq!(verdict.violation.is_some(), flaw.is_some());
+    }
+}
+
+#[test]
+fn exclusion_of_two_of_seven_needs_each_of_its_rules() {
+    for flaw in StageFlaw::value_variants().iter().copied().map(Some).chain([None]) {
+        let verdict = check_model(StageModel { partner_count: 5, flaw }, 4);
+        assert_eq!(verdict.violation.is_some(), flaw.is_some(), "{flaw:?}: {verdict:?}");
     }
 }

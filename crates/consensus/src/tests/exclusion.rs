@@ -168,17 +168,31 @@ async fn waiver_resumes_a_majority_but_not_a_minority() {
     cluster.assert_sites_everywhere(&["site"]).await;
 }
 
-/// See `journal/bug-two-of-seven-never-excluded.md`.
 #[tokio::test]
-#[should_panic(expected = "two silent replicas of seven were not excluded")]
 async fn two_silent_replicas_of_seven_are_excluded() {
-    let mut cluster = start_cluster(7).await;
-    tokio::join!(cluster.get_node(5).stop_node(), cluster.get_node(6).stop_node());
-    cluster.nodes.truncate(5);
+    let mut cluster = TestCluster::start_voters(7).await;
+    for index in [5, 6, 0] {
+        cluster.stop_node(index).await;
+    }
+    // Before the exclusion, the four others admit a rebooted replica.
+    cluster.start_node(0);
+    cluster.commit_site(0, "before").await;
+
+    let silent_ids = cluster.get_node(0).get_status().members.into_iter().skip(5).map(|member| member.id);
+    let delays: BTreeMap<_, _> = silent_ids.map(|id| (id, Duration::from_secs(1))).collect();
+    for consensus in cluster.nodes.iter().flatten() {
+        consensus.node.transport.faults.exclusion_delays.send_replace(delays.clone());
+    }
     let excludes_both = |index| cluster.get_node(index).get_contact().excluded_names.len() == 2;
-    let wait_for_both = cluster.wait_until("both are excluded", async || (0..5).all(excludes_both).then_some(()));
-    let result = tokio::time::timeout(20 * cluster.exclusion_delay, wait_for_both).await;
-    assert!(result.is_ok(), "two silent replicas of seven were not excluded");
+    cluster.wait_until("both are excluded", async || (0..5).all(excludes_both).then_some(())).await;
+    for index in 0..2 {
+        cluster.stop_node(index).await;
+    }
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.commit_site(0, "during").await;
+    cluster.start_stopped_nodes();
+    cluster.assert_sites_everywhere(&["before", "during"]).await;
+    wait_for_admission(&cluster).await;
 }
 
 /// Returns when node 0 commits, and panics if it still waits for `silent_name` after twice `ELECTION_DURATION`.

@@ -44,7 +44,7 @@ impl RecoveryModel {
         let Some(partner) = node.partner else { return true };
         let release_count = count_confirmations(partner) + usize::from(self.excluded_count);
         (partner.stage != Stored || self.has_flaw(Flaw::KeptExclusion))
-            && (!self.has_spare_partner() || rules::may_accept_barrier(self.node_count.into(), release_count))
+            && (!self.has_spare_partner() || rules::may_accept_barrier(self.node_count.into(), release_count, 0))
     }
 
     /// Without one, the model accepts every barrier, which allows more and needs fewer states.
