@@ -290,7 +290,10 @@ impl Advisor {
                 series.supervisor.fallback_count - earlier_fallback_count,
                 series.supervisor.has_clear_saving(),
             );
-            let hold_index = microseconds.div_euclid((1e6 * config.get_hold_seconds(self.step_seconds)).round() as i64);
+            // The supervisor pairs one dither with each step's response, so it must not change within the step.
+            let step_microseconds = series.step.first_microseconds.unwrap_or(microseconds);
+            let hold_index =
+                step_microseconds.div_euclid((1e6 * config.get_hold_seconds(self.step_seconds)).round() as i64);
             for (action, level) in dither_levels.iter_mut().enumerate() {
                 *level = state.schedule.draw_dither_level(&row.series, action, hold_index);
             }

@@ -8,6 +8,9 @@ use crate::settings::Settings;
 pub(crate) struct CurrentStep {
     /// When the step began or, if its first row was early, was due. Early rows thus cannot shorten the mean step.
     start_microseconds: Option<i64>,
+    /// The time of the step's first row, which selects its dither.
+    #[serde(default)]
+    pub first_microseconds: Option<i64>,
     latest_microseconds: i64,
     /// The step's latest advice, in the plant's units. It is empty before the first.
     pub setpoints: Vec<Option<f64>>,
@@ -30,6 +33,7 @@ impl CurrentStep {
             let earlier_start = self.start_microseconds.filter(|&start| start < microseconds);
             let due_microseconds = earlier_start.map_or(microseconds, |start| start + settings.step_microseconds);
             (self.start_microseconds, self.setpoints) = (Some(due_microseconds.max(microseconds)), Vec::new());
+            self.first_microseconds = Some(microseconds);
         }
         self.latest_microseconds = microseconds;
     }

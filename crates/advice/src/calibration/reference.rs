@@ -20,7 +20,7 @@ pub(crate) struct CostReference {
     /// The reward per unit of increase of a controlled observation, with its index. It is constant, so it sums to 0
     /// over any cycle and cannot hide a lasting loss.
     storage_values: Vec<(usize, f64)>,
-    /// The mean absolute reward per step.
+    /// The mean absolute reward per step, after averaging over the window.
     pub mean_cost: f64,
     /// The mean relative residual of the own controller's newest rows.
     pub bias: f64,
@@ -28,9 +28,12 @@ pub(crate) struct CostReference {
     pub hourly_error: f64,
     /// The median absolute change of the mean relative residual from one day to the next.
     pub daily_error: f64,
+    /// If single rewards say little about their step's cost, the number of steps over which residuals are averaged.
+    #[serde(default)]
+    window_step_count: Option<usize>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Residual {
     /// The predicted reward minus the actual one, as a fraction of the step's predicted cost.
     pub relative_loss: f64,
@@ -38,6 +41,45 @@ pub(crate) struct Residual {
     pub relative_cost: f64,
     /// The effect on `relative_loss` of doubling the prices.
     pub bias_weight: f64,
+}
+
+impl Residual {
+    /// Weights consecutive steps by their cost, so that the errors of a meter's readings cancel.
+    pub fn compute_mean(residuals: &[Self]) -> Self {
+        if let [residual] = residuals {
+            return *residual;
+        }
+        let relative_cost = compute_mean(residuals.iter().map(|residual| residual.relative_cost));
+        let compute_weighted_mean = |get_value: fn(&Self) -> f64| {
+            compute_mean(residuals.iter().map(|residual| residual.relative_cost * get_value(residual))) / relative_cost
+        };
+        Self {
+            relative_loss: compute_weighted_mean(|residual| residual.relative_loss),
+            relative_cost,
+            bias_weight: compute_weighted_mean(|residual| residual.bias_weight),
+        }
+    }
+}
+
+/// Returns the first row of each run of `step_count` consecutive `rows`.
+fn list_window_starts(rows: &[usize], step_count: usize) -> Vec<usize> {
+    rows.windows(step_count).filter(|rows| rows[step_count - 1] - rows[0] < step_count).map(|rows| rows[0]).collect()
+}
+
+fn compute_mean_reward(log: &Log, start_row: usize, step_count: usize) -> f64 {
+    compute_mean(log.rewards[start_row..start_row + step_count].iter().map(|&reward| f64::from(reward)))
+}
+
+/// Returns whether the reward changes from step to step by more than its hourly level, as it does with a meter that is
+/// coarse or is not read in every step.
+fn has_stepwise_rewards(log: &Log, own_rows: &[usize], hour_step_count: usize) -> bool {
+    let starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
+    let sum_changes = |&start: &usize| {
+        let pairs = log.rewards[start..start + hour_step_count].windows(2);
+        pairs.map(|pair| f64::from(pair[1] - pair[0]).abs()).sum::<f64>()
+    };
+    let level_sum: f64 = starts.iter().map(|&start| compute_mean_reward(log, start, hour_step_count).abs()).sum();
+    starts.iter().map(sum_changes).sum::<f64>() > hour_step_count as f64 * level_sum
 }
 
 impl CostReference {
@@ -48,8 +90,13 @@ impl CostReference {
         scales: &[ObservationScale],
         steps_per_hour: f64,
     ) -> Option<Self> {
-        let get_example = |row: usize| (log.get_observation(row), f64::from(log.rewards[row]));
-        let examples: Vec<_> = subsample_rows(own_rows).into_iter().map(get_example).collect();
+        let hour_step_count = steps_per_hour as usize;
+        let window_step_count = has_stepwise_rewards(log, own_rows, hour_step_count).then_some(hour_step_count);
+        let step_count = window_step_count.unwrap_or(1);
+        let starts = list_window_starts(own_rows, step_count);
+        let get_example =
+            |start: usize| (log.get_observation(start + step_count / 2), compute_mean_reward(log, start, step_count));
+        let examples: Vec<_> = subsample_rows(&starts).into_iter().map(get_example).collect();
         let mean_cost =
             Some(compute_mean(examples.iter().map(|example| example.1.abs()))).filter(|&cost| cost > 0.0)?;
         let covariates = Covariates::new(&examples, scales);
@@ -63,10 +110,10 @@ impl CostReference {
             bias: 0.0,
             hourly_error: 0.0,
             daily_error: 0.0,
+            window_step_count,
         };
 
         // The policy's rows count too, since its setpoints move stored energy most.
-        let hour_step_count = steps_per_hour as usize;
         let list_hours = |segment: &pessimist_task::Segment| {
             (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
         };
@@ -74,12 +121,16 @@ impl CostReference {
             log.segments.iter().flat_map(list_hours).rev().take(RECENT_ROW_COUNT / hour_step_count).collect();
         reference.fit_storage_values(log, &hours, hour_step_count, partition_observations(scales).1);
 
-        let compute_loss = |row: usize| {
-            let states = [row, row + 1].map(|row| log.get_observation(row));
-            reference.compute_residual(states, log.rewards[row].into()).relative_loss
+        let compute_residual = |row: usize| {
+            reference.compute_residual([row, row + 1].map(|row| log.get_observation(row)), log.rewards[row].into())
         };
-        let hourly_losses: Vec<_> =
-            hours.iter().map(|&start| compute_mean((start..start + hour_step_count).map(compute_loss))).collect();
+        let compute_loss = |start: usize| {
+            Residual::compute_mean(&(start..start + step_count).map(compute_residual).collect::<Vec<_>>()).relative_loss
+        };
+        let hourly_losses: Vec<_> = hours
+            .iter()
+            .map(|&start| compute_mean((start..start + hour_step_count).step_by(step_count).map(compute_loss)))
+            .collect();
         let deviations = hourly_losses.chunks(HOURS_PER_DAY as usize).flat_map(|day| {
             let median = compute_quantile(day.iter().copied(), 0.5);
             day.iter().map(move |loss| (loss - median).abs())
@@ -88,7 +139,7 @@ impl CostReference {
         let daily_losses: Vec<_> =
             hourly_losses.chunks(HOURS_PER_DAY as usize).map(|day| compute_mean(day.iter().copied())).collect();
         let daily_error = compute_quantile(daily_losses.windows(2).map(|days| (days[1] - days[0]).abs()), 0.5);
-        let newest_rows = own_rows.iter().rev().take(HOURS_PER_DAY as usize * hour_step_count);
+        let newest_rows = starts.iter().rev().take(HOURS_PER_DAY as usize * hour_step_count);
         let bias = compute_quantile(newest_rows.map(|&row| compute_loss(row)), 0.5);
         Some(Self { bias, hourly_error, daily_error, ..reference })
     }
@@ -106,6 +157,10 @@ impl CostReference {
             (pair[0].0.iter().zip(&pair[1].0).map(|(left, right)| left - right).collect(), pair[0].1 - pair[1].1)
         });
         self.storage_values = controlled.iter().copied().zip(fit_robustly(differences)).collect();
+    }
+
+    pub fn count_window_steps(&self) -> usize {
+        self.window_step_count.unwrap_or(1)
     }
 
     fn predict_reward(&self, observation: &[f32]) -> f64 {

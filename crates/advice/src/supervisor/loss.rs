@@ -96,7 +96,7 @@ impl LossBudget {
         let warning_loss = price_factor * MIN_WARNING_LOSS.max(WARNING_ERROR_FACTOR * reference.hourly_error);
         let alarm_loss = price_factor * MIN_ALARM_LOSS.max(ALARM_ERROR_FACTOR * reference.hourly_error);
         // One wrong meter reading must not spend the budget. A real loss of this size returns control at once.
-        let limit = 2.0 * alarm_loss * settings.steps_per_hour;
+        let limit = 2.0 * alarm_loss * settings.steps_per_hour / reference.count_window_steps() as f64;
         let loss = (relative_loss - bias_weight * bias).clamp(-limit, limit);
         self.hourly_loss += step_hours * (loss - self.hourly_loss);
         self.daily_loss += settings.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);

@@ -25,7 +25,7 @@ use pessimist_task::Row;
 use region::TrustRegion;
 use serde::{Deserialize, Serialize};
 
-use crate::calibration::{Calibration, ConstraintProfile};
+use crate::calibration::{Calibration, ConstraintProfile, Residual};
 use crate::decision::Fallback;
 use crate::sensors::SensorMonitor;
 use crate::settings::Settings;
@@ -79,6 +79,9 @@ pub(crate) struct Supervisor {
     previous: Option<PreviousStep>,
     region: TrustRegion,
     loss: LossBudget,
+    /// Of the latest consecutive steps, up to the cost reference's window.
+    #[serde(default)]
+    residuals: Vec<Residual>,
     /// The lower and then the upper bound of each constraint.
     margins: Vec<Margin>,
     /// The observations and then the constraints.
@@ -180,6 +183,7 @@ impl Supervisor {
             self.observe_reward(settings, calibration, row, previous, &observation);
             self.adapt_region(settings, calibration, previous);
         } else {
+            self.residuals.clear();
             self.loss.record_unmetered_step(settings);
         }
         self.settling_step_count = self.settling_step_count.saturating_sub(1);
@@ -336,6 +340,9 @@ impl Supervisor {
             [&previous.observation, observation],
             if is_usable { row.previous_reward.into() } else { f64::NAN },
         );
+        let Some(residual) = self.average_residual(residual, reference.count_window_steps()) else {
+            return self.loss.record_unmetered_step(settings);
+        };
         if row.has_suspect_zero && self.loss.is_gain_implausible(reference, residual) {
             return self.loss.record_unmetered_step(settings);
         }
@@ -346,6 +353,14 @@ impl Supervisor {
             Some(LossEvent::BudgetSpent) => self.region.shrink_everywhere(),
             None => {}
         }
+    }
+
+    /// Returns the mean over `step_count` steps up to that of `residual`, if all are known.
+    fn average_residual(&mut self, residual: Residual, step_count: usize) -> Option<Residual> {
+        self.residuals.push(residual);
+        let kept_count = if residual.relative_loss.is_finite() { step_count } else { 0 };
+        self.residuals.drain(..self.residuals.len().saturating_sub(kept_count));
+        (self.residuals.len() == step_count).then(|| Residual::compute_mean(&self.residuals))
     }
 
     fn start_fallback(&mut self, settings: &Settings, row: &Row, cause: &str) {

@@ -83,6 +83,56 @@ fn further_rows_of_a_step_change_no_decision_of_a_trial() {
     assert!(decisions.iter().flat_map(|decision| &decision.reason).any(|reason| reason.contains("the reward fell")));
 }
 
+#[test]
+fn the_dither_of_a_step_is_that_of_its_first_row() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.start_trial();
+    let decisions = plant.run_steps(2 * STEPS_PER_DAY, |row| {
+        let [first, .., last] = [1, 2, 3, 4, 5].map(|minute| {
+            advisor.decide_row(&Row { timestamp: row.timestamp + SignedDuration::from_mins(minute), ..row.clone() })
+        });
+        assert!(first.status != last.status || first.setpoints == last.setpoints, "{first:?} {last:?}");
+        first
+    });
+    assert!(count_status(&decisions, Status::Ok) > STEPS_PER_DAY / 2);
+}
+
+/// Gives the rewards of a meter that is read in every third step, less a term of 100 per step that is known in each.
+#[derive(Default)]
+struct StepwiseMeter {
+    step_count: usize,
+    unread_amount: f32,
+}
+
+impl StepwiseMeter {
+    fn convert_reward(&mut self, reward: f32) -> f32 {
+        (self.step_count, self.unread_amount) = (self.step_count + 1, self.unread_amount + reward - 100.0);
+        100.0 + if self.step_count.is_multiple_of(3) { std::mem::take(&mut self.unread_amount) } else { 0.0 }
+    }
+}
+
+#[test]
+fn a_meter_that_is_not_read_in_every_step_hides_no_loss_and_gives_no_false_alarm() {
+    for advice_cost in [0.0, 1.1] {
+        let (mut plant, mut meter) = (Plant::new(""), StepwiseMeter::default());
+        let mut log = plant.import_log();
+        log.rewards.iter_mut().for_each(|reward| *reward = meter.convert_reward(*reward));
+        let mut policy = fit_model(&TASK, &log).derive_site_policy(&create_constant_policy(&TASK, 40.0)).unwrap();
+        policy.verdict.kind = pessimist_safety::VerdictKind::InsufficientEvidence;
+        let mut advisor = plant.create_advisor(&policy.to_onnx(), Some(&create_trial_config()));
+        plant.advice_cost = advice_cost;
+        let decisions = plant.run_steps(14 * STEPS_PER_DAY, |row| {
+            advisor.decide_row(&Row { previous_reward: meter.convert_reward(row.previous_reward), ..row.clone() })
+        });
+        // The own controller costs about 6 per step.
+        let loss_fraction = -plant.true_saving / (6.0 * decisions.len() as f64);
+        assert!(loss_fraction < 0.03, "the loss is {loss_fraction} with advice_cost {advice_cost}");
+        let reasons = decisions.iter().flat_map(|decision| &decision.reason);
+        let alarm_count = reasons.filter(|reason| reason.contains("prediction") || reason.contains("budget")).count();
+        assert_eq!(alarm_count > 0, advice_cost > 0.0, "{alarm_count}");
+    }
+}
+
 const OFFSET_TASK: &str = r#"
 name = "offset"
 step_seconds = 300

@@ -68,6 +68,12 @@ impl SensorState {
         self.row_count.min(step_count.round() as usize)
     }
 
+    /// Returns whether the row at `timestamp` is the nearest to a whole step after `start_microseconds`, or later.
+    fn has_lasted_step(&self, timestamp: i64, settings: &Settings) -> bool {
+        let duration = timestamp - self.start_microseconds;
+        self.row_count > 0 && duration + duration / (2 * self.row_count as i64) >= settings.step_microseconds
+    }
+
     fn count_increases(&self) -> usize {
         self.changes.change_count - self.decrease_count
     }
@@ -212,6 +218,7 @@ impl FrozenDetector {
                 (state.start_microseconds, state.row_count, state.is_switched_off) = (timestamp, 0, false);
             }
             let step_count = state.count_steps(timestamp, settings);
+            let has_lasted_step = state.has_lasted_step(timestamp, settings);
             state.row_count += 1;
             // A tank's level is constant from the moment that its pump stops.
             state.is_switched_off = self.setpoints.iter().filter_map(|&(_, off_time)| off_time).any(|time| {
@@ -251,7 +258,7 @@ impl FrozenDetector {
             frozen = frozen.or(fault.filter(|_| is_frozen));
             // Until its timeout, a stuck meter would otherwise report steps without any cost.
             let is_suspect =
-                is_meter && step_count > 0 && !state.is_switched_off && state.meter_timeout.increases_every_step();
+                is_meter && has_lasted_step && !state.is_switched_off && state.meter_timeout.increases_every_step();
             if (is_frozen || is_suspect || is_reset) && !matches!(field.slot, Slot::Observation(_)) {
                 table.set_value(row, field.slot, INVALID);
             }

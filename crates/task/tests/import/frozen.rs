@@ -2,7 +2,7 @@
 
 use pessimist_task::{Row, WarningKind};
 
-use crate::rows::{create_reader, read_rows};
+use crate::rows::{create_reader, read_live_rows, read_rows};
 use crate::support::*;
 
 const METER_TASK: &str = r#"
@@ -88,6 +88,19 @@ fn no_reward_is_computed_from_a_meter_that_is_frozen_catches_up_or_is_replaced()
     let (log, report) = import_files(METER_TASK, &[text], "").unwrap();
     assert!(report.frozen_columns.is_empty(), "the meter has recovered");
     assert!(log.rewards.len() > 330 && log.rewards.iter().all(|&reward| reward == -40.0));
+}
+
+#[test]
+fn a_meter_that_is_read_once_a_step_gives_a_reward_in_each_row_of_a_faster_feed() {
+    let format_line = |minute: u32| {
+        let noise = f64::from(minute * minute).sin();
+        format!("{},{},40,{noise},{},{},80\n", 60 * minute, minute.min(2000) / 5, 78.0 + noise, 300.0 + noise)
+    };
+    let lines: String = (0..2010).map(format_line).collect();
+    let text = format!("timestamp,meter,price,outdoor,supply,flow,setpoint\n{lines}");
+    let rows = read_live_rows(&create_reader(METER_TASK, ""), &text);
+    assert!(rows[5..2005].iter().all(|row| row.previous_reward == -40.0));
+    assert!(rows[2005..].iter().all(|row| row.previous_reward.is_nan()), "the stuck meter gives a reward");
 }
 
 #[test]
