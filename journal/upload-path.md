@@ -3,7 +3,7 @@
 ## Problem
 
 120 sites send 20 MB each at the same moment. Each upload must be validated and fsynced on two of three replicas before
-its acknowledgement, with each replica under 1 GB (missed with one replica down; see "Memory") and status requests
+its acknowledgement, with each replica under 1 GB (missed in 0.2.0; see "Memory") and status requests
 under 100 ms. On one disk at 2.6 GB/s, the 4.8 GB
 of durable writes take 1.8 s.
 
@@ -56,8 +56,8 @@ Memory still grows with concurrent connections. With 333 uploads of 20 MB at onc
 were 1.4 to 1.5 GB, against 0.5 to 0.8 GB with 83 on each of twelve nodes. That was before the limit on arenas. The likely
 cause is each connection's block and HTTP read buffer, which `axum::serve` cannot cap; I did not confirm it.
 
-The target of 1 GB holds only while all three replicas run. At 85c7974, on separate machines with 120 uploads of 20 MB and
-one replica down, the other two peaked at 1.5 GB (one run). Each then receives and stores every upload. Not diagnosed.
+At 85c7974, on separate machines with 120 uploads of 20 MB and
+one replica down, the other two peaked at 1.5 GB (one run). [The scoring threads caused that](bug-upload-burst-memory.md).
 
 ## The HTTP read buffer
 
