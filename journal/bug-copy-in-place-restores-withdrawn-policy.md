@@ -21,7 +21,7 @@ withdrawal, which would restart the agent and which a copy of the whole site dir
 
 **Cost.** A few small reads a second. Deleting hold.json by hand, or `policy resume` of an earlier build, no longer ends a hold that this build began.
 
-**Limits.** A copied policy stays until the agent runs. Replacing both directories with earlier ones, deletions included, leaves no trace of the plant's withdrawal.
+**Limits.** A copied policy file stays until the agent runs. Replacing both directories with earlier ones, deletions included, leaves no trace of the plant's withdrawal.
 That is still open. The expected failure is `test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal`.
 An agent that was stopped during the copy learns the alliance's withdrawal again only from the cluster.
 
@@ -33,3 +33,7 @@ directories were empty mount points. The withdrawal accepted a copy in any direc
 exists or the copy is beside a certificate. Requiring history.jsonl alone would refuse a site whose agent has not run yet. The cost is that such a
 site must be enrolled, with writable credentials. The tests are `test_command_fails_in_two_empty_mount_points` and
 `test_command_works_before_the_agents_first_start`.
+
+**Remainder (advice without the agent).** `advise` and `control` used a copied policy while the agent was stopped. Before they load the released
+file, they now apply the agent's own test of the plant's withdrawal and of `release-state.json`. Removing the file there was rejected, since it needs
+the directory's lock, which a paused agent can hold. The test is `test_advice_ignores_a_withdrawn_policy_that_returns_while_the_agent_is_stopped`.

@@ -146,6 +146,39 @@ def test_copy_does_not_undo_the_alliances_withdrawal_while_the_cluster_is_down(c
     wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
 
 
+@pytest.mark.parametrize("is_local", [True, False])
+def test_advice_ignores_a_withdrawn_policy_that_returns_while_the_agent_is_stopped(cluster, is_local):
+    def read_reason():
+        advice.stdin.write(json.dumps(next(rows)) + "\n")
+        advice.stdin.flush()
+        return json.loads(advice.stdout.readline())["reason"]
+
+    directory, rows = cluster.root / "north", iter(create_rows("north"))
+    copied_directory = directory / ("data" if is_local else "data/released")
+    cluster.add_site("north")
+    install_next_version(cluster)
+    wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
+    with pause_agent(cluster):
+        shutil.copytree(copied_directory, cluster.root / "copy")
+    if is_local:
+        cluster.run_command("policy", "withdraw", machine="north")
+    else:
+        cluster.run_command("releases", "withdraw")
+        wait_until(lambda: show_policy(cluster)["latest"]["is_withdrawal"], "the withdrawal")
+        state_path = directory / "data/release-state.json"
+        wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
+    cluster.stop_process("north")
+    command = [cluster.binary, "advise", "--live", "--json", "--config", "site.toml"]
+    with subprocess.Popen(command, cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as advice:
+        no_policy_reason = read_reason()
+        shutil.copytree(cluster.root / "copy", copied_directory, dirs_exist_ok=True)
+        assert read_reason() == no_policy_reason
+        assert "was withdrawn" in cluster.run_process("advise", "--config", "site.toml", machine="north").stderr
+        if is_local:
+            cluster.run_command("policy", "resume", machine="north")
+            assert read_reason() != no_policy_reason
+
+
 def test_restored_backup_does_not_undo_the_plants_withdrawal(cluster):
     cluster.add_site("north")
     install_next_version(cluster)

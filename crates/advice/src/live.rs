@@ -38,6 +38,8 @@ pub struct LiveAdvisor {
     policy_path: PathBuf,
     /// Of the policy and of the calibration beside it. `None` before the first load.
     policy_version: Option<[FileVersion; 2]>,
+    /// Whether the policy file must count as absent.
+    is_withdrawn: Box<dyn Fn() -> bool + Send>,
     /// Of the supervisor's state, as this process last read or wrote it.
     state_version: FileVersion,
     saved_event_count: usize,
@@ -80,6 +82,7 @@ impl LiveAdvisor {
             reader: reader.clone(),
             policy_path: policy_path.into(),
             policy_version: None,
+            is_withdrawn: Box::new(|| false),
             state_version,
             saved_event_count: 0,
             saved_step_count: 0,
@@ -91,9 +94,20 @@ impl LiveAdvisor {
         Ok(live)
     }
 
+    /// `is_withdrawn` is called before a policy file is used, since an earlier copy can bring a withdrawn one back.
+    pub fn with_withdrawal_check(mut self, is_withdrawn: impl Fn() -> bool + Send + 'static) -> Self {
+        (self.is_withdrawn, self.policy_version) = (Box::new(is_withdrawn), None);
+        self.reload_policy();
+        self
+    }
+
     /// Loads the policy file if it was replaced or removed, and returns whether it was.
     pub fn reload_policy(&mut self) -> bool {
-        let version = [&self.policy_path, &get_supplement_path(&self.policy_path)].map(|path| read_file_version(path));
+        let mut version =
+            [&self.policy_path, &get_supplement_path(&self.policy_path)].map(|path| read_file_version(path));
+        if self.policy_version != Some(version) && (self.is_withdrawn)() {
+            version[0] = Err(ErrorKind::NotFound);
+        }
         if self.policy_version.replace(version) == Some(version) {
             return false;
         }

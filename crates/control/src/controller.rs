@@ -93,7 +93,8 @@ impl Controller {
         let series = reader.get_series_tag().map_or("", |_| series.unwrap_or("control"));
         let trial = inputs.site.select_trial(inputs.task).filter(|_| mode != Mode::Shadow);
         let record = StepRecord::open_files(inputs, &reader, mode)?;
-        let advisor = LiveAdvisor::open_files(inputs.task, &reader, trial.as_ref(), inputs.policy_path)?;
+        let advisor = LiveAdvisor::open_files(inputs.task, &reader, trial.as_ref(), inputs.policy_path)?
+            .with_withdrawal_check(inputs.site.create_withdrawal_check(inputs.policy_path));
         if let Some(row) = record.get_pending_row() {
             restore_history(&mut reader, row, series, &tags.map(String::as_str).collect::<Vec<_>>());
         }

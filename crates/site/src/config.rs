@@ -9,6 +9,8 @@ use pessimist_safety::SiteModel;
 use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
+use crate::PolicyStore;
+
 /// Settings of one site. Its ID is the name in its certificate.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -89,6 +91,17 @@ impl SiteConfig {
     /// Holds the policy that the plant runs.
     pub fn get_released_directory(&self) -> PathBuf {
         self.data_directory.join("released")
+    }
+
+    /// Returns a function that tells whether `policy_path` is the released policy, and was withdrawn or rolled back.
+    pub fn create_withdrawal_check(&self, policy_path: &Path) -> impl Fn() -> bool + Send + use<> {
+        let (config, policy_path) = (self.clone(), policy_path.to_owned());
+        move || {
+            let [actual, released] = [policy_path.clone(), config.get_released_directory().join(crate::POLICY_FILE)]
+                .map(|path| path.canonicalize().ok());
+            // A store reads the release state only once.
+            actual.is_some() && actual == released && PolicyStore::new(&config).is_installed_policy_withdrawn()
+        }
     }
 
     /// Holds the CSV files that `pessimist control` records.

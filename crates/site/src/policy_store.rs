@@ -321,15 +321,24 @@ impl PolicyStore {
     /// It takes no file lock.
     pub(crate) fn has_reverted_files(&self) -> bool {
         let Some(state) = self.get_release_state() else { return false };
-        let has_undone_policy = |directory: &PolicyDirectory| {
-            directory.has_policy().unwrap_or(false)
-                && (directory.read_valid_record())
-                    .is_some_and(|record| record.release.is_withdrawal || state.is_release_undone(&record.release))
-        };
         let stored_state = read_record::<ReleaseState>(&self.release_state_path).ok().flatten();
         self.directory_identity.iter().all(DirectoryIdentity::has_same_id)
             && (stored_state.is_some_and(|stored| stored != state)
-                || [&self.released_directory, &self.latest_directory].into_iter().any(has_undone_policy))
+                || [&self.released_directory, &self.latest_directory]
+                    .into_iter()
+                    .any(|directory| self.has_undone_policy(directory)))
+    }
+
+    fn has_undone_policy(&self, directory: &PolicyDirectory) -> bool {
+        directory.has_policy().unwrap_or(false)
+            && (directory.read_valid_record())
+                .is_some_and(|record| record.release.is_withdrawal || self.is_release_undone(&record.release))
+    }
+
+    /// Whether the agent would remove the installed policy. It takes no file lock.
+    pub(crate) fn is_installed_policy_withdrawn(&self) -> bool {
+        self.hold_files.read_hold().withdrawn_at_ms.is_some()
+            || self.has_undone_policy(&self.released_directory) && !self.is_replacement_expected()
     }
 
     fn is_replacement_expected(&self) -> bool {

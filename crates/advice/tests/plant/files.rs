@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use jiff::{SignedDuration, Timestamp};
 use pessimist_advice::{
     FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialState, read_live_problem, read_pause_reason,
+    record_resumption,
 };
 use pessimist_safety::VerdictKind;
 use pessimist_task::Row;
@@ -372,9 +373,7 @@ fn many_series_without_a_ramp_are_stored_once_in_a_step() {
     assert_eq!([0, 300, 600].map(&mut count_saves)[1..], [1, 1]);
 }
 
-/// See `journal/bug-missed-withdrawal-keeps-trust-region.md`.
 #[test]
-#[should_panic(expected = "the offset survived with observed_step_count 0")]
 fn a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs() {
     for observed_step_count in [1, 0] {
         let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
@@ -392,6 +391,7 @@ fn a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs() {
             plant.run_steps(1, |row| advisor.decide_row(row));
             advisor.save_state().unwrap();
         }
+        record_resumption(&path).unwrap();
         fs::write(&path, encode_minimum_policy()).unwrap();
         let mut advisor = open_advisor(&plant);
         assert_eq!(plant.run_steps(24, |row| advisor.decide_row(row))[23].status, Status::Ok);

@@ -56,7 +56,8 @@ fn follow_input(
     let is_known = policy_path.exists()
         || (policy_path.ends_with("policy.onnx") && policy_path.with_file_name("task.toml").exists());
     ensure!(is_known, "the policy {} does not exist", policy_path.display());
-    let advisor = LiveAdvisor::open_files(task, reader, site.select_trial(task).as_ref(), policy_path)?;
+    let advisor = LiveAdvisor::open_files(task, reader, site.select_trial(task).as_ref(), policy_path)?
+        .with_withdrawal_check(site.create_withdrawal_check(policy_path));
     if let Some(error) = advisor.get_advisor().get_policy_error() {
         bail!("{error}");
     }
@@ -108,6 +109,8 @@ fn fill_previous_step(mut row: Row) -> Row {
 
 fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
     let mut advisor = Advisor::new(&plant.task, reader, None)?;
+    let is_withdrawn = plant.site.create_withdrawal_check(&plant.policy_path);
+    ensure!(!is_withdrawn(), "the policy {} was withdrawn or rolled back", plant.policy_path.display());
     let policy = AdvicePolicy::load_file(&plant.policy_path, &plant.task)?;
     reader.set_untrained_columns(policy.get_absent_columns());
     advisor.set_policy(Ok(policy));
