@@ -190,12 +190,22 @@ impl Driver {
         if is_majority(1 + equal.len()) || !different.iter().any(|(_, other)| is_eligible(other)) {
             return Ok(());
         }
+        let start = Instant::now();
         let Some(own_score) = self.compute_own_score(request).await? else { return Ok(()) };
+        let hedge_delay = MINORITY_TIMEOUT + 2 * start.elapsed();
         let count_votes = |scores: &[f64], score| scores.iter().filter(|&&other| is_similar(other, score)).count();
         let (mut scores, mut conflicts) = (vec![own_score; 1 + equal.len()], Vec::new());
-        // One call at a time, since replicas can share a directory with a scratch file.
-        for (voter, check) in different {
-            let Some(score) = self.request_score_with_retries(voter, &request).await else { continue };
+        // One call at a time unless it hangs, since replicas can share a directory with a scratch file.
+        let (mut waiting, mut calls) = (different.into_iter(), FuturesUnordered::new());
+        loop {
+            calls.extend(waiting.next().map(|(voter, check)| {
+                self.request_score_with_retries(voter, &request).map(move |score| Some((voter, check, score?)))
+            }));
+            let (voter, check, score) = match tokio::time::timeout(hedge_delay, calls.next()).await {
+                Ok(Some(Some(reply))) => reply,
+                Ok(None) => break,
+                Ok(Some(None)) | Err(_) => continue,
+            };
             scores.push(score);
             if is_majority(count_votes(&scores, own_score)) {
                 return Ok(());
