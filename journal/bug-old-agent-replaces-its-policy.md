@@ -22,3 +22,8 @@ and is again offered every rollback. The same test shows it, and an agent of 85c
 
 **A lead that was ruled out.** After a withdrawal, such an agent is also offered a rollback between two later releases of the newer learner.
 An agent of 85c7974 installed that one with the same verdict as its first release, and `advise` answered all 600 rows. It had no policy to lose.
+
+**Regression (old-held-agent-keeps-rolled-back-policy, old-held-agent-installs-rolled-back-release).** A tester of the operator's tools saw a held
+agent of 0.2.0 keep a rolled-back policy, and offer a rolled-back release for approval. That agent judges a rollback by the last release that it has stored, and
+the poll hid those. A held agent now gets every release, unless a reversal of its installed one is due. Offering it only every rollback would have made it remove
+its policy after an unrelated one. The same test shows it. The cost: `policy resume` at such a site installs a policy that the old rules derived.

@@ -60,7 +60,7 @@ async fn poll_cluster(
     Json(request): Json<PollRequest>,
 ) -> Result<Json<SiteView>> {
     let PollRequest { revision, wait_ms, highest_seen, progress, health, instance_id, revocations_epoch } = request;
-    let (agent_learner_version, installed_release) = (health.learner_version, health.release);
+    let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
     coordinator
         .heartbeats
         .record_heartbeat(Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id }, true);
@@ -95,7 +95,7 @@ async fn poll_cluster(
     if let Some(installed_release) = installed_release
         && agent_learner_version.is_some_and(|version| Some(version) < view.learner_version)
     {
-        offer_only_reversals(&coordinator, &mut view, installed_release)?;
+        offer_only_reversals(&coordinator, &mut view, installed_release, is_held)?;
     }
     let latest = view.latest_version.map(|version| VersionMark { epoch: view.epoch, version });
     if let Some(version) =
@@ -119,7 +119,13 @@ async fn poll_cluster(
 
 /// An agent of an earlier learner would derive a worse policy from a new model than the one that it has installed.
 /// It must still follow the last rollback or withdrawal that undoes that one, also if later releases hide it.
-fn offer_only_reversals(coordinator: &Coordinator, view: &mut SiteView, installed_release: u64) -> Result<()> {
+/// A held agent installs nothing by itself, and needs every release to tell what a rollback replaces.
+fn offer_only_reversals(
+    coordinator: &Coordinator,
+    view: &mut SiteView,
+    installed_release: u64,
+    is_held: bool,
+) -> Result<()> {
     let releases = coordinator.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
     let installed = releases.iter().find(|release| release.release == installed_release).copied();
     let is_reversal = |release: &Release| match &installed {
@@ -129,7 +135,8 @@ fn offer_only_reversals(coordinator: &Coordinator, view: &mut SiteView, installe
     let offered = releases.into_iter().find(|release| {
         release.release == installed_release || release.release > installed_release && is_reversal(release)
     });
-    if view.withdrawal.is_none() {
+    let has_reversal = offered.is_some_and(|release| release.release > installed_release);
+    if view.withdrawal.is_none() && (has_reversal || !is_held) {
         view.release = offered.filter(|release| !release.is_withdrawal);
         view.withdrawal = offered.filter(|release| release.is_withdrawal);
     }

@@ -21,18 +21,28 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
         [view.release, view.withdrawal].map(|release| release.map(|release| release.release))
     };
 
+    let poll_while_held = async |release| {
+        let health = SiteHealth { learner_version: Some(2), release, is_held: true, ..SiteHealth::default() };
+        let view = cluster.sites[0].poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
+        [view.release, view.withdrawal].map(|release| release.map(|release| release.release))
+    };
+
     cluster.operator.release_version(3).await.unwrap();
     assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
+    assert_eq!(poll_while_held(Some(1)).await, [Some(2), None]);
     assert_eq!(poll_with(2, None).await, [Some(2), None]);
     assert_eq!(poll_with(pessimist_learn::LEARNER_VERSION, Some(1)).await, [Some(2), None]);
     cluster.operator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(2)).await, [Some(3), None]);
     // The rollback does not undo release 1.
     assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
+    // It undoes release 2, which may wait for an approval.
+    assert_eq!(poll_while_held(Some(1)).await, [Some(3), None]);
     cluster.operator.withdraw_release().await.unwrap();
     assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
     cluster.operator.release_version(3).await.unwrap();
     assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
+    assert_eq!(poll_while_held(Some(3)).await, [None, Some(4)]);
     assert_eq!(poll_with(2, Some(4)).await, [None, Some(4)]);
     cluster.operator.withdraw_release().await.unwrap();
     cluster.operator.roll_back_release().await.unwrap();
