@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
+use pessimist_ledger::{Release, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
@@ -92,6 +92,7 @@ async fn run_cluster_night(
     let fetch_outputs = supervisor.supervise_during(async {
         cancel_active_run(&client).await?;
         remove_revoked_policies(&client, &arguments.output_directory).await?;
+        remove_undone_policies(&client, &layout, &arguments.output_directory).await?;
         Outputs::fetch_from_cluster(&client, &layout, run_number).await
     });
     let outputs = tokio::select! {
@@ -127,6 +128,22 @@ async fn remove_revoked_policies(client: &Client, output_directory: &Path) -> Re
         let directory = output_directory.join("sites").join(report.site.id.as_str());
         if report.site.status == SiteStatus::Revoked && directory.is_dir() {
             PolicyDirectory(directory).remove_policy()?;
+        }
+    }
+    Ok(())
+}
+
+/// An agent keeps a rolled-back policy until it has derived the replacement, and a signal can stop it before that.
+async fn remove_undone_policies(client: &Client, layout: &Layout, output_directory: &Path) -> Result<()> {
+    let status = client.get_status().await?;
+    let is_undone = |release: Release| {
+        let has_released_version = status.release.is_some_and(|current| current.hash == release.hash);
+        status.is_release_undone(release.release) && !has_released_version
+    };
+    for (site, store) in &layout.policy_stores {
+        let policy = store.read_status()?;
+        if policy.has_policy && policy.installed.is_some_and(|record| is_undone(record.release)) {
+            PolicyDirectory(output_directory.join("sites").join(site.as_str())).remove_policy()?;
         }
     }
     Ok(())
