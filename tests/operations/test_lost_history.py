@@ -141,6 +141,40 @@ def test_backup_is_not_replaced_by_a_cluster_that_has_only_its_manifests(backed_
     assert create_backup(cluster)["latest_version"] == 6
 
 
+def test_backup_is_not_replaced_after_every_disk_has_reverted_to_a_snapshot(backed_up_cluster):
+    cluster = backed_up_cluster
+
+    def reboot_with_copy(source, destination):
+        for name in REPLICAS:
+            cluster.lose_power(name)
+        for name in REPLICAS:
+            shutil.rmtree(cluster.root / name / destination, ignore_errors=True)
+            shutil.copytree(cluster.root / name / source, cluster.root / name / destination)
+            cluster.start_node(name)
+        cluster.wait_for_nodes(len(REPLICAS))
+
+    reboot_with_copy("data", "snapshot")
+    cluster.run_command("releases", "withdraw")
+    cluster.run_command("backup", "../newer", *CONFIG, machine="b")
+    reboot_with_copy("snapshot", "data")
+    result = cluster.run_process("backup", "../newer", *CONFIG, machine="b")
+    assert result.returncode == 1 and "a release 2 that the cluster lacks" in result.stderr
+
+
+def test_wait_for_the_next_run_skips_the_lost_runs(backed_up_cluster):
+    cluster = backed_up_cluster
+    install_next_version(cluster)
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    cluster.start_process(".", "runs", "wait")
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    # The command waits for a later run if it has started after one ended.
+    wait_until(lambda: cluster.complete_run() and cluster.processes["."].poll() is not None, "the end of the wait")
+    assert cluster.processes["."].returncode == 0, cluster.read_output(".")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_write_protected_backup_is_not_replaced_by_one_that_holds_less(backed_up_cluster):
     cluster = backed_up_cluster

@@ -262,12 +262,10 @@ fn find_lost_record(
         }
         has_shared_version = true;
     }
-    // Only a restore loses records, and it begins another epoch.
-    if has_shared_version && previous.get_state()?.epoch == current.get_state()?.epoch {
-        return Ok(None);
-    }
-    // Sites return manifests, but no upload lists and few models.
-    for Version { manifest: Manifest { version, model_hash, .. }, .. } in previous.list_versions(0, usize::MAX)? {
+    // Sites return manifests, but no upload lists and few models. Only a restore does that, and it begins another epoch.
+    let has_same_versions = has_shared_version && previous.get_state()?.epoch == current.get_state()?.epoch;
+    let versions = if has_same_versions { Vec::new() } else { previous.list_versions(0, usize::MAX)? };
+    for Version { manifest: Manifest { version, model_hash, .. }, .. } in versions {
         if previous.get_compressed_upload_list(version)?.is_some()
             && current.get_compressed_upload_list(version)?.is_none()
         {
@@ -285,6 +283,9 @@ fn find_lost_record(
     }
     if previous.list_changes(None, 1)?.iter().any(|change| !changes.contains(change)) {
         return Ok(Some("an operator's change".into()));
+    }
+    if has_same_versions {
+        return Ok(None);
     }
     for site in previous.list_sites(None, usize::MAX)? {
         let has_lost_key = |known: Site| site.certificate.is_some() && known.certificate.is_none();

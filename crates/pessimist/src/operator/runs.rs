@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteId};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{PageQuery, RunParameters, ScheduleRequest};
+use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score};
 use serde_json::json;
@@ -134,7 +134,13 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         }
         Command::Wait { run } => {
             let state = client.get_status().await?.state;
-            wait_for_run(client, run.or(state.active_run).unwrap_or(state.last_run + 1), output).await
+            // A restore can skip the numbers of lost runs.
+            let find_next_run = |status: ClusterStatus| Some(status.run?.run).filter(|&run| run > state.last_run);
+            let run = match run.or(state.active_run) {
+                Some(run) => run,
+                None => wait_for_status_value(client, find_next_run).await?,
+            };
+            wait_for_run(client, run, output).await
         }
         Command::List { limit } => {
             let runs = client.list_runs(PageQuery { from: None, limit: Some(limit) }).await?;
@@ -178,19 +184,31 @@ pub fn describe_schedule(schedule: Option<&Schedule>) -> String {
     )
 }
 
-async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::Result<()> {
+async fn wait_for_status_value(
+    client: &Client,
+    find_value: impl Fn(ClusterStatus) -> Option<u64>,
+) -> anyhow::Result<u64> {
     let mut applied_index = 0;
     loop {
         match client.wait_for_status(applied_index, Duration::from_secs(5)).await {
-            Ok(status) if status.state.last_run >= number && status.state.active_run != Some(number) => break,
-            Ok(status) => applied_index = status.applied_index,
+            Ok(status) => {
+                applied_index = status.applied_index;
+                if let Some(value) = find_value(status) {
+                    return Ok(value);
+                }
+            }
             // The run outlasts an outage of the cluster, so the wait does too.
             Err(error @ ClientError::Unavailable(_)) => tracing::warn!("{error}"),
             Err(error) => return Err(error.into()),
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    let run = client.get_run(number).await?;
+}
+
+async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::Result<()> {
+    let find_ended_run =
+        |ClusterStatus { state, .. }| (state.last_run >= number && state.active_run != Some(number)).then_some(number);
+    let run = client.get_run(wait_for_status_value(client, find_ended_run).await?).await?;
     let failure = run.describe_failure();
     print_run(client, run, output).await?;
     failure.map_or(Ok(()), |failure| Err(anyhow!(failure)))
