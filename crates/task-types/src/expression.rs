@@ -6,11 +6,14 @@ use std::sync::LazyLock;
 use exmex::{BinOp, Express, FlatEx, FloatOpsFactory, MakeOperators, MatchLiteral, Operator};
 use regex::{Captures, Regex};
 
+use crate::formula::{Formula, FormulaOperators, Instruction};
 use crate::schema::Slot;
 
 /// A week of one-minute steps. Live advice keeps this much history for each series.
 const MAX_STEP_COUNT: usize = 10_080;
 const MAX_EXPRESSION_BYTES: usize = 2_000;
+/// Inlining the inputs of inputs can multiply a formula's length.
+const MAX_FORMULA_LENGTH: usize = 2_000;
 
 /// A value that an expression reads.
 #[derive(Clone, Copy, Debug)]
@@ -148,6 +151,16 @@ impl Expression {
         Ok(Self { compiled, terms })
     }
 
+    /// `terms` holds one formula for each of `self.terms`. Returns `None` if no formula can express this expression.
+    pub fn build_formula(&self, terms: &[Formula]) -> Option<Formula> {
+        let compiled = FlatEx::<Formula, FormulaOperators, Literal>::parse(self.compiled.unparse()).ok()?;
+        let is_finite = |instruction: &_| !matches!(instruction, Instruction::Constant(value) if !value.is_finite());
+        compiled
+            .eval(terms)
+            .ok()
+            .filter(|formula| formula.0.len() <= MAX_FORMULA_LENGTH && formula.0.iter().all(is_finite))
+    }
+
     /// `values` holds one value for each of `self.terms`.
     pub fn compute_value(&self, values: &[f64]) -> f64 {
         self.compiled.eval(values).expect("there is one value for each term")
@@ -225,7 +238,7 @@ fn compare_values(left: f64, right: f64) -> Option<Ordering> {
 
 /// exmex's operators, plus comparisons that give 0 or 1, and a product `~` that binds between `/` and `^`.
 #[derive(Clone, Debug)]
-struct Operators;
+pub(crate) struct Operators;
 
 impl MakeOperators<f64> for Operators {
     fn make<'a>() -> Vec<Operator<'a, f64>> {

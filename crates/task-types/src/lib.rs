@@ -6,6 +6,7 @@
 mod action_limits;
 mod coverage;
 pub mod expression;
+pub mod formula;
 mod log;
 mod memory;
 pub mod schema;
@@ -14,6 +15,7 @@ mod task;
 
 pub use action_limits::{ActionLimits, Bounds};
 pub use coverage::Coverage;
+pub use formula::CompoundConstraint;
 pub use log::{Log, LogBuilder, LoggedConstraint, OmittedStep, SafeRange, Segment};
 pub use memory::check_available_memory;
 pub use task::{

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{ActionLimits, Task};
+use crate::{ActionLimits, CompoundConstraint, Task};
 
 /// Rows of one series that are one step apart, within the tolerance of import. It holds at least one transition.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,6 +95,7 @@ pub struct Log {
     /// The constraints that the site measures.
     pub constraints: Vec<LoggedConstraint>,
     pub safe_ranges: Vec<SafeRange>,
+    pub compound_constraints: Vec<CompoundConstraint>,
     /// The constraints that a soft sensor gives instead. A value outside the bounds is no evidence of a violation.
     pub estimated_constraints: Vec<LoggedConstraint>,
     /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
@@ -238,6 +239,7 @@ impl Log {
             action_bases: self.action_bases.iter().map(|bases| copy_rows(bases, bases.len().min(1))).collect(),
             constraints: self.constraints.iter().map(copy_constraint).collect(),
             safe_ranges: self.safe_ranges.clone(),
+            compound_constraints: self.compound_constraints.clone(),
             estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
             is_policy_action: segments
                 .iter()

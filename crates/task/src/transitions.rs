@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::align::AlignedRows;
+use crate::compound_constraints::find_compound_constraints;
 use crate::report::convert_timestamp;
 use crate::safe_ranges::find_safe_ranges;
 use crate::schema::{INVALID, OUT_OF_RANGE, Schema, Slot};
@@ -93,6 +94,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
+    let compound_constraints = find_compound_constraints(&table, &is_absent, settings);
     let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
     let columns =
         schema.fields.iter().zip(&is_absent).filter(|(field, _)| field.expression.is_none() || field.is_withheld);
@@ -141,6 +143,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         action_bases,
         constraints,
         safe_ranges,
+        compound_constraints,
         estimated_constraints,
         is_policy_action,
         omitted_steps,

@@ -6,6 +6,7 @@ mod verdict;
 use std::collections::BTreeMap;
 
 use pessimist_nn::{ActionSpace, Matrix, Policy};
+use pessimist_task::CompoundConstraint;
 use serde::{Deserialize, Serialize};
 
 pub use self::verdict::{GainEstimate, Verdict, VerdictKind};
@@ -39,6 +40,9 @@ pub(crate) struct Parameters {
     pub realized_fraction: f32,
     pub action_space: ActionSpace,
     pub limit_tests: LimitTests,
+    /// Only `is_valid` depends on them, since advice evaluates the task's constraints itself.
+    #[serde(default)]
+    pub compound_constraints: Vec<CompoundConstraint>,
     pub is_disturbance: Vec<bool>,
 }
 
@@ -127,7 +131,12 @@ impl SitePolicy {
     /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
     pub fn compute_actions(&self, observations: &Matrix) -> (Matrix, Vec<bool>) {
         let assessment = self.assess_states(observations);
-        let is_row_valid = |row| self.verdict.is_adopted() && assessment.is_supported(row);
+        let is_row_valid = |row| {
+            let mut constraints = self.parameters.compound_constraints.iter();
+            self.verdict.is_adopted()
+                && assessment.is_supported(row)
+                && constraints.all(|constraint| constraint.is_satisfied(observations.get_row(row)))
+        };
         let is_valid: Vec<bool> = (0..observations.get_row_count()).map(is_row_valid).collect();
         let Assessment { baseline, mut action, .. } = assessment;
         for row in (0..is_valid.len()).filter(|&row| !is_valid[row]) {

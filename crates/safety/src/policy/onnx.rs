@@ -1,6 +1,8 @@
 //! ONNX export and import of a [`SitePolicy`]. The graph mirrors [`SitePolicy::compute_actions`].
 
 use pessimist_nn::{Architecture, OnnxFile, OnnxGraph, Policy};
+use pessimist_task::CompoundConstraint;
+use pessimist_task::formula::{Instruction, Operation};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,42 @@ struct Header<V> {
 
 fn parse_header<V: DeserializeOwned>(file: &OnnxFile) -> Result<Header<V>, Error> {
     serde_json::from_str(&file.header).map_err(|error| Error::Invalid(format!("{HEADER_KEY}: {error}")))
+}
+
+/// Returns a column that is 1 where `input`, which has `count` observations, violates `constraint`, and otherwise 0.
+fn flag_violations(
+    graph: &mut OnnxGraph,
+    name: &str,
+    constraint: &CompoundConstraint,
+    input: &str,
+    count: usize,
+) -> String {
+    let mut position = 0;
+    let value = constraint.formula.fold_instructions(|instruction, operands: &[String]| {
+        position += 1;
+        let (name, operands) = (format!("{name}.{position}"), operands.iter().map(String::as_str).collect::<Vec<_>>());
+        match instruction {
+            Instruction::Constant(value) => graph.add_constant(&name, &[1], &[value]),
+            Instruction::Observation(index) => {
+                let weights: Vec<f32> = (0..count).map(|other| f32::from(other == index)).collect();
+                graph.apply_affine_map(input, &name, &weights, &[0.0])
+            }
+            Instruction::Apply(Operation::Less) => {
+                let is_less = graph.apply_operator("Less", &operands);
+                graph.apply_operator("Where", &[&is_less, "one", "zero"])
+            }
+            Instruction::Apply(operation) => graph.apply_operator(&format!("{operation:?}"), &operands),
+        }
+    });
+    let value = value.expect("the formula is well formed");
+    let magnitude = graph.apply_operator("Abs", &[&value]);
+    let is_finite = graph.apply_vector("Less", &magnitude, &format!("{name}.max_magnitude"), &[f32::MAX]);
+    let mut flags = graph.apply_operator("Where", &[&is_finite, "zero", "one"]);
+    for (operator, side, bound) in [("Less", "min", constraint.min), ("Greater", "max", constraint.max)] {
+        let has_failed = graph.apply_vector(operator, &value, &format!("{name}.{side}"), &[bound]);
+        flags = graph.apply_operator("Where", &[&has_failed, "one", &flags]);
+    }
+    flags
 }
 
 impl SitePolicy {
@@ -103,6 +141,9 @@ impl SitePolicy {
             && have_length(action_count, &[&space.min, &space.max, &space.steps])
             && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
             && !clusters.bias.is_empty()
+            && self.parameters.compound_constraints.iter().all(|CompoundConstraint { formula, .. }| {
+                formula.fold_instructions(|_, _| ()).is_some() && formula.list_observations().last() < Some(&count)
+            })
             && (is_disturbance.len(), self.baselines.len()) == (count, action_count)
             && self
                 .baselines
@@ -161,6 +202,10 @@ impl SitePolicy {
                     graph.apply_affine_map(&flags, &format!("{name}_{side}_sum"), &vec![1.0; bounds.len()], &[0.0]);
                 failure_count = graph.apply_operator("Add", &[&failure_count, &sum]);
             }
+        }
+        for (index, constraint) in self.parameters.compound_constraints.iter().enumerate() {
+            let flags = flag_violations(&mut graph, &format!("constraint{index}"), constraint, &input, count);
+            failure_count = graph.apply_operator("Add", &[&failure_count, &flags]);
         }
         let is_valid = graph.apply_vector("Less", &failure_count, "max_failure_count", &[0.5]);
 

@@ -1,7 +1,7 @@
 //! The constraints and the equipment's limits in a policy file that runs by itself.
 
 use pessimist_import::import_columns;
-use pessimist_safety::{SiteModel, VerdictKind};
+use pessimist_safety::{SiteModel, SitePolicy, VerdictKind};
 use pessimist_task::{LoggedConstraint, SafeRange, Task};
 
 use crate::fixture::*;
@@ -39,6 +39,7 @@ fn list_valid_flows(expression: &str, flows: [f32; 4]) -> [bool; 4] {
     let log = import_columns(&task, &config, &timestamps, &[], &columns).unwrap().0;
     let mut policy = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0);
     policy.verdict.kind = VerdictKind::Adopted;
+    let policy = SitePolicy::from_onnx(&policy.to_onnx()).unwrap();
     flows.map(|flow| compute_action(&policy, create_state(15.0 - flow, 0.0)).is_some())
 }
 
@@ -92,11 +93,21 @@ fn a_switch_that_was_never_on_stays_off() {
 
 /// See `journal/bug-policy-file-ignores-compound-constraint.md`.
 #[test]
-#[should_panic(expected = "the file is valid during a violation")]
 fn a_violated_constraint_on_several_observations_is_invalid() {
     // The sum is 80 in each of these states.
     let is_valid = list_valid_flows("delivered + outdoor - 79.5", [5.0, 15.0, 20.0, 25.0]);
     assert_eq!(is_valid, [false; 4], "the file is valid during a violation");
+    // At these flows, `outdoor` is 10, 0, -5 and -10, `delivered` 70 to 90, and the input `pump` 450 to 250.
+    for (expression, expected) in [
+        ("flow * delivered - 1700", [true, true, true, false]),
+        ("max(-outdoor^2, -50) + sqrt(pump / (center - 5)) + log(exp(flow / 10))", [true, false, true, true]),
+        ("(outdoor >= 0) * (flow > 5) + (delivered == 90)", [true, false, true, false]),
+        ("flow / outdoor - 1", [true, false, true, true]),
+        ("log10(delivered) + tank + outdoor", [true; 4]),
+        ("log10(delivered) + outdoor - 99", [true; 4]),
+    ] {
+        assert_eq!(list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]), expected, "{expression}");
+    }
 }
 
 /// See `journal/bug-policy-file-rows-count-as-own.md`.
