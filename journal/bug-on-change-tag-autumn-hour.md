@@ -10,4 +10,7 @@ Case: `on-change-tag-skips-autumn-hour`. **Found by** a tester of the unreleased
 
 **Test.** `a_tag_that_is_sent_on_change_does_not_skip_the_first_autumn_hour`.
 
-**Cost.** As in 0.2.0, a feed with held values that skips the first 02:00 has its second 02:00 dated an hour early, unless its step predicts it.
+**A held feed that skips the first 02:00** had its second 02:00 dated an hour early. Now a line after a gap takes the second occurrence if the system clock has advanced
+by as much, within 3 minutes (`a_held_feed_that_was_silent_in_the_first_hour_continues_in_the_second`).
+
+**Cost.** In piped history, such a line is still an hour early.

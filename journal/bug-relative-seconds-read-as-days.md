@@ -1,4 +1,4 @@
-# Relative seconds were read as spreadsheet days
+# Relative seconds were read as spreadsheet days (partly open)
 
 **Found by** a tester of the unreleased 0.3.0.
 
@@ -12,3 +12,6 @@
 
 **Cost.** One number cannot settle the unit. Without `timestamp_unit`, the first row is still misdated for seconds in that range that are off the
 grid, and for a midnight whose day number is a multiple of the step.
+
+**Still open.** A row is answered before the next is read, and 43210 is both a second of an episode and a day of 2018. Later rows are right. The expected failure is
+`the_first_numeric_timestamp_has_the_unit_of_the_later_ones`.

@@ -18,6 +18,10 @@ violation, and after a second report, also where they stand among a step's lines
 
 The next step's first line still ends an incomplete row (`unshared-first-tag-delays-next-row`).
 
+**Another regression.** A feed that repeated such a sensor's column was refused, and a decimal comma in it made lines unreadable or changed the mark of the other columns.
+Import never reads the column, so it had accepted both. Now its first column counts, each of its cells may show its own mark, and an ambiguous one is no reading
+(`an_unshared_sensor_may_be_repeated_and_have_another_decimal_mark`).
+
 **Tests.** `tests/control/test_unshared_sensor.py`, `an_unshared_column_counts_only_for_running_and_constraints` and
 `limits_need_an_unshared_sensor_unless_they_have_another_use`.
 

@@ -145,8 +145,11 @@ impl<'a> CellDecoder<'a> {
             });
             return invalid;
         };
-        match readings.select_value(cell, self.dialect.decimal_mark, self.dialect.is_point_ambiguous()) {
+        // Import never reads a withheld column, so nothing has required it to have the mark of the others.
+        let own_mark = readings.find_decimal_mark().filter(|_| self.field.is_withheld);
+        match readings.select_value(cell, own_mark.or(self.dialect.decimal_mark), self.dialect.is_point_ambiguous()) {
             Ok(number) => (number, self.resolve_unit(StatedUnit::from_cell(readings.suffix), line, rows)),
+            Err(_) if self.field.is_withheld => invalid,
             Err(cause) => {
                 self.add_error(ImportErrorKind::InvalidValue, line, &format!("{} {cause}", quote_cell(cell)), rows);
                 invalid

@@ -79,8 +79,9 @@ impl Dialect {
         samples.iter().map(|(path, sample)| (path.clone(), complete_dialect(sample))).collect()
     }
 
-    pub fn detect_decimal_mark(&mut self, batch: &Batch) {
-        self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(batch, &batch.layout.list_value_columns()));
+    pub fn detect_decimal_mark(&mut self, batch: &Batch, settings: &Settings) {
+        self.decimal_mark =
+            self.decimal_mark.or_else(|| find_decimal_mark(batch, &list_shared_columns(batch, settings)));
     }
 
     fn sample_source(source: Source, settings: &Settings) -> Result<Sample, ImportError> {
@@ -98,10 +99,10 @@ impl Dialect {
                 dialect.timestamp_unit = detect_unit(sample, settings.task.step_seconds, tolerance_seconds);
             }
             dialect.date_order = dialect.date_order.or_else(|| dates.iter().find_map(|cell| find_date_order(cell)));
-            dialect.detect_decimal_mark(&batch);
+            dialect.detect_decimal_mark(&batch, settings);
             names.clone_from(&batch.layout.names);
             let cells =
-                batch.layout.list_value_columns().into_iter().flat_map(|column| list_text_cells(&batch, column));
+                list_shared_columns(&batch, settings).into_iter().flat_map(|column| list_text_cells(&batch, column));
             for cell in cells.filter(|cell| cell.contains(['.', ',']) && cell.contains(char::is_numeric)) {
                 (has_point, has_comma) = (has_point || cell.contains('.'), has_comma || cell.contains(','));
             }
@@ -115,6 +116,13 @@ impl Dialect {
         }
         Ok(Sample { dialect, names, has_point, has_comma })
     }
+}
+
+/// Returns the value columns that import reads too. A withheld one must not change how those are read.
+fn list_shared_columns(batch: &Batch, settings: &Settings) -> Vec<usize> {
+    let is_withheld = |tag_index: usize| settings.schema.fields[settings.tags[tag_index].field_index].is_withheld;
+    let values = batch.layout.groups.iter().flat_map(|group| &group.values);
+    values.filter(|value| !value.tag_index.is_some_and(is_withheld)).map(|value| value.column).collect()
 }
 
 fn list_date_cells(batch: &Batch) -> impl Iterator<Item = &str> {

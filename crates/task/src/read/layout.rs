@@ -101,7 +101,12 @@ impl Layout {
                 .iter()
                 .position(|name| name.strip_prefix(READING_COLUMN_PREFIX) == Some(&tag.tag))
                 .filter(|_| settings.is_sensor(field) && field.slot != Slot::Reward);
-            let column = reading_column.or_else(|| header.find_unique_column(&tag.tag)).or_else(|| {
+            // Import never reads a withheld column, so it has not refused an export that repeats one.
+            let find_column = || match field.is_withheld {
+                true => header.find_columns(&tag.tag).first().copied(),
+                false => header.find_unique_column(&tag.tag),
+            };
+            let column = reading_column.or_else(find_column).or_else(|| {
                 header.find_suffixed_column(&tag.tag, &TREND_TIME_SUFFIXES)?;
                 header.find_suffixed_column(&tag.tag, &TREND_VALUE_SUFFIXES)
             });

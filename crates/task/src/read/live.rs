@@ -114,7 +114,7 @@ impl<'a> LiveReader<'a> {
             rows.lacking_locations.iter_mut().for_each(Vec::clear);
             *header = Some((batch.layout.clone(), std::mem::take(&mut rows.report).errors));
         }
-        reader.dialect.detect_decimal_mark(batch);
+        reader.dialect.detect_decimal_mark(batch, settings);
         if reader.detect_timestamp_unit(batch, timestamp_sample)? {
             [rows.zoned_period, rows.local_period] = log_periods.clone();
         }

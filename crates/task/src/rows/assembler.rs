@@ -25,6 +25,8 @@ struct OpenRow {
     held_values: HeldValues,
     /// Where values are held, the times and the rewards of the lines since the latest returned row.
     pending_rewards: Vec<(i64, f32)>,
+    /// A summand that followed the latest returned row under that row's time.
+    late_reward: Option<(i64, f32)>,
     summands: Summands,
     returned_timestamp: Option<i64>,
     /// The feed's time at the latest line that was no update, and at the first update a step or more after it.
@@ -78,6 +80,7 @@ impl<'a> Assembler<'a> {
             is_returned: false,
             held_values: HeldValues::new(settings),
             pending_rewards: Vec::new(),
+            late_reward: None,
             summands: Summands::default(),
             returned_timestamp: None,
             periodic_timestamp: None,
@@ -291,6 +294,8 @@ impl OpenRow {
             let earliest_time = line.timestamps[0] - settings.step_microseconds - settings.tolerance_microseconds;
             self.pending_rewards.retain(|&(timestamp, _)| timestamp >= earliest_time);
             self.pending_rewards.push((line.timestamps[0], line.rewards[0]));
+        } else if settings.format.is_reward_summed() && !line.rewards[0].is_nan() {
+            self.late_reward = Some((line.timestamps[0], line.rewards[0]));
         }
     }
 
@@ -318,6 +323,10 @@ impl OpenRow {
         if settings.holds_values() {
             self.held_values.fill_live_row(&mut table, 0, settings);
             let earliest_time = table.timestamps[0] - settings.step_microseconds - settings.tolerance_microseconds;
+            // No row waits for a summand that only some rows have, so the next row of its step takes it.
+            let late_reward =
+                self.late_reward.take().filter(|&(time, _)| !spans_step(time, table.timestamps[0], settings));
+            self.pending_rewards.extend(late_reward);
             let rewards = self.pending_rewards.drain(..).filter(|&(timestamp, _)| timestamp >= earliest_time);
             let reward = aggregate_present_rewards(&rewards.map(|(_, reward)| reward).collect::<Vec<_>>(), settings);
             let has_predecessor = self.returned_timestamp.replace(table.timestamps[0]) >= Some(earliest_time);

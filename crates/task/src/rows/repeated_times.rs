@@ -30,7 +30,10 @@ impl Cadence {
 
 #[derive(Default)]
 struct SeriesTimes {
-    newest_timestamp: Option<i64>,
+    /// The timestamp of the newest line, and the system time at which it arrived.
+    newest_times: Option<(i64, i64)>,
+    /// Whether a line's local time has had only one occurrence.
+    has_unique_time: bool,
     /// By the index of the field for partial lines, since each tag has its own sequence.
     cadences: HashMap<Option<usize>, Cadence>,
 }
@@ -41,28 +44,41 @@ pub(super) struct RepeatedTimeResolver(HashMap<String, SeriesTimes>);
 impl RepeatedTimeResolver {
     /// Gives `line` its second time if that is the one which continues its series. Call it for every line.
     pub fn resolve_line(&mut self, line: &mut LiveRow, now: Timestamp, settings: &Settings) {
-        let SeriesTimes { newest_timestamp, cadences } = self.0.entry(line.series.clone()).or_default();
+        let SeriesTimes { newest_times, has_unique_time, cadences } = self.0.entry(line.series.clone()).or_default();
         let fields = settings.schema.get_logged_fields();
         let filled_fields = fields.filter(|(_, field)| !line.table.get_value(0, field.slot).is_nan());
         let keys: Vec<_> =
             if line.is_partial { filled_fields.map(|(index, _)| Some(index)).collect() } else { vec![None] };
-        let earlier = line.table.timestamps[0];
+        let (earlier, now) = (line.table.timestamps[0], now.as_microsecond());
+        *has_unique_time |= line.later_timestamp.is_none();
         let is_later = |&later: &i64| {
             let has_advanced = |newest: i64| {
                 earlier < newest - settings.step_microseconds || later <= newest + settings.tolerance_microseconds
             };
             let mut cadences = keys.iter().filter_map(|key| cadences.get(key));
-            match *newest_timestamp {
-                Some(newest) => {
+            let (shift, tolerance) = (later - earlier, (later - earlier) / 20);
+            match *newest_times {
+                Some((newest, arrival)) => {
+                    let (interval, elapsed) = (earlier - newest, now - arrival);
+                    // Lines that arrive in real time are no history, so the smaller delay is the probable one.
+                    let has_started_late = !*has_unique_time
+                        && (1..=2 * elapsed).contains(&interval)
+                        && (-tolerance..shift - tolerance).contains(&(now - later));
+                    // A feed that sends only changes can be silent for the whole first occurrence.
+                    let has_skipped_hour = settings.holds_values()
+                        && interval > settings.step_microseconds + settings.tolerance_microseconds
+                        && (newest + elapsed - later).abs() <= tolerance;
                     has_advanced(newest)
+                        || has_started_late
+                        || has_skipped_hour
                         || cadences.any(|cadence| cadence.selects_later(earlier, later, newest, settings))
                 }
                 // Only the system clock can show that a series starts in the second occurrence.
-                None => (later - now.as_microsecond()).abs() <= (later - earlier) / 20,
+                None => (later - now).abs() <= tolerance,
             }
         };
         let timestamp = line.later_timestamp.filter(is_later).unwrap_or(earlier);
-        (line.table.timestamps[0], *newest_timestamp) = (timestamp, Some(timestamp));
+        (line.table.timestamps[0], *newest_times) = (timestamp, Some((timestamp, now)));
         for key in keys {
             let cadence = cadences.entry(key).or_insert(Cadence { timestamp, interval: settings.step_microseconds });
             if timestamp != cadence.timestamp {
@@ -78,27 +94,50 @@ mod tests {
     use crate::table::Table;
     use crate::{PlantConfig, Task};
 
-    #[test]
-    fn a_first_line_has_the_second_time_only_if_that_is_the_current_time() {
+    /// Each line has its first possible time and its arrival, in seconds from the start of the repeated hour. Returns the
+    /// resolved times.
+    fn resolve_lines(config: &str, lines: &[(i64, i64)]) -> Vec<i64> {
         let task = "name = 'test'\nstep_seconds = 300\ndiscount = 0.9\n\
                     observations = [{ name = 'load', min = 0, max = 9 }]\n\
                     actions = [{ name = 'setpoint', min = 0, max = 9 }]";
-        let task = Task::parse_toml(task).unwrap();
-        let settings = Settings::from_incomplete_config(&task, &PlantConfig::default()).unwrap();
-        let later = 3_600_000_000;
-        for (now_seconds, expected) in [(2, 0), (3602, later), (3590, later), (4500, 0), (1_000_000, 0)] {
+        let (task, plant): (_, PlantConfig) = (Task::parse_toml(task).unwrap(), toml::from_str(config).unwrap());
+        let settings = Settings::from_incomplete_config(&task, &plant).unwrap();
+        let mut resolver = RepeatedTimeResolver::default();
+        let resolve_line = |&(seconds, now_seconds): &(i64, i64)| {
             let mut table = Table::new(&settings.schema);
-            table.push_row(0);
-            let mut line = LiveRow {
-                table,
-                series: String::new(),
-                later_timestamp: Some(later),
-                is_partial: false,
-                prorated_sum: None,
-            };
-            let now = Timestamp::from_second(now_seconds).unwrap();
-            RepeatedTimeResolver::default().resolve_line(&mut line, now, &settings);
-            assert_eq!(line.table.timestamps[0], expected, "{now_seconds}");
+            table.push_row(1_000_000 * seconds);
+            let later_timestamp = (0..3600).contains(&seconds).then_some(1_000_000 * (seconds + 3600));
+            let mut line =
+                LiveRow { table, series: String::new(), later_timestamp, is_partial: false, prorated_sum: None };
+            resolver.resolve_line(&mut line, Timestamp::from_second(now_seconds).unwrap(), &settings);
+            line.table.timestamps[0] / 1_000_000
+        };
+        lines.iter().map(resolve_line).collect()
+    }
+
+    #[test]
+    fn a_first_line_has_the_second_time_only_if_that_is_the_current_time() {
+        for (now_seconds, expected) in [(2, 0), (3602, 3600), (3590, 3600), (4500, 0), (1_000_000, 0)] {
+            assert_eq!(resolve_lines("", &[(0, now_seconds)]), [expected], "{now_seconds}");
+        }
+    }
+
+    #[test]
+    fn a_feed_that_starts_in_the_second_hour_is_corrected_once_it_runs_in_real_time() {
+        assert_eq!(resolve_lines("", &[(0, 4500), (300, 4800), (600, 5100)]), [0, 3900, 4200]);
+        // A delayed feed in the first hour, history, and a feed whose delay of over an hour is known.
+        for lines in [[(0, 900), (300, 1200)], [(0, 4500), (300, 4500)], [(-300, 4200), (0, 4500)]] {
+            assert_eq!(resolve_lines("", &lines), lines.map(|line| line.0));
+        }
+    }
+
+    #[test]
+    fn a_held_feed_that_was_silent_in_the_first_hour_continues_in_the_second() {
+        let config = "format.hold_seconds = 9000";
+        assert_eq!(resolve_lines(config, &[(-1000, -990), (700, 4320), (900, 4520)]), [-1000, 4300, 4500]);
+        // A change in the first hour, history, and batches that are sent once an hour.
+        for lines in [[(-1000, -990), (700, 720)], [(-1000, 4320), (700, 4320)], [(-60, 0), (0, 3600)]] {
+            assert_eq!(resolve_lines(config, &lines), lines.map(|line| line.0));
         }
     }
 }

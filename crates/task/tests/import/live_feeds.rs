@@ -490,3 +490,46 @@ fn an_unshared_column_counts_only_for_running_and_constraints() {
     let row = reader.push_values(Default::default(), "", &[("load", 1.0), ("level", 1.0)]);
     assert!(row.violation.is_some() && row.is_observation_absent[1]);
 }
+
+#[test]
+fn a_summed_reward_that_follows_the_sensors_of_every_fifth_row_is_not_lost() {
+    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.columns.setpoint.hold_seconds = 9000");
+    let text = format_long_feed(6000, |time| {
+        let is_row = time % 60 == 0;
+        let reward_line = (time % 300 == 0, "reward,-5");
+        vec![(time == 0, "setpoint,80"), (is_row, "load,900"), (is_row, "outdoor_temperature,1"), reward_line]
+    });
+    let rewards: Vec<_> = read_live_rows(&reader, &text)[10..].iter().map(|row| row.previous_reward).collect();
+    assert_eq!(rewards, [-5.0; 91]);
+}
+
+#[test]
+fn an_unshared_sensor_may_be_repeated_and_have_another_decimal_mark() {
+    let constraint = "constraints = [{ name = 'customer', expression = 'remote', min = 60 }]";
+    let task = format!("inputs = [{{ name = 'remote', min = 0, max = 99, optional = true }}]\n{constraint}{TASK}");
+    let plant =
+        toml::from_str("shared_columns = ['outdoor_temperature', 'load', 'setpoint', 'reward', 'terminal']").unwrap();
+    let reader = RowReader::create_for_advice(&Task::parse_toml(&task).unwrap(), &plant).unwrap();
+    for text in [
+        format!("{HEADER},remote,remote\n0,1,900,80,-1,70,70\n300,1.250,900,80,-1,59.5,59.5\n"),
+        format!("{HEADER},remote\n0,1,900,80,-1,\"70,5\"\n300,1.250,900,80,-1,\"59,5\"\n"),
+        format!("{HEADER},remote\n0,1.5,900,80,-1,\"70,5\"\n300,1.250,900,80,-1,\"59,5\"\n"),
+        format!("{HEADER},remote\n0,1,900,80,-1,\"70,500\"\n300,1.250,900,80,-1,\"59,5\"\n"),
+    ] {
+        let rows = read_rows(&reader, &text);
+        assert_eq!((rows.len(), &rows[0].violation, rows[1].observation[0]), (2, &None, 1.25), "{text}");
+        assert_eq!(rows[1].violation.as_deref(), Some("customer is 59.5, below its minimum of 60"));
+    }
+}
+
+/// See `journal/bug-relative-seconds-read-as-days.md`.
+#[test]
+#[should_panic(expected = "the first row is misdated")]
+fn the_first_numeric_timestamp_has_the_unit_of_the_later_ones() {
+    let reader = create_reader(TASK, "");
+    // Seconds that are off the grid, and a midnight whose day number is a multiple of the step.
+    for times in [[43_210.0, 43_510.0], [45_300.0, 45_300.0 + 1.0 / 288.0]] {
+        let seconds = list_seconds(&read_live_rows(&reader, &create_indexed_csv(times)));
+        assert_eq!(seconds[1] - seconds[0], 300, "the first row is misdated");
+    }
+}
