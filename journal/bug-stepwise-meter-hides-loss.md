@@ -1,4 +1,4 @@
-# A meter that is read every 15 minutes made the loss budgets 16 times as large (partly open)
+# A meter that is read every 15 minutes made the loss budgets 16 times as large
 
 Case: `stepwise-meter-hides-loss`. **Found by** a tester of the plant's side.
 
@@ -14,4 +14,5 @@ latest hour. The same trial now loses 2.0%, and the saving policy gets no alarm.
 
 **Cost.** At such a plant a sudden loss shows about half an hour later, and the hour after an unknown reward is unmetered, since the meter's errors cancel only over consecutive steps.
 
-**Still open.** `Sample::compute_reward_scale` is the mean absolute reward too. At such a plant it raises the threshold for adoption and lowers the estimated gain in percent.
+**The same mistake** in `Sample::compute_reward_scale` raised the threshold for adoption and lowered the estimated gain in percent. It uses hourly means under the same
+condition (`a_meter_that_is_not_read_in_every_step_does_not_inflate_the_reward_scale`).

@@ -1,7 +1,7 @@
 //! Predicts the reward under the plant's own controller from the disturbances, corrected for stored energy.
 
 use pessimist_task::Log;
-use pessimist_task::statistics::{compute_mean, compute_quantile};
+use pessimist_task::statistics::{compute_mean, compute_quantile, has_stepwise_rewards};
 use serde::{Deserialize, Serialize};
 
 use super::{RECENT_ROW_COUNT, subsample_rows};
@@ -70,18 +70,6 @@ fn compute_mean_reward(log: &Log, start_row: usize, step_count: usize) -> f64 {
     compute_mean(log.rewards[start_row..start_row + step_count].iter().map(|&reward| f64::from(reward)))
 }
 
-/// Returns whether the reward changes from step to step by more than its hourly level, as it does with a meter that is
-/// coarse or is not read in every step.
-fn has_stepwise_rewards(log: &Log, own_rows: &[usize], hour_step_count: usize) -> bool {
-    let starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
-    let sum_changes = |&start: &usize| {
-        let pairs = log.rewards[start..start + hour_step_count].windows(2);
-        pairs.map(|pair| f64::from(pair[1] - pair[0]).abs()).sum::<f64>()
-    };
-    let level_sum: f64 = starts.iter().map(|&start| compute_mean_reward(log, start, hour_step_count).abs()).sum();
-    starts.iter().map(sum_changes).sum::<f64>() > hour_step_count as f64 * level_sum
-}
-
 impl CostReference {
     /// Returns `None` if the own controller's reward is always 0.
     pub(super) fn from_log(
@@ -91,7 +79,9 @@ impl CostReference {
         steps_per_hour: f64,
     ) -> Option<Self> {
         let hour_step_count = steps_per_hour as usize;
-        let window_step_count = has_stepwise_rewards(log, own_rows, hour_step_count).then_some(hour_step_count);
+        let hour_starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
+        let hourly_rewards = hour_starts.iter().map(|&start| &log.rewards[start..start + hour_step_count]);
+        let window_step_count = has_stepwise_rewards(hourly_rewards).then_some(hour_step_count);
         let step_count = window_step_count.unwrap_or(1);
         let starts = list_window_starts(own_rows, step_count);
         let get_example =

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use pessimist_nn::{Matrix, are_all_finite};
+use pessimist_task::statistics::has_stepwise_rewards;
 use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;
@@ -105,7 +106,14 @@ impl Sample {
 
     /// Returns today's cost per step, of which gains are given as fractions.
     pub fn compute_reward_scale(&self) -> f32 {
-        compute_mean(self.log.rewards.iter().map(|reward| reward.abs()))
+        let hour_step_count = (3600.0 / self.task.step_seconds).clamp(1.0, 60.0) as usize;
+        let segments =
+            self.log.segments.iter().map(|segment| &self.log.rewards[segment.start_row..segment.end_row - 1]);
+        let hours = segments.flat_map(|rewards| rewards.chunks_exact(hour_step_count));
+        match has_stepwise_rewards(hours.clone()) {
+            true => compute_mean(hours.map(|rewards| compute_mean(rewards.iter().copied()).abs())),
+            false => compute_mean(self.log.rewards.iter().map(|reward| reward.abs())),
+        }
     }
 
     pub fn is_integrator(&self, observation: usize) -> bool {

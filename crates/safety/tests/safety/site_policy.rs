@@ -251,3 +251,13 @@ fn estimated_gain_does_not_overstate_the_true_gain() {
         assert!((0.5..1.25).contains(&ratio), "{gain:?}");
     }
 }
+
+#[test]
+fn a_meter_that_is_not_read_in_every_step_does_not_inflate_the_reward_scale() {
+    let mut log = Plant::default().simulate_log();
+    let compute_scale = |log: &_| derive_policy(&SiteModel::from_log(&TASK, log).unwrap(), -2.0).verdict.reward_scale;
+    let expected = compute_scale(&log);
+    log.rewards.iter_mut().zip([100.0, 100.0, -200.0].iter().cycle()).for_each(|(reward, error)| *reward += error);
+    let actual = compute_scale(&log);
+    assert!((actual - expected).abs() < 0.01 * expected, "the scale is {actual}, not {expected}");
+}
