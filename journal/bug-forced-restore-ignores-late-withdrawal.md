@@ -28,7 +28,7 @@ Accepting such lists from every site was rejected: any site could then revoke op
 ## After a release of the restored cluster
 
 The withdrawal's number could be taken, so it was dropped, and a plant that held its policy kept it. The ledger now stores
-it apart from the records. Polls list it in `lost_reversals`, and a site ends each policy with a lower number and an earlier
+it apart from the records. Polls list it in `lost_reversals`, and a site ends each policy with an earlier
 time that it undoes. `releases rollback` skips those releases.
 
 Skipping release numbers in every forced restore would also work, but the fault test requires them to have no gap there.

@@ -35,3 +35,15 @@ def test_release_of_a_task_that_is_newer_than_the_backup_is_compared(cluster):
     replace_cluster(cluster)
     install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.7"))
     assert cluster.complete_run()["release_outcome"] == "released"
+
+
+def test_rollback_installs_a_release_of_an_earlier_task_whose_run_is_lost(cluster):
+    cluster.add_site("north")
+    create_backup(cluster)
+    version = cluster.complete_run()["released_version"]
+    cluster.wait_for_policy("north", version)
+    replace_cluster(cluster)
+    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.8"))
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    cluster.run_command("releases", "rollback")
+    cluster.wait_for_policy("north", version)

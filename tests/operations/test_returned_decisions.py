@@ -139,3 +139,23 @@ def test_operator_withdraws_the_release_while_a_restore_waits_for_a_silent_site(
     assert fleet.run_command("releases", "rollback")["release"]["version"] == 2
     for name in ("south", "west"):
         fleet.wait_for_policy(name, 2)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_withdrawal_after_a_forced_restore_ends_a_held_release_with_its_number(cluster, is_withdrawn):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    cluster.run_command("releases", "create", 1)
+    cluster.wait_for_policy("north", 1)
+    cluster.run_command("policy", "hold", machine="north")
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    cluster.run_command("finish-restore", "--force")
+    if is_withdrawn:
+        cluster.run_command("releases", "withdraw")
+    cluster.run_command("releases", "create", 2)
+    cluster.start_agent("north")
+    wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"]["version"] == 2, "the release")
+    assert has_policy(cluster, "north") != is_withdrawn

@@ -7,7 +7,7 @@ use crate::{Change, Release, Run};
 /// Returns the inclusive ranges of the release numbers that a withdrawal or rollback undid, and whose version was not
 /// released again, newest first. The ranges include the numbers whose records a restore lost.
 pub fn list_undone_releases(releases: &[Release]) -> Vec<[u64; 2]> {
-    let (mut reversals, mut newest_numbers) = (Vec::<&Release>::new(), BTreeMap::new());
+    let (mut reversals, mut newest_releases) = (Vec::<&Release>::new(), BTreeMap::new());
     let mut ranges: Vec<[u64; 2]> = Vec::new();
     let mut add_range = |first: u64, last: u64| match ranges.last_mut() {
         Some([later_first, _]) if *later_first == last + 1 => *later_first = first,
@@ -15,8 +15,10 @@ pub fn list_undone_releases(releases: &[Release]) -> Vec<[u64; 2]> {
     };
     for (index, release) in releases.iter().enumerate() {
         if !release.is_withdrawal {
-            let newest_number = *newest_numbers.entry(release.version).or_insert(release.release);
-            if reversals.iter().any(|later| later.release > newest_number && later.undoes_release(release)) {
+            // A rollback takes back a version, under whichever release a held plant has installed it.
+            let newest = *newest_releases.entry(release.version).or_insert(release);
+            let undoes_version = |later: &Release| later.undoes_release(release) || later.undoes_release(newest);
+            if reversals.iter().any(|later| later.release > newest.release && undoes_version(later)) {
                 add_range(release.release, release.release);
             }
         }
@@ -35,6 +37,16 @@ pub fn list_undone_releases(releases: &[Release]) -> Vec<[u64; 2]> {
         }
     }
     ranges
+}
+
+/// Returns the withdrawals and rollbacks of the restored `epoch`, back to its last withdrawal, which undoes the most.
+/// A site can have a lost release with a higher number, which only its time shows to be earlier.
+pub fn list_restored_reversals(releases: &[Release], epoch: u64) -> Vec<Release> {
+    // An epoch is the Unix time of its restore.
+    let is_in_epoch = |release: &&Release| epoch > 0 && release.released_at_ms / 1000 >= epoch;
+    let mut reversals = Vec::from_iter(releases.iter().take_while(is_in_epoch).copied().filter(Release::is_reversal));
+    reversals.truncate(reversals.iter().position(|release| release.is_withdrawal).map_or(usize::MAX, |last| last + 1));
+    reversals
 }
 
 /// Tells whether `release`, which a site returned, follows `last`, the last release of the restored ledger.

@@ -55,6 +55,13 @@ pub(crate) fn list_tasks(data_directory: &Path) -> Vec<Task> {
     read_tasks(data_directory).map(|(task, _)| task).collect()
 }
 
+/// Lists the texts, most recently trained first.
+pub(crate) fn list_recorded_texts(data_directory: &Path) -> Vec<String> {
+    let mut records: Vec<_> = read_tasks(data_directory).map(|(_, record)| record).collect();
+    records.sort_by_key(|record| std::cmp::Reverse(record.base_version));
+    records.into_iter().map(|record| record.task_text).collect()
+}
+
 /// Returns the task and its text from the last run after `version` that had the hash of `task`. It differs only in
 /// what the hash omits, such as `[columns]`.
 pub(crate) fn find_later_revision(data_directory: &Path, task: &Task, version: u64) -> Option<(Task, String)> {

@@ -139,11 +139,12 @@ impl Storage {
         write_if_changed(&self.directory.join(TASK_FILE), task_text.as_bytes(), PUBLIC_MODE)
     }
 
-    /// Returns the texts of the released task and of the latest run's, as far as they are stored.
+    /// Returns the texts of the released task, the latest run's and the earlier ones, as far as they are stored.
     pub(crate) fn list_task_texts(&self) -> anyhow::Result<Vec<String>> {
         let released = self.read_slot(Slot::ReleasedTask)?.map(|(_, text)| text.into());
         let texts = released.into_iter().chain(read_if_present(&self.directory.join(TASK_FILE))?);
-        Ok(texts.filter_map(|text| String::from_utf8(text).ok()).collect())
+        let texts = texts.filter_map(|text| String::from_utf8(text).ok());
+        Ok(texts.chain(crate::known_tasks::list_recorded_texts(&self.directory)).collect())
     }
 
     pub(crate) fn write_release(&self, version: u64, model: &[u8], task_text: &[u8]) -> anyhow::Result<()> {

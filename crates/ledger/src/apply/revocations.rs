@@ -75,7 +75,9 @@ impl Ledger<'_> {
                 if is_later || site.certificate.is_none_or(|certificate| Some(certificate.key_hash) == key_hash) {
                     let retains_suspension =
                         (is_legacy_list || list.enrolled_sites.contains(&id)) && self.has_suspension(&site)?;
-                    self.save_site(Site { token: None, ..site }, SiteStatus::Revoked)?;
+                    // Under version 3 the restore has removed every token that is older than the list.
+                    let token = site.token.filter(|_| self.has_version_3_rules());
+                    self.save_site(Site { token, ..site }, SiteStatus::Revoked)?;
                     if retains_suspension && self.has_version_3_rules() {
                         RETAINED_SUSPENSIONS.put_record(self.store, &id, &())?;
                     }

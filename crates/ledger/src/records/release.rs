@@ -31,10 +31,9 @@ impl Release {
         self.is_withdrawal || skips_installed && self.version != installed.version
     }
 
-    /// Like [`Self::undoes_release`], for a release of a lost history, whose numbers a restore may have used again.
+    /// Like [`Self::undoes_release`], if either is of a lost history, whose numbers a restore may have used again.
     pub fn undoes_earlier_release(&self, installed: &Self) -> bool {
-        installed.release < self.release
-            && installed.released_at_ms <= self.released_at_ms
+        (installed.released_at_ms, installed.release) < (self.released_at_ms, self.release)
             && self.undoes_release(installed)
     }
 

@@ -229,6 +229,18 @@ fn release_stays_undone_until_its_version_is_released_again() {
 }
 
 #[test]
+fn rollback_undoes_every_release_of_the_version_that_it_takes_back() {
+    let mut ledger = Harness::with_sites(1);
+    [101.0, 102.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+    ledger.apply_valid(Command::ReleaseVersion { release: 3, version: 1, now_ms: 0 });
+    let list_ranges = |ledger: &Harness| list_undone_releases(&ledger.store.list_releases(None, usize::MAX).unwrap());
+    assert_eq!(roll_back_release(&mut ledger), Some(2));
+    assert_eq!(list_ranges(&ledger), [[3, 3], [1, 1]]);
+    assert_eq!(roll_back_release(&mut ledger), Some(1));
+    assert_eq!(list_ranges(&ledger), [[4, 4], [2, 2]]);
+}
+
+#[test]
 fn withdrawal_and_rollback_undo_releases_whose_records_a_restore_lost() {
     let create_release = |release, version| Release { release, version, ..Release::default() };
     let (first, after_restore, newest) = (create_release(1, 10), create_release(5, 50), create_release(7, 70));

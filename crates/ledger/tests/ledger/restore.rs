@@ -758,3 +758,14 @@ fn only_the_first_list_of_an_unreported_site_needs_no_signature_of_a_later_key()
     assert_eq!(ledger.store.get_withdrawal().unwrap(), lost.store.get_withdrawal().unwrap());
     ledger.assert_outdated(create_command(2, &list));
 }
+
+#[test]
+fn returned_list_keeps_a_token_from_after_the_restore() {
+    let (mut ledger, mut lost) = restore_with_enrolled_site();
+    invite_site(&mut lost, 2, "second");
+    lost.apply_valid(create_enrolment(2, "second"));
+    invite_site(&mut ledger, 2, "third");
+    return_decisions(&mut ledger, &lost);
+    ledger.apply_valid(create_enrolment(2, "third"));
+    assert_eq!(ledger.store.get_site(&get_site_id(2)).unwrap().unwrap().status, SiteStatus::Active);
+}

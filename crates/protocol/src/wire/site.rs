@@ -71,7 +71,8 @@ pub struct SiteView {
     /// During a restore, the last release or withdrawal of the lost history, if that undid a release. It only ends policies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returned_release: Option<Release>,
-    /// The withdrawals and rollbacks of a lost history that returned after a later release. They only end policies.
+    /// Withdrawals and rollbacks that end the policies released at an earlier time, since a restore may have used their
+    /// numbers twice: the restored cluster's, and those of a lost history that returned after a later release.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_reversals: Vec<Release>,
     /// The learner version whose uploads the cluster accepts.
