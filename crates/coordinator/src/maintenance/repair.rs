@@ -154,11 +154,13 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
                 next_version = 0;
             }
             let mut keys = coordinator.list_held_uploads()?;
+            let mut unreadable_keys = Vec::new();
             let served_models = std::mem::take(&mut *coordinator.served_models.lock());
             if !coordinator.is_worker() {
                 // A model that is served from memory is not read from the disk, so no request would find its damage.
-                for hash in served_models {
-                    if coordinator.blobs.confirm_copy(BlobKey::for_version(hash)).await.is_err() {
+                for key in served_models.into_iter().map(BlobKey::for_version) {
+                    if coordinator.blobs.confirm_copy(key).await.is_err() {
+                        unreadable_keys.push(key);
                         next_version = 0;
                     }
                 }
@@ -170,7 +172,7 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
                 let hashes = versions.iter().map(|version| version.manifest.model_hash).chain(state.merge_state);
                 keys.extend(hashes.map(BlobKey::for_version));
             }
-            keys.retain(|key| !coordinator.blobs.contains_file(*key));
+            keys.retain(|key| !coordinator.blobs.contains_file(*key) || unreadable_keys.contains(key));
             if coordinator.repair_blobs(keys).await?.is_empty() {
                 next_version = state.next_version;
             }

@@ -1,5 +1,6 @@
 //! Lost and corrupt copies, membership changes, and deletion.
 
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -56,7 +57,10 @@ async fn model_that_is_served_from_memory_is_repaired_on_the_disk() {
         assert_eq!(Hash::digest_bytes(&model.unwrap()), hashes[0]);
     };
     download_model().await;
-    let damages: [fn(PathBuf) -> io::Result<()>; 2] = [|path| fs::write(path, "corrupt"), fs::remove_file];
+    // A read at offset 0 of this file fails with EIO, like one of a bad sector.
+    let make_unreadable = |path| fs::remove_file(&path).and_then(|()| symlink("/proc/self/mem", path));
+    let damages: [fn(PathBuf) -> io::Result<()>; 3] =
+        [|path| fs::write(path, "corrupt"), fs::remove_file, make_unreadable];
     for damage_file in damages {
         damage_file(cluster.get_model_path(0, hashes[0])).unwrap();
         download_model().await;
