@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Baselines, Command, Manifest, Queries, RunSpec, Version};
+use pessimist_ledger::{Baselines, Command, Manifest, Queries, RunSpec, ScoredVersion, Version};
 use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, MAX_PAGE_SIZE};
@@ -97,8 +97,33 @@ impl Driver {
                 version => self.score_version(&check, version).await?,
             };
         }
-        let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, run_best };
+        let released = match run_best {
+            Some(_) if !check.is_fleet() => self.score_release(&check, &context, [previous, best]).await?,
+            _ => None,
+        };
+        let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, run_best, released };
         Ok(Command::RecordBaselines { run, version: previous, baselines })
+    }
+
+    /// Returns `None` if the release is one of `scored_versions`, or if the check cannot score it.
+    async fn score_release(
+        &self,
+        check: &Arc<ReferenceCheck>,
+        context: &RunContext,
+        scored_versions: [u64; 2],
+    ) -> Result<Option<ScoredVersion>> {
+        let version = self.coordinator.read_ledger(|ledger| ledger.get_release())?.map(|release| release.version);
+        let Some(version) = version.filter(|version| !scored_versions.contains(version)) else { return Ok(None) };
+        let compute_score = async {
+            match self.load_comparable_model(&self.coordinator.get_version(version)?.manifest, context).await? {
+                Some(_) => self.score_version(check, version).await.map(|score| Some(ScoredVersion { version, score })),
+                None => Ok(None),
+            }
+        };
+        Ok(compute_score.await.unwrap_or_else(|error| {
+            tracing::warn!(version, %error, "cannot score the released version");
+            None
+        }))
     }
 
     /// Returns the released version if it can break a limit of `task`. Its score could come from doing so.

@@ -5,16 +5,16 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Hash, Queries, SealedRound, Version};
+use pessimist_ledger::{Command, Hash, Manifest, Queries, SealedRound, Version};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
-use pessimist_task::Task;
 use tokio::sync::oneshot;
 
 use super::baselines::use_check;
 use super::{Driver, HealthCheckRequest};
 use crate::error::{Error, Result};
+use crate::run_context::RunContext;
 
 impl Driver {
     pub(super) async fn merge_round(&self, round: u64) -> Result<Command> {
@@ -28,7 +28,7 @@ impl Driver {
 
         self.set_phase(DriverPhase::Scoring);
         let collector = self.get_collector(&sealed.round).await?;
-        let models = self.load_compared_models(&sealed, &context.task).await?;
+        let models = self.load_compared_models(&sealed, &context).await?;
         let uploads = collector.collect_scores(&sealed.receipts).await?;
         let start = coordinator.metrics.record_phase("scoring", start);
 
@@ -72,18 +72,15 @@ impl Driver {
     }
 
     /// Omits a released version that the check cannot score, so that the run continues but does not replace it.
-    async fn load_compared_models(&self, sealed: &SealedRound, task: &Task) -> Result<Vec<(u64, GlobalModel)>> {
+    async fn load_compared_models(
+        &self,
+        sealed: &SealedRound,
+        context: &RunContext,
+    ) -> Result<Vec<(u64, GlobalModel)>> {
         let mut models = Vec::new();
         for Version { manifest, .. } in &sealed.compared_versions {
-            let is_other_task = manifest.task_hash != sealed.run.task_hash;
-            match self.coordinator.load_version_blob(manifest.model_hash).await {
-                Ok(bytes) => {
-                    let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
-                    // A restore can have lost the text of its task.
-                    if !is_other_task || is_policy_comparable(&model.replace_columns(task), task) {
-                        models.push((manifest.version, model));
-                    }
-                }
+            match self.load_comparable_model(manifest, context).await {
+                Ok(model) => models.extend(model.map(|model| (manifest.version, model))),
                 Err(error) if sealed.optional_version == Some(manifest.version) => {
                     tracing::error!(version = manifest.version, %error, "cannot load the released model");
                 }
@@ -91,5 +88,19 @@ impl Driver {
             }
         }
         Ok(models)
+    }
+
+    /// Returns `None` if the version's policy cannot run on the run's task.
+    pub(super) async fn load_comparable_model(
+        &self,
+        manifest: &Manifest,
+        context: &RunContext,
+    ) -> Result<Option<GlobalModel>> {
+        let bytes = self.coordinator.load_version_blob(manifest.model_hash).await?;
+        let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
+        // A restore can have lost the text of its task.
+        let is_comparable = manifest.task_hash == context.spec.task_hash
+            || is_policy_comparable(&model.replace_columns(&context.task), &context.task);
+        Ok(is_comparable.then_some(model))
     }
 }

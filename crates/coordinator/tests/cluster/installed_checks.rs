@@ -159,3 +159,27 @@ async fn input_that_is_renamed_or_added_during_a_call_scores_the_parent_again() 
 async fn input_in_a_subdirectory_scores_the_parent_again() {
     assert_parent_is_scored_again("cp winter.disabled state/winter").await;
 }
+
+#[tokio::test]
+async fn changed_check_scores_the_release_without_a_further_round() {
+    let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let first_run = cluster.start_run(2).await.run;
+    cluster.complete_round(1).await;
+    cluster.complete_round(2).await;
+    assert_eq!(cluster.wait_until_finished(first_run).await.released_version, Some(2));
+    let run = cluster.start_run(2).await.run;
+    cluster.wait_until_opened(3).await;
+    cluster.set_check_behavior("echo 101");
+    cluster.complete_round(3).await;
+    let first_id = cluster.operator.get_run(run).await.unwrap().baselines.unwrap().check_id;
+
+    cluster.stop_node(0);
+    fs::write(cluster.directory.path().join("check.log"), "").unwrap();
+    cluster.start_node(0);
+    let find_rescored_run = async || {
+        let run = cluster.operator.get_run(run).await.unwrap();
+        (run.baselines.as_ref().unwrap().check_id != first_id).then_some(run)
+    };
+    let released = wait_until("the baselines are scored again", find_rescored_run).await.released_baseline;
+    assert_eq!(released.map(|scored| (scored.version, scored.score)), Some((2, 101.0)));
+}

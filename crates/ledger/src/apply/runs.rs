@@ -92,7 +92,8 @@ impl Ledger<'_> {
         validate_check_id(&baselines.check_id)?;
 
         let released_version = self.store.get_release()?.map(|release| release.version);
-        run.released_baseline = None;
+        run.released_baseline =
+            baselines.released.filter(|scored| Some(scored.version) == released_version && scored.score.is_finite());
         for (version, score) in [(best, best_score), (latest, previous_score)] {
             let model_hash = get_existing_version(self.store, version)?.manifest.model_hash;
             self.cache_score(&baselines.check_id, model_hash, score)?;

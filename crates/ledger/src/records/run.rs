@@ -117,6 +117,9 @@ pub struct Baselines {
     /// If the check changed during the run: the run's best version at that time, with its new score.
     #[serde(default, with = "since_format_3")]
     pub run_best: Option<ScoredVersion>,
+    /// With `run_best`: the released version's new score, since no further round may compute it.
+    #[serde(default, with = "since_format_3")]
+    pub released: Option<ScoredVersion>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
