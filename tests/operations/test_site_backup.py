@@ -177,6 +177,29 @@ def test_site_without_an_upload_notices_a_lost_data_directory(cluster):
     assert "an earlier data_directory" in get_error(cluster, "backup", "../backup")
 
 
+@pytest.mark.parametrize("is_outdated", [True, False])
+def test_torn_outbox_explains_no_upload_of_a_later_run(cluster, is_outdated):
+    directory = cluster.root / "north/data"
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    cluster.stop_process("north")
+    if is_outdated:
+        shutil.copytree(directory, cluster.root / "copy")
+        cluster.start_agent("north")
+        cluster.complete_run()
+        cluster.stop_process("north")
+        shutil.rmtree(directory)
+        (cluster.root / "copy").rename(directory)
+    # A power loss can drop receipts, which have no fsync.
+    history_path, outbox_path = directory / "history.jsonl", directory / "outbox.bin"
+    lines = history_path.read_text().splitlines(keepends=True)
+    history_path.write_text("".join(line for line in lines if not line.startswith('{"upload"')))
+    outbox_path.write_bytes(outbox_path.read_bytes()[:-1])
+    cluster.start_agent("north")
+    wait_until(lambda: '{"upload"' in history_path.read_text(), "the receipt")
+    assert show_policy(cluster)["is_held_after_data_loss"] == is_outdated
+
+
 def test_outdated_backup_does_not_return_a_withdrawn_policy(cluster):
     cluster.add_site("north")
     cluster.complete_run()

@@ -67,13 +67,18 @@ impl Storage {
         let path = self.get_path(slot);
         let Some(file) = read_if_present(&path)?.map(Bytes::from) else { return Ok(None) };
         let number = file.split_at_checked(HEADER_BYTES).and_then(|(header, contents)| {
-            let number = u64::from_le_bytes(*header[MAGIC.len()..].first_chunk()?);
+            let number = decode_number(header)?;
             (header == encode_header(number, contents)).then_some(number)
         });
         if number.is_none() {
             tracing::warn!("ignoring {}, which is incomplete or damaged", path.display());
         }
         Ok(number.map(|number| (number, file.slice(HEADER_BYTES..))))
+    }
+
+    /// The header of a torn file has the number of either the interrupted write or the one before.
+    pub(crate) fn read_unverified_number(&self, slot: Slot) -> anyhow::Result<Option<u64>> {
+        Ok(read_if_present(&self.get_path(slot))?.and_then(|file| decode_number(&file)))
     }
 
     /// Survives a power loss, except for the latest model, which each round waits for and can download again.
@@ -189,6 +194,10 @@ pub(crate) fn remove_durably(path: &Path) -> io::Result<()> {
 
 pub(crate) fn write_if_changed(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, mode) }
+}
+
+fn decode_number(header: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*header.strip_prefix(MAGIC)?.first_chunk()?))
 }
 
 fn encode_header(number: u64, contents: &[u8]) -> Vec<u8> {

@@ -58,8 +58,8 @@ impl Agent<'_> {
                     || Hash::digest_bytes(&upload) == receipt.hash
                     || self.storage.is_upload_replaced(receipt)?
             }
-            // A power loss tore the write of a later upload.
-            None => self.storage.has_slot_file(Slot::Outbox),
+            // A power loss, or a backup that overlapped it, tore the write of a later upload.
+            None => self.storage.read_unverified_number(Slot::Outbox)? >= Some(receipt.round),
         })
     }
 
