@@ -153,7 +153,7 @@ impl CostReference {
         self.window_step_count.unwrap_or(1)
     }
 
-    fn predict_reward(&self, observation: &[f32]) -> f64 {
+    pub fn predict_reward(&self, observation: &[f32]) -> f64 {
         compute_dot(&self.covariates.list_extended_features(observation), &self.coefficients)
     }
 

@@ -161,6 +161,17 @@ impl LossBudget {
         self.exposure *= 1.0 - settings.compute_gain(HOURS_PER_DAY);
     }
 
+    /// Takes the predictions of the previous step's reference and of `reference` for one observation. A new reference
+    /// may include a price that the bias has learned, or one that the live reward gets only now. So the bias moves toward
+    /// the reference's own, as far as the change of the prediction explains.
+    pub fn rebase_bias(&mut self, reference: &CostReference, earlier_prediction: f64, prediction: f64) {
+        let Some(bias) = self.bias else { return };
+        let explained_change =
+            (prediction - earlier_prediction + bias * (earlier_prediction.abs() - prediction.abs())) / prediction.abs();
+        let change = (reference.bias - bias).max(explained_change.min(0.0)).min(explained_change.max(0.0));
+        (self.bias, self.lasting_bias) = (Some(bias + change), self.lasting_bias + change);
+    }
+
     /// Returns true if the step's cost is too far below its prediction to be believed of a suspect reading.
     pub fn is_gain_implausible(&self, reference: &CostReference, residual: Residual) -> bool {
         let bias = self.bias.unwrap_or(reference.bias);

@@ -46,6 +46,9 @@ struct PreviousStep {
     microseconds: i64,
     /// An unknown value is the latest known one, or 0.
     observation: Vec<f32>,
+    /// The reward that the cost reference of that time predicted for `observation`.
+    #[serde(default)]
+    predicted_reward: Option<f64>,
     baseline: Vec<f32>,
     /// The setpoints that were in force before the decision.
     earlier_action: Vec<Option<f32>>,
@@ -171,6 +174,12 @@ impl Supervisor {
         self.margins.resize_with(2 * row.constraints.len(), Margin::default);
         self.region.select_condition(settings, calibration, &observation);
 
+        let reference = calibration.reference.as_ref();
+        if let Some((reference, step)) = reference.zip(self.previous.as_ref())
+            && let Some(earlier_prediction) = step.predicted_reward
+        {
+            self.loss.rebase_bias(reference, earlier_prediction, reference.predict_reward(&step.observation));
+        }
         let previous = self.previous.take().filter(|step| settings.is_next_step(step.microseconds, microseconds));
         self.observe_sensors(settings, calibration, row, previous.as_ref());
         self.observe_margins(settings, calibration, row, &observation, previous.as_ref());
@@ -189,6 +198,7 @@ impl Supervisor {
         self.settling_step_count = self.settling_step_count.saturating_sub(1);
         self.previous = Some(PreviousStep {
             microseconds,
+            predicted_reward: reference.map(|reference| reference.predict_reward(&observation)),
             observation,
             baseline: baseline.to_vec(),
             earlier_action: row.previous_action.iter().map(|&value| value.is_finite().then_some(value)).collect(),

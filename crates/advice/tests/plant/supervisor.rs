@@ -2,8 +2,8 @@
 
 use jiff::SignedDuration;
 use pessimist_advice::{AdvicePolicy, Advisor, Status};
-use pessimist_safety::VerdictKind::{InsufficientEvidence, Vetoed};
-use pessimist_task::Row;
+use pessimist_safety::VerdictKind::{Adopted, InsufficientEvidence, Vetoed};
+use pessimist_task::{Log, Row};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -211,5 +211,36 @@ fn a_spent_budget_stays_spent_when_the_series_gains_a_name() {
         let decisions =
             plant.run_steps(4 * STEPS_PER_DAY, |row| advisor.decide_row(&Row { series: series.into(), ..row.clone() }));
         assert_eq!(count_status(&decisions, Status::Ok), 0, "the pause ended with series {series:?}");
+    }
+}
+
+/// See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+fn a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives() {
+    for (price, delay_days) in [(1.4, 14), (1.4, 0), (0.7, 3), (0.7, 0)] {
+        let mut plant = Plant::new("");
+        let mut log = plant.import_log();
+        let create_policy = |log: &Log| {
+            let mut policy = fit_model(&TASK, log).derive_site_policy(&create_constant_policy(&TASK, 40.0)).unwrap();
+            policy.verdict.kind = Adopted;
+            policy.to_onnx()
+        };
+        let mut advisor = Advisor::new(&TASK, &plant.reader, None).unwrap();
+        set_policy(&mut advisor, &create_policy(&log));
+        plant.run_days(2, &mut advisor);
+        plant.price = price;
+        plant.run_days(delay_days, &mut advisor);
+        log.rewards.iter_mut().for_each(|reward| *reward *= price as f32);
+        set_policy(&mut advisor, &create_policy(&log));
+        assert_eq!(
+            count_status(&plant.run_days(2, &mut advisor), Status::Ok),
+            2 * STEPS_PER_DAY,
+            "{price} {delay_days}"
+        );
+
+        (plant.advice_cost, plant.true_saving) = (0.6, 0.0);
+        plant.run_days(14, &mut advisor);
+        let loss = -plant.true_saving / (14.0 * price * MEAN_DAILY_COST);
+        assert!(loss < 0.04, "{price} {delay_days} {loss}");
     }
 }
