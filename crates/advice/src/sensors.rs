@@ -15,6 +15,10 @@ const FROZEN_PROBABILITY: f64 = 1e-9;
 const MIN_REPEAT_COUNT: usize = 3;
 /// A sensor that repeats more of its readings than this is too coarse for its noise to be known.
 const MAX_REPEAT_RATE: f64 = 0.5;
+/// The live rate of repeats covers about this many readings.
+const RATE_READING_COUNT: f64 = 1000.0;
+/// Each run of equal readings adds at most this many, so that a fault hardly raises the rate.
+const MAX_RUN_READING_COUNT: usize = 12;
 
 /// How a working sensor behaves in the plant's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,7 +45,7 @@ impl SensorProfile {
         let (mut monitor, mut durations) = (SensorMonitor::default(), Vec::new());
         for &value in values {
             let steady_hours = monitor.steady_hours;
-            monitor.observe_value(&profile, value, Some(0.0), steps_per_hour);
+            monitor.observe_movement(&profile, value, Some(0.0), steps_per_hour);
             durations.extend((monitor.steady_hours + 1.0 < steady_hours).then_some(steady_hours));
         }
         durations.push(monitor.steady_hours);
@@ -51,16 +55,26 @@ impl SensorProfile {
             profile.max_steady_hours = MIN_STEADY_HOURS.max(2.0 * compute_quantile(durations, 0.998));
         }
         let repeat_counts = values.chunk_by(|left, right| left == right).map(|run| (run.len() - 1) as f64);
-        let improbable_count = FROZEN_PROBABILITY.log(repeat_rate).max(2.0 * compute_quantile(repeat_counts, 0.9999));
-        profile.max_repeat_count = MIN_REPEAT_COUNT.max(improbable_count.ceil() as usize);
+        let unusual_count = (2.0 * compute_quantile(repeat_counts, 0.9999)).ceil() as usize;
+        profile.max_repeat_count = count_improbable_repeats(repeat_rate).max(unusual_count);
         Some(profile)
     }
+}
+
+fn count_improbable_repeats(repeat_rate: f64) -> usize {
+    MIN_REPEAT_COUNT.max(FROZEN_PROBABILITY.log(repeat_rate).ceil() as usize)
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SensorMonitor {
     value: f64,
     repeat_count: usize,
+    /// The rate of repeats in the runs that have ended, and the readings that it covers. A live feed may have a coarser
+    /// resolution or a longer update interval than the log.
+    #[serde(default)]
+    repeat_rate: f64,
+    #[serde(default)]
+    reading_count: f64,
     hourly_mean: f64,
     /// The mean of the readings since `hourly_mean` last left the band around it, and their number.
     center: f64,
@@ -88,8 +102,38 @@ impl SensorMonitor {
         if !value.is_finite() {
             return;
         }
-        self.repeat_count = if value == self.value { self.repeat_count + 1 } else { 0 };
+        if value == self.value {
+            self.repeat_count += 1;
+        } else {
+            self.finish_run();
+        }
         self.value = value;
+        // As with a coarse log, such repeats are left to the row reader's check for frozen sensors.
+        if self.repeat_count > 0 && self.repeat_rate >= MAX_REPEAT_RATE {
+            return;
+        }
+        self.observe_movement(profile, value, expected_change, steps_per_hour);
+        if self.repeat_count >= profile.max_repeat_count.max(count_improbable_repeats(self.repeat_rate)) {
+            self.fault = Some(SensorFault::Frozen);
+        }
+    }
+
+    fn finish_run(&mut self) {
+        let run_length = (std::mem::take(&mut self.repeat_count) + 1).min(MAX_RUN_READING_COUNT) as f64;
+        self.reading_count = (self.reading_count + run_length).min(RATE_READING_COUNT);
+        self.repeat_rate += (run_length - 1.0 - run_length * self.repeat_rate) / self.reading_count;
+    }
+
+    fn observe_movement(
+        &mut self,
+        profile: &SensorProfile,
+        value: f64,
+        expected_change: Option<f64>,
+        steps_per_hour: f64,
+    ) {
+        if !value.is_finite() {
+            return;
+        }
         self.hourly_mean += (value - self.hourly_mean) / if self.sample_count > 0.0 { steps_per_hour } else { 1.0 };
         let standard_error = profile.noise / (2.0 * steps_per_hour - 1.0).sqrt();
         // A fault ends only on a clear movement, since a broken sensor may be noisier than a working one.
@@ -103,10 +147,7 @@ impl SensorMonitor {
         self.missed_response_count += usize::from(expected_change.is_some_and(|change| change.abs() > 3.0 * band));
         let is_stuck =
             self.steady_hours > profile.max_steady_hours || self.missed_response_count > MAX_MISSED_RESPONSE_COUNT;
-        self.fault = match self.repeat_count >= profile.max_repeat_count {
-            true => Some(SensorFault::Frozen),
-            false => is_stuck.then_some(SensorFault::Stuck),
-        };
+        self.fault = is_stuck.then_some(SensorFault::Stuck);
     }
 
     pub fn describe_fault(&self, name: &str) -> Option<String> {
@@ -114,5 +155,70 @@ impl SensorMonitor {
             SensorFault::Frozen => format!("{name} is frozen at {}", self.value as f32),
             SensorFault::Stuck => format!("{name} is stuck: it varies only by its noise"),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const STEPS_PER_DAY: usize = 288;
+
+    /// Returns 30 days of a calm outdoor temperature.
+    fn generate_temperatures(seed: u64) -> Vec<f64> {
+        let (mut rng, mut rate, mut weather) = (StdRng::seed_from_u64(seed), 0.0, 0.0);
+        let generate_value = |step: usize| {
+            rate = 0.98 * rate + rng.random_range(-0.007..0.007);
+            weather = 0.998 * weather + rate;
+            let angle = step as f64 * std::f64::consts::TAU / STEPS_PER_DAY as f64;
+            1.5 * angle.sin() + weather + rng.random_range(-0.026..0.026)
+        };
+        (0..30 * STEPS_PER_DAY).map(generate_value).collect()
+    }
+
+    fn round_values(values: &[f64], resolution: f64) -> Vec<f64> {
+        values.iter().map(|value| (value / resolution).round() * resolution).collect()
+    }
+
+    /// Returns the indexes of the `values` with a fault, after a log with a resolution of 0.01.
+    fn list_fault_indexes(values: &[f64]) -> Vec<usize> {
+        let profile = SensorProfile::from_values(&round_values(&generate_temperatures(0), 0.01), true, 12.0).unwrap();
+        let mut monitor = SensorMonitor::default();
+        let has_fault = |&index: &usize| {
+            monitor.observe_value(&profile, values[index], None, 12.0);
+            monitor.fault.is_some()
+        };
+        (0..values.len()).filter(has_fault).collect()
+    }
+
+    /// See `journal/bug-coarser-live-sensor-declined.md`.
+    #[test]
+    fn a_live_feed_that_is_coarser_than_the_log_has_no_fault_after_its_first_run() {
+        for seed in 1..20 {
+            for (resolution, hold_count) in [(0.01, 1), (0.05, 1), (0.1, 1), (0.5, 1), (0.01, 3), (0.01, 12)] {
+                let values = round_values(&generate_temperatures(seed), resolution);
+                let values: Vec<_> = (0..values.len()).map(|index| values[index - index % hold_count]).collect();
+                let mut indexes = list_fault_indexes(&values);
+                indexes.retain(|&index| values[..index].iter().any(|&value| value != values[index]));
+                assert_eq!(indexes, [0; 0], "{seed} {resolution} {hold_count}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_fine_sensor_that_freezes_repeatedly_is_detected_each_time() {
+        let mut values = round_values(&generate_temperatures(1), 0.01);
+        let starts = (1..30).map(|day| day * STEPS_PER_DAY);
+        for start in starts.clone() {
+            let value = values[start];
+            values[start..start + 100].fill(value);
+        }
+        let indexes = list_fault_indexes(&values);
+        for start in starts {
+            assert!((start + 18..start + 100).all(|index| indexes.contains(&index)), "{start}");
+        }
     }
 }
