@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Row;
 use super::frozen::{Frozen, FrozenDetector, SensorState};
+use super::recent_rows::RecentRows;
 use super::summands::Summands;
 use crate::align::{HeldValues, aggregate_rewards, find_nearest_index};
 use crate::derive::{derive_fields, derive_running_in_chains};
@@ -149,6 +150,8 @@ pub(super) struct Chain {
 
 pub(super) struct History {
     series: HashMap<String, SeriesHistory>,
+    /// By series. They are apart from `series`, which is copied for each poll.
+    recent_rows: HashMap<String, RecentRows>,
     /// One more step than any expression needs, for the previous row's action and reward.
     step_count: usize,
     /// For each field, whether any row had a value. A sensor that stops reporting is missing, not absent.
@@ -168,6 +171,7 @@ impl History {
         let is_absent = settings.schema.mark_absent_fields(|index| !has_reported[index]);
         Self {
             series: HashMap::new(),
+            recent_rows: HashMap::new(),
             step_count: 1 + settings.schema.count_history_steps().into_iter().max().unwrap_or(0),
             is_untrained: vec![false; is_absent.len()],
             is_absent_for_policy: is_absent.clone(),
@@ -181,6 +185,7 @@ impl History {
     pub fn copy_for_series(&self, name: &str) -> Self {
         Self {
             series: self.series.get(name).map(|series| (name.into(), series.clone())).into_iter().collect(),
+            recent_rows: HashMap::new(),
             step_count: self.step_count,
             has_reported: self.has_reported.clone(),
             is_absent: self.is_absent.clone(),
@@ -224,6 +229,10 @@ impl History {
     pub fn add_late_values(&mut self, line: &LiveRow, settings: &Settings) {
         let Some(history) = self.series.get_mut(&line.series) else { return };
         let row = history.table.count_rows() - 1;
+        // Such values belong to a repeated row, which was not stored again.
+        if line.table.timestamps[0] < history.table.timestamps[row] - settings.tolerance_microseconds {
+            return;
+        }
         for (index, field) in settings.schema.get_logged_fields() {
             // A summand must not replace the row's sum, and the next row gets a held setpoint.
             let is_ignored = match field.slot {
@@ -255,9 +264,26 @@ impl History {
         }
     }
 
+    /// Returns the result of the earlier row that `row` repeats. Storing it again would discard the series' rows.
+    pub fn find_original(&self, row: &LiveRow, settings: &Settings) -> Option<&Row> {
+        self.recent_rows.get(&row.series)?.find_original(row, settings)
+    }
+
+    /// A repetition that begins before the retained rows has all the rows that the expressions need.
+    pub fn record_result(&mut self, row: &LiveRow, result: &Row, settings: &Settings) {
+        let retention_microseconds = self.compute_retention_microseconds(settings);
+        let recent_rows = self.recent_rows.entry(row.series.clone()).or_default();
+        recent_rows.record_row(row, result, retention_microseconds, settings);
+    }
+
+    fn compute_retention_microseconds(&self, settings: &Settings) -> i64 {
+        (settings.step_microseconds + settings.tolerance_microseconds).saturating_mul(self.step_count as i64)
+    }
+
     /// Stores `row`, and returns its chain.
     pub fn derive_chain(&mut self, row: &LiveRow, settings: &Settings) -> Chain {
         let LiveRow { table: row, series, is_partial, prorated_sum, .. } = row;
+        let retention_microseconds = self.compute_retention_microseconds(settings);
         for (index, field) in settings.schema.get_logged_fields() {
             if !row.get_value(0, field.slot).is_nan() && !std::mem::replace(&mut self.has_reported[index], true) {
                 self.update_absent_fields(settings);
@@ -327,8 +353,7 @@ impl History {
         let has_suspect_zero = frozen_detector.has_suspect_zero(timestamp, settings);
         let chain = Chain { table: derive_table(chain, &self.is_absent), policy_table, frozen, has_suspect_zero };
 
-        let max_step_microseconds = settings.step_microseconds + settings.tolerance_microseconds;
-        let mut expiry = timestamp.saturating_sub(max_step_microseconds.saturating_mul(self.step_count as i64));
+        let mut expiry = timestamp.saturating_sub(retention_microseconds);
         // The last row before the oldest step gives its held values.
         if let Some(index) = held_snapshots.partition_point(|&(time, _)| time < expiry).checked_sub(1) {
             expiry = held_snapshots[index].0;

@@ -5,6 +5,7 @@ mod assembler;
 mod frozen;
 mod history;
 mod poll;
+mod recent_rows;
 mod repeated_times;
 mod summands;
 mod zero_runs;
@@ -412,13 +413,18 @@ impl RowReader {
 
     fn push_live_row(&self, row: &LiveRow) -> Row {
         let mut history = self.lock_history();
+        if let Some(original) = history.find_original(row, &self.settings) {
+            return original.clone();
+        }
         let Chain { table, policy_table, frozen, has_suspect_zero } = history.derive_chain(row, &self.settings);
         let policy_rows =
             policy_table.as_ref().map(|table| DerivedRows { table, is_absent: &history.is_absent_for_policy });
         let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
         let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
         history.set_implicit_ramp_origins(&mut result, &self.settings);
-        self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen)
+        let result = self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen);
+        history.record_result(row, &result, &self.settings);
+        result
     }
 
     /// The rows from `chain_start` to `row` are one step apart. `policy_rows` are the same rows without the untrained

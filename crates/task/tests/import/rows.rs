@@ -376,3 +376,33 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
     assert_eq!(complete_sum, -4.0);
     assert!(partial_sum.is_nan(), "the partial sum passed for the step's reward: {partial_sum}");
 }
+
+/// Returns the rows of a feed with a lag of 6 steps. Each of `samples` is a step's index and its load.
+fn follow_lagged_feed(samples: impl Iterator<Item = (i64, i64)>, is_long: bool) -> Vec<Row> {
+    let reader = create_reader(&add_observation("load - lag(load, 6) + lag(setpoint, 2)"), "");
+    let lines: String =
+        samples.map(|(step, load)| format!("\n{},1,{load},{},-{step}", 300 * step, 60 + step)).collect();
+    let text = format!("{HEADER}{lines}");
+    read_live_rows(&reader, &if is_long { convert_to_long_layout(&text) } else { text })
+}
+
+/// See `journal/bug-repeated-live-rows-drop-history.md`.
+#[test]
+fn repeated_live_rows_change_no_later_row() {
+    let create_sample = |step: i64| (step, step * step);
+    for is_long in [false, true] {
+        let expected = follow_lagged_feed((0..30).map(create_sample), is_long);
+        for repeated_steps in (0..20).map(|start| start..20).chain([15..16, 14..18]) {
+            let steps = (0..20).chain(repeated_steps.clone()).chain(20..30);
+            let rows = follow_lagged_feed(steps.map(create_sample), is_long);
+            let [actual, expected] = [&rows, &expected].map(|rows| format!("{:?}", &rows[rows.len() - 10..]));
+            assert_eq!(actual, expected, "{is_long} {repeated_steps:?}");
+        }
+    }
+}
+
+#[test]
+fn earlier_times_with_other_readings_start_a_new_history() {
+    let rows = follow_lagged_feed((0..20).chain(18..25).zip(900..), false);
+    assert_eq!(list_problems(&rows[20..]), [&["derived needs 6 earlier steps"; 6][..], &[""]].concat());
+}
