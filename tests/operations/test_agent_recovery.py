@@ -523,3 +523,15 @@ def test_killed_agent_resumes_although_its_log_has_grown(cluster):
         cluster.start_agent("north")
     cluster.wait_for_rounds(3)
     assert cluster.read_output("north").count("resumed the learner's state") == 2
+
+
+def test_agent_repeats_a_round_whose_upload_could_not_be_stored(cluster):
+    cluster.add_site("north")
+    wait_until(lambda: cluster.get_site("north")["health"], "the first heartbeat")
+    path = cluster.root / "north/data/outbox-consent.json"
+    path.mkdir()
+    cluster.start_run(1)
+    cluster.wait_for_health("north", "problem", lambda problem: path.name in (problem or ""))
+    path.rmdir()
+    wait_until(lambda: cluster.run_command("runs", "list")[0]["status"] == "completed", "the end of the run")
+    assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] == 1

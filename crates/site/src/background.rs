@@ -14,15 +14,17 @@ const NICE_INCREMENT: i32 = 10;
 pub(crate) struct Problem {
     pub(crate) summary: String,
     pub(crate) cause: anyhow::Error,
+    /// Such a problem can end within the round.
+    pub(crate) is_storage_error: bool,
 }
 
 impl Problem {
     pub(crate) fn new(summary: impl Into<String>, cause: impl Into<anyhow::Error>) -> Self {
-        Self { summary: summary.into(), cause: cause.into() }
+        Self { summary: summary.into(), cause: cause.into(), is_storage_error: false }
     }
 
     pub(crate) fn from_storage_error(cause: anyhow::Error) -> Self {
-        Self::new(format!("{cause:#}"), cause)
+        Self { is_storage_error: true, ..Self::new(format!("{cause:#}"), cause) }
     }
 
     pub(crate) fn from_training_error(cause: impl Into<anyhow::Error>) -> Self {

@@ -180,7 +180,7 @@ impl Derivation {
                 tracing::error!(release = release.release, "{reason}");
                 store.store_latest(&create_record(reason, true), None)
             }
-            Self::UnusableLog(Problem { summary, cause }) => {
+            Self::UnusableLog(Problem { summary, cause, .. }) => {
                 tracing::error!(release = release.release, "cannot derive the site policy: {summary}: {cause:#}");
                 store.store_log_problem(&create_record(summary, true))
             }

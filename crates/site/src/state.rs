@@ -277,6 +277,11 @@ impl AgentState {
         self.skipped_round = self.skipped_round.max(round);
     }
 
+    /// Undoes [`Self::skip_round`], unless a later round was skipped.
+    pub fn retry_round(&mut self, round: u64) {
+        self.skipped_round -= u64::from(self.skipped_round == round);
+    }
+
     pub fn finish_following(&mut self, round: u64) {
         self.attempts.followed_round = round;
     }

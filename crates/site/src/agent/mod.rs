@@ -108,6 +108,8 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         latest_model: None,
         prefetch: None,
         trained_round: None,
+        round_retry: None,
+        round_retry_delay: Duration::ZERO,
     };
     tracing::info!(site = %source.site, replicas = ?credentials.get_replica_addresses(), "starting");
     let result = tokio::select! {
@@ -167,6 +169,9 @@ struct Agent<'a> {
     prefetch: Option<Prefetch>,
     /// The round of the last upload that this process trained.
     trained_round: Option<Round>,
+    /// The round that was skipped after a storage error, and when to try it again.
+    round_retry: Option<(u64, Instant)>,
+    round_retry_delay: Duration,
 }
 
 impl Agent<'_> {
@@ -211,6 +216,9 @@ impl Agent<'_> {
         self.trainer.take_if(|trainer| {
             view.active_run.is_none() || first_round.is_some_and(|first_round| first_round != trainer.first_round)
         });
+        if let Some((round, _)) = self.round_retry.take_if(|(_, time)| *time <= Instant::now()) {
+            self.state.retry_round(round);
+        }
         let step = self.state.decide_step(view);
         match self.state.find_round_to_train(view) {
             Some(round) => self.report.borrow_mut().progress.start_cycle(round, Instant::now()),
@@ -255,6 +263,9 @@ impl Agent<'_> {
                 } else if let Err(problem) = self.train_round(round).await? {
                     tracing::error!(round = round.round, "{}: {:#}", problem.summary, problem.cause);
                     self.state.skip_round(round.round);
+                    if problem.is_storage_error {
+                        self.schedule_round_retry(round.round);
+                    }
                     if self.report.borrow().log_problem.is_none() {
                         self.report.borrow_mut().training_problem = Some(problem.summary);
                         // The saved state may be what diverged or panicked, so the next round starts from the log.

@@ -1,6 +1,6 @@
 //! One round's training, from the base version to the outbox.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pessimist_ledger::Round;
 
@@ -12,8 +12,18 @@ use crate::sharing::{record_columns_of_last_upload, record_outbox_consent};
 use crate::state::is_work_obsolete;
 use crate::trainer::Trainer;
 
+const MIN_ROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_ROUND_RETRY_DELAY: Duration = Duration::from_secs(60);
+
 impl Agent<'_> {
-    /// The outer error is worth a retry in the same round. A `Problem` is not.
+    /// A round that needs this site for its quorum would otherwise wait until its timeout. The delay doubles, since each
+    /// attempt trains again and the other sites may wait for it.
+    pub(super) fn schedule_round_retry(&mut self, round: u64) {
+        self.round_retry_delay = (2 * self.round_retry_delay).clamp(MIN_ROUND_RETRY_DELAY, MAX_ROUND_RETRY_DELAY);
+        self.round_retry = Some((round, Instant::now() + self.round_retry_delay));
+    }
+
+    /// The outer error is worth a retry in the same round. A `Problem` skips the round.
     pub(super) async fn train_round(&mut self, round: &Round) -> anyhow::Result<Result<(), Problem>> {
         let head = self.state.get_head().expect("training needs a head").clone();
         let model = self.fetch_latest_model(&head).await?;
@@ -52,6 +62,7 @@ impl Agent<'_> {
         self.is_slow |= first_cycle_start.zip(budget).is_some_and(|(start, budget)| start.elapsed() > budget);
         self.trainer = Some(trainer.finish_round(is_obsolete));
         self.report.borrow_mut().training_problem = None;
+        self.round_retry_delay = Duration::ZERO;
         self.report.borrow_mut().progress.finish_phase(Instant::now());
         let Some(upload) = upload else {
             tracing::info!(
