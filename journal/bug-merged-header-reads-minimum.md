@@ -20,3 +20,6 @@ statistic. The test above and `the_unit_min_before_an_unnamed_column_is_no_minim
 **Other languages.** Swedish labels still gave the minimum. `Statistic::parse_label` now knows the word stems of most European languages, Chinese, Japanese and
 Korean, in any word of a label. Test: `name_over_several_statistics_gives_no_minimum_in_any_language`. A word outside that list still passes.
 Deciding by the order of the values was rejected: a value before its two alarm limits is ordered too.
+
+**Intervals.** A tester found that `Minute average` and `15 min avg` then counted as a minimum, which refused the file (`minute-label-read-as-minimum`). Words for minute, and `min`
+between a number and another word, are now skipped. The same test has both kinds of label.

@@ -1,4 +1,4 @@
-# Dates and offsets were misread
+# Dates and offsets were misread (partly open)
 
 **Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
 
@@ -11,9 +11,8 @@ Reading such a header as local time would misread loggers that do keep one offse
 
 **Cost.** Those loggers' sites must give the whole column name.
 
-**A log without a midnight.** 100 rows of `24/03/14` were still dated 24 March 2014. Refusing every such log would refuse today's export for `advise`.
-Now a log is refused if reading the year first spreads its dates no further, and makes them more recent but not future. Tests:
-`leading_two_digit_year_is_not_misread_in_a_log_of_one_day`, `two_digit_year_needs_a_setting_only_if_it_is_more_plausible_first`.
+**Still open.** 100 rows of `24/03/14` are dated 24 March 2014. The expected failure is `leading_two_digit_year_is_not_misread_in_a_log_of_one_day`.
 
-That rule reads the clock. One day from an earlier year, such as `25.03.24`, then needs `date_order`. A year-first day whose other reading is more recent and not future,
-such as `22/03/24`, cannot be told from an ordinary log.
+**Failed attempt** (08aa11b, reverted). It refused a log if reading the year first made its dates more recent but not future. A tester found that one daily file with `25.03.24`
+then refused a whole month (`one-short-year-file-refuses-log`), and that an unchanged log with `27.06.26` would be refused from June 2027 on. Without the clock, one such day
+cannot be told from an ordinary one, and refusing both would refuse today's export for `advise`. Test: `one_day_with_a_two_digit_year_is_day_first`.

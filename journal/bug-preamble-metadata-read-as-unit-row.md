@@ -27,3 +27,16 @@ labelled row applies if its units fit those columns' quantities, and no line abo
 Tests: `a_single_unit_applies_above_an_empty_line`, `a_single_unit_in_a_list_of_keys_applies_only_to_the_column_that_the_list_names`.
 
 **Cost.** A file with `Rated power,45` above `Unit,MW`, whose second column is a power without a unit, needs `unit`.
+
+**A tester of that rule** found three more cases (`metadata-unit-scales-second-column`):
+
+| Symptom | Cause | Now |
+|---|---|---|
+| `Unit,MW` as the first key, or after an empty line, multiplied by 1,000 | Only the width of the line above was compared | Any other line with a value makes it ambiguous, unless a line names the second column |
+| The same directly above the header | "Only wide rows below" held for no rows | The end of a list of keys takes the same rule |
+| A declared `unit` overrode a file's only `Unit,MW` | Declared columns were skipped | It overrides only an ambiguous row |
+
+Tests: `a_single_unit_is_ambiguous_beside_any_other_key_and_value`, `an_unambiguous_single_unit_overrides_the_declared_unit`.
+
+`,F,F,F` and `Data-type,F,F` below a distant row of units were refused, because they lack a plain title. One letter in every column now counts as a data type if the
+distant row has several quantities. Test: `a_row_of_units_applies_from_any_line_above_its_header`.

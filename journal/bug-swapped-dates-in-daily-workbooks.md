@@ -15,3 +15,7 @@ Tests: `test_swapped_daily_workbooks_without_a_text_date_are_refused`; `test_mon
 
 **Cost.** Workbooks that really hold only the same day, 1 to 12, of consecutive months are refused, as one such sheet already was. As CSV they are read.
 One or two swapped daily workbooks, or such a log beside another format, still pass.
+
+**Monthly prices.** A tester found that a sheet with a price for the first of each month refused the log beside it (`monthly-price-sheet-refused`), since one sheet was judged at once.
+With steps of under a day, that now needs two times within a day. Test: `test_a_sheet_of_monthly_values_beside_another_export_is_read`. The cost is that a swapped sheet of
+daily values for only the days 1 to 12 passes beside another export.

@@ -19,3 +19,6 @@ A live stream uses a doubtful name until it has seen the exact one.
 Now brackets that name a setpoint match no sensor, unless a setpoint has the same tag or the sensor's name says setpoint. A site that means it gives the whole name.
 Tests: `tag_of_a_setpoint_is_not_read_as_an_absent_sensor`, `test_draft_takes_no_setpoint_for_an_absent_sensor`. `(PV)` still matches a setpoint, because some
 exports append it to every tag.
+
+A tester noticed that an optional `room (Set 1)` or `room [SP1]` then became absent without a message. `Set` before a number no longer names a setpoint. `SP1` still does,
+and a warning names the column. Test: `optional_column_is_read_as_a_numbered_set_and_reported_as_a_setpoint`.

@@ -19,3 +19,6 @@ negation, a conversion or another name of the zone revokes it. An unknown remark
 `Etc/GMT-1` has POSIX's sign. Tests: `a_zone_applies_among_unknown_words`, `a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it`.
 
 **Cost.** Logs with such names move to their true times, or need another name. A conversion in unknown words outside brackets is read as UTC.
+
+**Sanitized names.** A tester found that `date_time_gmt_01_00` was then read as UTC (`sanitized-offset-read-as-utc`), because a number without a sign counted as an unknown word.
+A nonzero number directly after the word now leaves `time_zone` in force, as in 0.2.0. `a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it` has those names.

@@ -254,3 +254,12 @@ def test_monthly_workbooks_beside_another_export_are_read(check_log):
     text = "timestamp,load,supply,reward\n2024-01-15 00:00,1,80,-1\n2024-01-15 01:00,1,80,-1\n"
     members = [("other.csv", text), *((f"{index}.xlsx", save_workbook(day)) for index, day in enumerate(days))]
     assert check_log(create_zip(members))["transition_count"] == 4 * 23 + 1
+
+
+@pytest.mark.parametrize("is_workbook", [False, True])
+def test_a_sheet_of_monthly_values_beside_another_export_is_read(check_log, is_workbook):
+    monthly = create_workbook([[datetime.datetime(2024, month, 1), 1, 80, -1] for month in range(1, 6)])
+    text = "timestamp,load,supply,reward\n2024-01-15 00:00,1,80,-1\n2024-01-15 01:00,1,80,-1\n"
+    workbook = save_workbook(create_dated_workbook((2024, 1, 15), 1, lambda time: time))
+    members = [("other.xlsx", workbook) if is_workbook else ("other.csv", text), ("m.xlsx", save_workbook(monthly))]
+    assert check_log(create_zip(members))["transition_count"] == (23 if is_workbook else 1)

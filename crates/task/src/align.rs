@@ -8,7 +8,7 @@ use crate::file_coverage::list_file_coverages;
 use crate::format::{Duplicates, RewardAggregation};
 pub(crate) use crate::held_rows::HeldValues;
 use crate::held_rows::{aggregate_present_rewards, hold_values};
-use crate::read::ambiguity::{check_daylight_saving, check_year_order, check_year_plausibility};
+use crate::read::ambiguity::{check_daylight_saving, check_year_order};
 use crate::read::{Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
 use crate::reward_rows::{find_fine_reward_interval, invalidate_incomplete_sums};
@@ -16,9 +16,6 @@ use crate::schema::{MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table, check_working_memory};
 use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
-
-/// Bounds the rows that a chain skips to start at a multiple of the step.
-const MAX_GRID_SEARCH_STEP_COUNT: usize = 6;
 
 pub(crate) struct AlignedRows {
     pub table: Table,
@@ -66,7 +63,6 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         local_period,
         zoned_period,
         two_digit_year_file,
-        two_digit_year_dates,
         mut report,
         ..
     } = rows;
@@ -88,7 +84,6 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         for series in &all_series {
             check_year_order(&table.timestamps[series.rows.clone()], &file_name, settings, &mut report);
         }
-        check_year_plausibility(&two_digit_year_dates, &file_name, settings, &mut report);
     }
     if settings.format.time_zone.is_none() {
         local_period.iter().for_each(|period| check_daylight_saving(&table.timestamps, period, settings, &mut report));
@@ -297,15 +292,10 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
         while start < end {
             // In a log with several rows per step, the rows at multiples of the step are the ones that other sites
             // and a coarser export have.
-            // If a short gap hides the first of them, the chain from `start` would otherwise stay between them.
-            let later_rows = std::iter::successors(find_successor(table, start), |&row| find_successor(table, row));
-            let continued_rows =
-                later_rows.take(MAX_GRID_SEARCH_STEP_COUNT).filter(|&row| find_successor(table, row).is_some());
-            let mut grid_rows = (std::iter::once(start).chain(continued_rows))
-                .filter_map(|row| find_row(table, row, find_grid_time(table.timestamps[row], settings)));
+            let grid_row = find_row(table, start, find_grid_time(table.timestamps[start], settings));
             let is_usable =
                 |&row: &usize| find_successor(table, row).is_some() && !(start..row).any(|row| table.is_terminal(row));
-            let (chain_start, mut row) = (kept_count, grid_rows.find(is_usable).unwrap_or(start));
+            let (chain_start, mut row) = (kept_count, grid_row.filter(is_usable).unwrap_or(start));
             loop {
                 let successor = find_successor(table, row);
                 let step_rows = row..successor.unwrap_or(row + 1);

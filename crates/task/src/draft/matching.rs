@@ -75,7 +75,14 @@ pub(super) fn is_setpoint_name(name: &str) -> bool {
 
 /// Returns true for a name such as `supply (SP)`, which only its trailing brackets mark as a setpoint.
 pub(crate) fn has_setpoint_qualifier(name: &str) -> bool {
-    strip_unit(name).is_some_and(|base| !is_setpoint_name(base) && list_concepts(name, None).contains("setpoint"))
+    // `Set 1` numbers a set of data.
+    let words = split_words(name);
+    let is_set_number = |index: usize| {
+        words[index] == "set" && words.get(index + 1).is_some_and(|next| next.starts_with(char::is_numeric))
+    };
+    let is_setpoint_word =
+        |index: usize| !is_set_number(index) && list_concepts(&words[index], None).contains("setpoint");
+    strip_unit(name).is_some_and(|base| !is_setpoint_name(base) && (0..words.len()).any(is_setpoint_word))
 }
 
 /// Returns true if `name` is that of a setpoint by its brackets, but `field` is none by its role or its name.

@@ -1,10 +1,6 @@
 //! Requires a unit or a time zone in the site's config only where the files leave a result open.
 
-use std::collections::BTreeSet;
-
-use jiff::civil::Date;
 use jiff::tz::{AmbiguousOffset, TimeZone};
-use jiff::{SignedDuration, Timestamp};
 
 use super::RawRows;
 use super::cells::CellDecoder;
@@ -221,37 +217,6 @@ pub(crate) fn check_year_order(timestamps: &[i64], file_name: &str, settings: &S
             format!(
                 "{file_name}: the dates jump by a year at midnight, so the year probably comes first; set \
                  format.timestamp_format, for example to \"%y/%m/%d %H:%M\""
-            )
-        });
-    }
-}
-
-/// Finds a leading two-digit year where no midnight shows it, as in a log of one day. `dates` were read day-first.
-/// They are refused if reading the year first spreads them no further, and makes them more recent but not future.
-pub(crate) fn check_year_plausibility(
-    dates: &BTreeSet<Date>,
-    file_name: &str,
-    settings: &Settings,
-    report: &mut ImportReport,
-) {
-    let swap_year_and_day =
-        |date: &Date| Date::new(2000 + i16::from(date.day()), date.month(), (date.year() % 100) as i8).ok();
-    let swapped_dates: BTreeSet<_> = dates.iter().map(swap_year_and_day).collect::<Option<_>>().unwrap_or_default();
-    let [Some((first, last)), Some((swapped_first, swapped_last))] =
-        [dates, &swapped_dates].map(|dates| Some((*dates.first()?, *dates.last()?)))
-    else {
-        return;
-    };
-    let tomorrow = TimeZone::UTC.to_datetime(Timestamp::now() + SignedDuration::from_hours(24)).date();
-    if settings.format.date_order.is_none()
-        && swapped_last.duration_since(swapped_first) <= last.duration_since(first)
-        && swapped_last <= tomorrow
-        && (last < swapped_last || tomorrow < last)
-    {
-        report.add_error(ImportErrorKind::AmbiguousTime, None, || {
-            format!(
-                "{file_name}: the date {last} is {swapped_last} if the year comes first; set format.timestamp_format, \
-                 for example to \"%y/%m/%d %H:%M\", or format.date_order to \"day_first\""
             )
         });
     }

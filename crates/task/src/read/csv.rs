@@ -158,14 +158,16 @@ impl<'a> CsvSource<'a> {
     fn read_short_unit_row(&mut self, rows: &[Vec<String>]) -> Result<(), ImportError> {
         let row = find_short_unit_row(rows, &self.layout, self.settings).filter(|_| !self.has_preamble_units);
         let Some(row) = row else { return Ok(()) };
-        if !row.is_ambiguous {
+        let Some(field_index) = row.ambiguous_field_index else {
             self.layout = Arc::new(Layout { units: rows[row.index].clone(), ..Layout::clone(&self.layout) });
             self.has_preamble_units = true;
-        } else if !self.has_unit_row_below().map_err(|cause| self.label.create_read_error(cause))? {
-            let name = &self.settings.schema.fields[row.field_index].name;
+            return Ok(());
+        };
+        if !self.has_unit_row_below().map_err(|cause| self.label.create_read_error(cause))? {
+            let name = &self.settings.schema.fields[field_index].name;
             let message = format!(
                 "{}: the line that starts with {:?} may or may not state the unit of {name}; give it as \
-                 format.columns.{name}.unit",
+                 format.columns.{name}.unit or, if the files differ, in brackets after the column's name",
                 self.label.name, rows[row.index][0]
             );
             return Err(ImportError::new(ImportErrorKind::UnexpectedUnit, message));

@@ -18,7 +18,7 @@ use super::layout::{
 use super::lost_updates::{DamagedRow, LostUpdateTracker};
 use super::numeric_time::StreamSample;
 use super::source::{Batch, FileLabel, SkipCause, get_cell};
-use super::swapped_dates::report_swapped_date;
+use super::swapped_dates::{MIN_DAY_MICROSECONDS, report_swapped_date};
 use super::tag_spellings::{is_certain_match, is_setpoint_of_tag};
 use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
@@ -181,6 +181,22 @@ impl<'a> FileReader<'a> {
         self.has_rows = false;
     }
 
+    /// Notes the names that an absent optional column would match, if their brackets did not name a setpoint.
+    pub fn note_setpoint_names(&self, rows: &mut RawRows) {
+        let names = self.layout.iter().flat_map(|layout| &layout.names).chain(self.file_tags.keys());
+        for tag in &self.settings.tags {
+            if rows.is_present[tag.field_index] || !self.settings.schema.fields[tag.field_index].is_optional {
+                continue;
+            }
+            let is_setpoint = |name: &&String| {
+                ColumnName::new(name).rank_match(&tag.tag, &normalize_name(&tag.tag)).is_some()
+                    && is_setpoint_of_tag(name, tag, self.settings)
+            };
+            rows.setpoint_names
+                .extend(names.clone().filter(is_setpoint).min().map(|name| (tag.field_index, name.clone())));
+        }
+    }
+
     /// Returns `None` if the memory is full.
     fn reserve_rows(&mut self, batch: &Batch, row_count: usize, rows: &mut RawRows) -> Option<()> {
         let column_count: usize = batch.layout.groups.iter().map(|group| group.values.len()).sum();
@@ -218,7 +234,6 @@ impl<'a> FileReader<'a> {
         }
         if self.timestamp_parser.has_two_digit_year() {
             rows.two_digit_year_file.get_or_insert_with(|| self.label.name.clone());
-            rows.two_digit_year_dates.extend(std::mem::take(&mut self.timestamp_parser.two_digit_year_dates));
         }
         let TimestampParser { has_seen_offset, has_seen_local_time, .. } = self.timestamp_parser;
         for (is_seen, period) in
@@ -233,11 +248,17 @@ impl<'a> FileReader<'a> {
         Ok(())
     }
 
-    pub fn check_swapped_dates(&self, is_sheet: bool, rows: &mut RawRows) {
+    /// `start_row` is the table's first row from this file.
+    pub fn check_swapped_dates(&self, is_sheet: bool, start_row: usize, rows: &mut RawRows) {
         // With steps of over a day, one date in each month is an ordinary log.
         let is_sheet = is_sheet && self.settings.task.step_seconds <= 86_400.0;
         let evidence = &self.timestamp_parser.swap_evidence;
-        if let Some(dates) = evidence.find_swapped_date(is_sheet) {
+        // With steps of under a day, a sheet with one time per date is no log by itself, and may hold monthly prices.
+        let is_intraday = |times: &[i64]| (1..MIN_DAY_MICROSECONDS).contains(&(times[1] - times[0]).abs());
+        let is_log_sheet = is_sheet
+            && (self.settings.step_microseconds >= MIN_DAY_MICROSECONDS
+                || rows.table.timestamps[start_row..].windows(2).any(is_intraday));
+        if let Some(dates) = evidence.find_swapped_date(is_log_sheet) {
             report_swapped_date(&self.label.name, dates, &mut rows.report);
         } else if is_sheet {
             rows.swap_evidence.merge_evidence(evidence);

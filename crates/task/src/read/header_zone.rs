@@ -57,6 +57,9 @@ static CONVERSION: LazyLock<Regex> = LazyLock::new(|| {
         |(?:^|\P{L})(?:to|dst|[cmw]es?[tz]|ees?t|[bi]st)(?:\P{L}|$)",
     )
 });
+/// Matches the lower-case text after a UTC whose offset has no ASCII sign, as in the sanitized name "time_gmt_01_00".
+static UNSIGNED_OFFSET: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^[^\p{L}0-9),\]]*[pm]?0*[1-9][0-9]*(?:[^\p{L}0-9]|$)"));
 /// Matches the lower-case text after a UTC that only confirms it.
 static CONFIRMATION: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
@@ -88,7 +91,7 @@ impl HeaderZone {
             () if NEGATION.is_match(prefix) => return None,
             () if OTHER_ZONE_NAME.is_match(prefix) => Self::Label(Offset::UTC),
             () if is_neutral(&suffix) => Self::Fixed(Offset::UTC),
-            () if CONVERSION.is_match(&suffix) => return None,
+            () if CONVERSION.is_match(&suffix) || UNSIGNED_OFFSET.is_match(&suffix) => return None,
             () if CITY_LIST.is_match(&suffix) => Self::Standard(Offset::UTC),
             // Windows' name of the British zone.
             () if word == "gmt" && suffix.contains("standard") => Self::Label(Offset::UTC),

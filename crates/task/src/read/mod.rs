@@ -165,9 +165,10 @@ fn read_source(
     for batch in source.batches {
         batch.and_then(|batch| reader.read_batch(&batch, rows)).inspect_err(|_| rows.truncate_rows(start_row))?;
     }
-    reader.check_swapped_dates(source.is_sheet, rows);
+    reader.check_swapped_dates(source.is_sheet, start_row, rows);
     reader.resolve_daylight_saving(start_row, rows);
     reader.note_lacking_columns(rows);
+    reader.note_setpoint_names(rows);
     rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().collect_updates(settings));
     Ok(reader.describe_columns())
 }

@@ -1,8 +1,7 @@
 //! The rows that have been read so far, where each came from, and the checks that span files.
 
-use std::collections::{BTreeSet, HashMap, TryReserveError};
+use std::collections::{HashMap, TryReserveError};
 
-use jiff::civil::Date;
 use unicode_normalization::UnicodeNormalization;
 
 use super::ambiguity::{FilePeriod, UnitUsage};
@@ -108,8 +107,8 @@ pub(crate) struct RawRows {
     pub local_period: Option<FilePeriod>,
     /// The first file whose dates were read with a trailing two-digit year, without `timestamp_format`.
     pub two_digit_year_file: Option<String>,
-    /// The day-first dates of all such files.
-    pub two_digit_year_dates: BTreeSet<Date>,
+    /// By field index, a name that was not read as that optional field because it names a setpoint.
+    pub(super) setpoint_names: HashMap<usize, String>,
     /// One for each of [`Settings::tags`].
     pub(super) tag_spellings: Vec<TagSpellings>,
     /// Damaged rows that are not merely truncated.
@@ -137,7 +136,7 @@ impl RawRows {
             zoned_period: None,
             local_period: None,
             two_digit_year_file: None,
-            two_digit_year_dates: BTreeSet::new(),
+            setpoint_names: HashMap::new(),
             tag_spellings: vec![TagSpellings::default(); settings.tags.len()],
             unreadable_row_count: 0,
             is_memory_full: false,
@@ -247,6 +246,14 @@ impl RawRows {
             if field.slot == Slot::Terminal {
                 let format_message = || format!("{files}: the column {tag:?} is missing, so no row is terminal");
                 self.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), format_message);
+            } else if let Some(name) = self.setpoint_names.get(&index) {
+                self.report.add_warning(WarningKind::AbsentColumn, Some(&field.name), || {
+                    format!(
+                        "{files}: the optional column {0} is absent, because {name:?} names a setpoint; to read it as \
+                         {0}, give that whole name as format.columns.{0}",
+                        field.name
+                    )
+                });
             } else if is_required[index] && !field.is_optional {
                 first_name.get_or_insert(field.name.as_str());
                 causes.push(describe_missing_column(tag, &format!("columns.{}", field.name)));

@@ -27,11 +27,18 @@ const STEMS: [(Statistic, &str); 3] = [
 ];
 
 impl Statistic {
-    /// Reads the first word of `label` that names a statistic. A unit, as in `Value [min]` or `l/min`, names none.
+    /// Reads the first word of `label` that names a statistic. A unit, as in `Value [min]` or `l/min`, names none,
+    /// nor does an interval, as in `Minute average` or `15 min avg`.
     pub fn parse_label(label: &str) -> Option<Self> {
         let label = label.to_lowercase();
         let text = label.split(['[', '(']).find(|text| !text.is_empty())?;
-        text.split([' ', '_', '-', '.']).find_map(|word| {
+        let words: Vec<_> = text.split([' ', '_', '-', '.']).filter(|word| !word.is_empty()).collect();
+        // A final `min` may follow a sensor's number.
+        let is_interval = |index: usize| match words[index] {
+            "min" | "мин" => (1..words.len() - 1).contains(&index) && words[index - 1].parse::<u32>().is_ok(),
+            word => word.starts_with("minu") || word.starts_with("мину"),
+        };
+        words.iter().enumerate().filter(|&(index, _)| !is_interval(index)).find_map(|(_, word)| {
             let has_stem = |(_, stems): &(Self, &str)| stems.split(' ').any(|stem| word.starts_with(stem));
             Some(STEMS.into_iter().find(has_stem)?.0)
         })

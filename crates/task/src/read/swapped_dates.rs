@@ -7,6 +7,9 @@ use jiff::civil::Date;
 
 use crate::{ImportErrorKind, ImportReport};
 
+/// The day on which daylight saving starts.
+pub(super) const MIN_DAY_MICROSECONDS: i64 = 23 * 3_600_000_000;
+
 #[derive(Clone, Default)]
 pub(super) struct SwapEvidence {
     /// The dates of date cells, which arrive as ISO 8601 or as spreadsheet days.

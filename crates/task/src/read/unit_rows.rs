@@ -1,10 +1,12 @@
 //! Finds the row of units among the lines above a header.
 
+use std::collections::HashSet;
+
 use super::layout::{ColumnName, Layout, UNIT_COLUMN_NAMES, ValueColumn, normalize_name};
 use super::number::is_number;
 use super::source::trim_cell;
 use crate::settings::Settings;
-use crate::units::{StatedUnit, find_conversion, is_same_unit, is_unit_cell, resembles_unit};
+use crate::units::{StatedUnit, find_conversion, find_quantity, is_same_unit, is_unit_cell, resembles_unit};
 
 fn get_row_label(row: &[String]) -> String {
     normalize_name(row.first().map_or("", |cell| trim_cell(cell))).replace(['.', ':', '#'], "")
@@ -32,9 +34,10 @@ pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_
     let follows_columns = |index: usize| {
         let width = measure_width(index);
         let precedes_wide_rows = (index + 1..rows.len()).all(|later_index| measure_width(later_index) > 2);
+        let ends_key_list = index + 1 == rows.len() && width == 2 && (0..index).any(|other| measure_width(other) == 2);
         let has_empty_cell = list_cells(index).take(width).skip(1).any(str::is_empty);
         width + usize::from(width > 2) >= column_count
-            || count_long_units(index) > 0 && (has_empty_cell || precedes_wide_rows)
+            || count_long_units(index) > 0 && (has_empty_cell || precedes_wide_rows && !ends_key_list)
     };
     let is_evident = |index| {
         let stated_count = list_cells(index).skip(1).filter(|cell| StatedUnit::from_cell(cell).is_some()).count();
@@ -57,28 +60,33 @@ pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_
         let title = list_cells(index).next().unwrap_or_default().trim_end_matches(':');
         title.len() > 1 && title.chars().all(|character| character.is_alphabetic() || character == ' ')
     };
-    let is_preferred = adjacent_index.is_none_or(|index| count_long_units(index) == 0 && has_title(index))
+    // So is a letter that is repeated in every column, below the units of several quantities.
+    let quantities: HashSet<_> =
+        list_units(index).filter_map(|cell| find_quantity(StatedUnit::from_cell(cell)?.symbol)).collect();
+    let is_uniform = |index| list_cells(index).skip(1).collect::<HashSet<_>>().len() == 1;
+    let has_data_types =
+        |index| count_long_units(index) == 0 && (has_title(index) || is_uniform(index) && quantities.len() > 1);
+    let is_preferred = adjacent_index.is_none_or(has_data_types)
         && (is_sheet || rows[index].len() <= column_count)
         && follows_columns(index);
     if is_preferred { Some(index) } else { adjacent_index }
 }
 
-/// A row such as `Unit,MW` whose shape does not show that it follows the columns, but whose units would convert them.
+/// A row such as `Unit,MW` whose shape does not show that it follows the columns, but whose units fit them.
 pub(super) struct ShortUnitRow {
     pub index: usize,
-    /// The first field that it would convert.
-    pub field_index: usize,
-    /// It continues a list of keys and values, so it may be the unit of the value above it.
-    pub is_ambiguous: bool,
+    /// If another line has a value, to which the unit may belong instead: the first field that it would convert.
+    pub ambiguous_field_index: Option<usize>,
 }
 
 /// For `rows` in which [`find_unit_row_above`] finds none. Ignores a legend, which has several rows of units or names
-/// other columns, and columns whose unit is known from their name or the site's config.
+/// other columns, and columns that are scaled or have a unit in their name. A declared `unit` overrides only an
+/// ambiguous row.
 pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, settings: &Settings) -> Option<ShortUnitRow> {
     let labelled_indexes: Vec<_> = (0..rows.len()).filter(|&index| has_unit_label(&rows[index])).collect();
     let [index] = labelled_indexes[..] else { return None };
     let (row, width) = (&rows[index], measure_row_width(&rows[index]));
-    let mut field_index = None;
+    let (mut has_unit, mut converted_field_index) = (false, None);
     for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
         let Some(unit) = row.get(column).filter(|_| column > 0).and_then(|cell| StatedUnit::from_cell(cell)) else {
             continue;
@@ -88,11 +96,13 @@ pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, setting
         find_conversion(unit.symbol, task_unit).ok()?;
         // A single letter may be a data type.
         if unit.symbol.len() > 1
-            && !is_same_unit(unit.symbol, task_unit)
-            && tag.is_unit_undeclared
+            && !tag.is_scaled
             && !StatedUnit::from_name(&layout.names[column], None).is_some_and(|unit| unit.is_certain)
         {
-            field_index.get_or_insert(tag.field_index);
+            has_unit = true;
+            if tag.is_unit_undeclared && !is_same_unit(unit.symbol, task_unit) {
+                converted_field_index.get_or_insert(tag.field_index);
+            }
         }
     }
     let list_named_columns = |cell: &String| -> Vec<usize> {
@@ -101,12 +111,14 @@ pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, setting
         };
         (1..layout.names.len()).filter(is_named).collect()
     };
-    let field_index = field_index.filter(|_| width <= layout.names.len())?;
-    let named_columns: Vec<_> =
-        rows[..index].iter().filter_map(|row| row.get(1)).flat_map(list_named_columns).collect();
-    let continues_list = rows[..index].last().is_some_and(|previous| measure_row_width(previous) == width);
-    let is_ambiguous = continues_list && named_columns.is_empty();
-    named_columns.iter().all(|&column| column == 1).then_some(ShortUnitRow { index, field_index, is_ambiguous })
+    let other_rows = rows[..index].iter().chain(&rows[index + 1..]);
+    let named_columns: Vec<_> = other_rows.clone().filter_map(|row| row.get(1)).flat_map(list_named_columns).collect();
+    if !has_unit || width > layout.names.len() || named_columns.iter().any(|&column| column != 1) {
+        return None;
+    }
+    let is_ambiguous = named_columns.is_empty() && other_rows.clone().any(|row| measure_row_width(row) > 1);
+    let ambiguous_field_index = if is_ambiguous { Some(converted_field_index?) } else { None };
+    Some(ShortUnitRow { index, ambiguous_field_index })
 }
 
 /// Completes `units` from those of `layout`, unless the two rows contradict each other.

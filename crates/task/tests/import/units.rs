@@ -117,7 +117,9 @@ fn a_row_of_units_applies_from_any_line_above_its_header() {
             assert_clean(format!("Plant 1\n{units}\n{separator}\n{plain}"), "");
         }
     }
-    assert_clean(format!("Unit,°C,MW,°C,\nType,F,F,F,F\n{plain}"), "");
+    for types in ["Type,F,F,F,F", ",F,F,F,F", "Data-type,F,F,F,F"] {
+        assert_clean(format!("Unit,°C,MW,°C,\n{types}\n{plain}"), "");
+    }
     let first_export = crate::headers::select_cells(0..1, &[0, 3, 2, 1, 4]);
     assert_clean(format!("{first_export}Unit,°C,MW,°C,\n{description}\n{plain}"), "");
     for other in ["Type,F,F,F,F", "Building,C,F,K,W", "Rating,,MW,,,45", "Energy unit,MWh", "Note,heat,in,MW,only"] {
@@ -193,4 +195,31 @@ fn a_single_unit_in_a_list_of_keys_applies_only_to_the_column_that_the_list_name
     assert_clean(create_log(HEADER), "columns.outdoor_temperature.unit = 'degC'");
     assert_clean(create_log(&format!("{HEADER}\n,°C,kW,°C,")), "");
     assert_clean(create_log(&HEADER.replace("temperature", "temperature [°C]")), "");
+}
+
+#[test]
+fn a_single_unit_is_ambiguous_beside_any_other_key_and_value() {
+    for preamble in [
+        "Unit,°F\nRated temperature,200\n",
+        "Rated temperature,200\n\nUnit,°F\n",
+        "Rated temperature,200,max\nUnit,°F\n",
+        "Plant,North\nUnit,°F",
+    ] {
+        let csv = format!("{preamble}\n{CLEAN_CSV}");
+        assert_refused(&csv, "", &["may or may not"]);
+        assert_clean(&csv, "columns.outdoor_temperature.unit = 'degC'");
+    }
+    for preamble in ["Unit,MW\nTag,load\n", "Tag,load\nUnit,MW", "Report\nUnit,MW"] {
+        assert_eq!(import_second_column(preamble), 500.0, "{preamble}");
+    }
+}
+
+#[test]
+fn an_unambiguous_single_unit_overrides_the_declared_unit() {
+    for (unit, declared_unit, expected) in [("MW", "kW", 500.0), ("kW", "MW", 0.5)] {
+        let rows = [0, 300].map(|seconds| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds)).concat();
+        let csv = format!("Unit,{unit}\n\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}");
+        let (log, _) = import_file(csv, &format!("columns.load.unit = '{declared_unit}'")).unwrap();
+        assert_eq!(list_loads(&log)[0], expected, "{unit}");
+    }
 }
