@@ -4,17 +4,20 @@
 //! `task/`. The ledger is replaced last, so an interrupted backup leaves the previous one valid, and a
 //! repeated backup downloads only new blobs.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use pessimist_consensus::{apply_archived_log, download_ledger, open_ledger_file, restore_ledger};
 use pessimist_ledger::{
     BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, Upload, Version,
 };
 use pessimist_protocol::files::{PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials};
+use pessimist_protocol::wire::ErrorCode;
 use pessimist_task::Task;
 use serde::Serialize;
 
@@ -37,6 +40,9 @@ pub struct BackupSummary {
     pub model_count: usize,
     /// Models that the ledger names, but that had no valid copy.
     pub missing_models: Vec<Hash>,
+    /// The `missing_models` that a restore lost, so that no later backup can have them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_models: Vec<Hash>,
 }
 
 /// Copies the state of the running cluster into `directory`, which is new or holds an earlier backup.
@@ -59,7 +65,17 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     let ledger = open_ledger_file(&staged_path)?;
     check_successor(&ledger, directory)?;
     let (peers, mut nodes) = (Peers::new(&consensus_config.credentials)?, ledger.list_nodes()?);
-    let summary = copy_blobs(&ledger, &blobs, async |key| download_blob(&peers, &mut nodes, &blobs, key).await).await?;
+    let mut absent_hashes = BTreeSet::new();
+    let copy_blob = async |key: BlobKey| match download_blob(&peers, &mut nodes, key).await {
+        Download::Valid(bytes) => Ok(blobs.write_blob(key, bytes).await.map(|()| true)?),
+        Download::Absent => {
+            absent_hashes.insert(key.hash);
+            Ok(false)
+        }
+        Download::Failed => Ok(false),
+    };
+    let mut summary = copy_blobs(&ledger, &blobs, copy_blob).await?;
+    summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
     drop(ledger);
     save_node_files(config, directory)?;
     // The ledger holds the key that signs manifests. File systems without permissions refuse this.
@@ -227,7 +243,27 @@ async fn copy_blobs(
         }
     }
     let (epoch, latest_version) = (state.epoch, state.latest_version);
-    Ok(BackupSummary { epoch, latest_version, model_count: models.len() - missing_models.len(), missing_models })
+    let model_count = models.len() - missing_models.len();
+    Ok(BackupSummary { epoch, latest_version, model_count, missing_models, lost_models: Vec::new() })
+}
+
+/// Returns the `missing_models` that are absent on every node and predate a finished restore. `audit` accepts those too.
+fn list_lost_models(
+    ledger: &impl ReadStore,
+    missing_models: &[Hash],
+    mut absent_hashes: BTreeSet<Hash>,
+) -> StoreResult<Vec<Hash>> {
+    let state = ledger.get_state()?;
+    // During a restore, a site may still supply a model.
+    if missing_models.is_empty() || state.restore.is_some() {
+        return Ok(Vec::new());
+    }
+    for Version { manifest, .. } in ledger.list_versions(0, usize::MAX)? {
+        if manifest.epoch == state.epoch {
+            absent_hashes.remove(&manifest.model_hash);
+        }
+    }
+    Ok(missing_models.iter().copied().filter(|hash| absent_hashes.contains(hash)).collect())
 }
 
 /// Keeps a scheduled backup of a cluster that has lost part of its history from replacing the only good copy.
@@ -305,16 +341,23 @@ fn get_blob_path(directory: &Path, hash: Hash) -> PathBuf {
     directory.join("blobs/versions").join(hash.to_string())
 }
 
+enum Download {
+    Valid(Bytes),
+    /// Every node answered that it has no copy.
+    Absent,
+    Failed,
+}
+
 /// Moves each node that fails to the end of `nodes`, so that an unreachable one costs one timeout in total.
-async fn download_blob(peers: &Peers, nodes: &mut [Node], blobs: &BlobStore, key: BlobKey) -> anyhow::Result<bool> {
+async fn download_blob(peers: &Peers, nodes: &mut [Node], key: BlobKey) -> Download {
+    let mut result = Download::Absent;
     for _ in 0..nodes.len() {
-        if let Ok(bytes) = peers.get_node_peer(&nodes[0]).download_blob(key).await
-            && Hash::digest_bytes(&bytes) == key.hash
-        {
-            blobs.write_blob(key, bytes).await?;
-            return Ok(true);
+        match peers.get_node_peer(&nodes[0]).download_blob(key).await {
+            Ok(bytes) if Hash::digest_bytes(&bytes) == key.hash => return Download::Valid(bytes),
+            Err(error) if error.get_code() == ErrorCode::NotFound => {}
+            _ => result = Download::Failed,
         }
         nodes.rotate_left(1);
     }
-    Ok(false)
+    result
 }

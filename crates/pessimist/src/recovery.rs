@@ -112,10 +112,14 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                     format!("Saved {versions} and {model_count} models in {}. {SECRECY_ADVICE}", directory.display())
                 };
                 machine.output.print_result(&summary, format_text)?;
-                let missing_count = summary.missing_models.len();
+                for hash in &summary.lost_models {
+                    tracing::warn!(%hash, "the backup omits this model, which was lost in a restore");
+                }
+                let missing_count = summary.missing_models.len() - summary.lost_models.len();
                 ensure!(
                     missing_count == 0,
-                    "no replica supplied {missing_count} models; repeat the backup when all run"
+                    "no replica supplied {missing_count} models; repeat the backup when all run and no restore is in \
+                     progress, or copy the models from `blobs/versions` of an earlier backup to a replica's"
                 );
                 ClusterBackup::load_authority(&directory).map(drop)
             }

@@ -1,0 +1,48 @@
+"""Operation after the restore of a backup that lacks a model, or has no version at all."""
+
+from test_recovery import CONFIG, REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+
+from tools.harness.cluster import wait_until
+
+
+def test_backup_succeeds_without_a_model_only_if_a_restore_lost_it(cluster):
+    def run_backup():
+        return cluster.run_process("backup", cluster.root / "backup", *CONFIG, machine="b")
+
+    def get_old_model_hash():
+        return cluster.run_command("versions", "list")[-2]["manifest"]["model_hash"]
+
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    lost_hash = get_old_model_hash()
+    (cluster.root / "backup/blobs/versions" / lost_hash).write_bytes(b"corrupt")
+    destroy_replicas(cluster, REPLICAS)
+    assert restore_cluster(cluster)["missing_models"] == [lost_hash]
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    result = run_backup()
+    assert result.returncode == 0 and lost_hash in result.stderr
+
+    cluster.stop_process("c")
+    assert "repeat the backup when all run" in run_backup().stderr
+
+
+def test_backup_fails_without_a_model_of_the_current_epoch_until_it_is_copied_back(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    cluster.stop_process("north")
+    create_backup(cluster)
+    model_path = "blobs/versions/" + cluster.run_command("versions", "list")[-2]["manifest"]["model_hash"]
+    paths = [cluster.root / name / "data" / model_path for name in REPLICAS]
+    wait_until(lambda: all(path.exists() for path in paths), "a copy on each replica")
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    for path in paths:
+        path.unlink()
+    for name in REPLICAS:
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    arguments = ("backup", cluster.root / "second", *CONFIG)
+    assert "no replica supplied 1 models" in cluster.run_process(*arguments, machine="b").stderr
+    paths[0].write_bytes((cluster.root / "backup" / model_path).read_bytes())
+    cluster.run_command(*arguments, machine="b")
