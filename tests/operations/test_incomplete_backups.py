@@ -1,6 +1,8 @@
 """Operation after the restore of a backup that lacks a model, or has no version at all."""
 
+import pytest
 from test_recovery import CONFIG, REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_returned_decisions import has_policy
 
 from tools.harness.cluster import wait_until
 
@@ -46,3 +48,27 @@ def test_backup_fails_without_a_model_of_the_current_epoch_until_it_is_copied_ba
     assert "no replica supplied 1 models" in cluster.run_process(*arguments, machine="b").stderr
     paths[0].write_bytes((cluster.root / "backup" / model_path).read_bytes())
     cluster.run_command(*arguments, machine="b")
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_withdrawal_needs_no_version_after_a_restore(cluster, is_forced):
+    cluster.add_site("north")
+    create_backup(cluster)
+    cluster.complete_run()
+    cluster.wait_for_policy("north", 3)
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    if is_forced:
+        cluster.run_command("finish-restore", "--force")
+    cluster.run_command("releases", "withdraw")
+    cluster.start_agent("north")
+    wait_until(lambda: not has_policy(cluster, "north"), "the removal of the policy")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+
+    cluster.run_command("releases", "resume")
+    cluster.complete_run()
+    cluster.wait_for_policy("north", cluster.run_command("status")["release"]["version"])
+    assert cluster.run_command("releases", "rollback")["release"] is None
+    wait_until(lambda: not has_policy(cluster, "north"), "the removal of the later policy")
+    cluster.run_command("audit")

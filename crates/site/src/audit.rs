@@ -52,7 +52,8 @@ pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Resul
     }
     let releases = client.list_releases(PageQuery::default()).await?;
     let announced = status.latest_version.iter().map(|version| (version.manifest.version, version.hash));
-    for (version, hash) in announced.chain(releases.iter().map(|release| (release.version, release.hash))) {
+    let released = releases.iter().filter_map(|release| Some((release.get_named_version()?, release.hash)));
+    for (version, hash) in announced.chain(released) {
         let is_newer_than_audit = Some(version) > status.state.latest_version;
         if !is_newer_than_audit && audit.versions.get(&version).map(|version| version.hash) != Some(hash) {
             audit.report.violations.push(format!("version {version} was announced with another hash, {hash}"));

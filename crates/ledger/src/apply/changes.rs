@@ -50,7 +50,9 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
             (ChangeKind::RollBackRelease, format!("rolled back to release {}", release.get_origin()))
         }
         (Command::WithdrawRelease { .. }, Response::Release(release)) => {
-            (ChangeKind::WithdrawRelease, format!("withdrew version {}", release.version))
+            let subject =
+                release.get_named_version().map_or("all policies".into(), |number| format!("version {number}"));
+            (ChangeKind::WithdrawRelease, format!("withdrew {subject}"))
         }
         (Command::SetReleaseHold { held: true }, _) => (ChangeKind::HoldReleases, "held releases".into()),
         (Command::SetReleaseHold { held: false }, _) => (ChangeKind::ResumeReleases, "resumed releases".into()),

@@ -80,9 +80,11 @@ impl Ledger<'_> {
         }
         self.set_release_hold(Some(HoldReason::Rollback));
         self.append_release(Release {
+            version: target.version,
+            hash: target.hash,
             is_withdrawal: target.is_withdrawal,
             restored_release: Some(target.get_origin()),
-            ..self.create_release(target.version, now_ms)?
+            ..self.create_next_record(now_ms)
         })
     }
 
@@ -124,13 +126,16 @@ impl Ledger<'_> {
         Ok(withdrawal)
     }
 
-    /// It names `default_version` if nothing was released. After a restore, plants can hold a release whose record is lost.
+    /// It names `default_version` if nothing was released. After a restore, plants can hold a release whose record is
+    /// lost, even if no version is left.
     fn create_withdrawal(&self, default_version: Option<u64>, now_ms: u64) -> Outcome<Release> {
-        let released_version = self.store.list_releases(None, 1)?.pop().map(|release| release.version);
-        let version = released_version
-            .or(default_version)
-            .ok_or_else(|| CommandError::InvalidArgument("there is no version to withdraw".into()))?;
-        Ok(Release { is_withdrawal: true, ..self.create_release(version, now_ms)? })
+        let released_version = self.store.list_releases(None, 1)?.pop().and_then(|last| last.get_named_version());
+        let release = match released_version.or(default_version) {
+            Some(version) => self.create_release(version, now_ms)?,
+            None if self.state.epoch > 0 && self.has_version_3_rules() => self.create_next_record(now_ms),
+            None => return Err(CommandError::InvalidArgument("there is no version to withdraw".into()).into()),
+        };
+        Ok(Release { is_withdrawal: true, ..release })
     }
 
     /// Returns the result of an earlier attempt of an operator's command, or checks that `number` can be released now.
@@ -157,13 +162,11 @@ impl Ledger<'_> {
 
     fn create_release(&self, version: u64, now_ms: u64) -> Outcome<Release> {
         let hash = get_existing_version(self.store, version)?.hash;
-        Ok(Release {
-            release: self.state.last_release + 1,
-            version,
-            hash,
-            released_at_ms: now_ms,
-            ..Release::default()
-        })
+        Ok(Release { version, hash, ..self.create_next_record(now_ms) })
+    }
+
+    fn create_next_record(&self, now_ms: u64) -> Release {
+        Release { release: self.state.last_release + 1, released_at_ms: now_ms, ..Release::default() }
     }
 
     fn append_release(&mut self, release: Release) -> Outcome<Release> {

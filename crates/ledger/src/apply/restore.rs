@@ -194,7 +194,7 @@ impl Ledger<'_> {
             if other.epoch >= manifest.epoch
                 || other.version >= manifest.version
                 || self.store.get_compressed_upload_list(other.version)?.is_some()
-                || releases.iter().any(|release| release.version == other.version)
+                || releases.iter().any(|release| release.get_named_version() == Some(other.version))
             {
                 return Ok(Vec::new());
             }

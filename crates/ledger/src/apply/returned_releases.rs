@@ -60,14 +60,17 @@ impl Ledger<'_> {
             if !is_usable && release.restored_release.is_none() {
                 continue;
             }
-            // The current release needs a model, and every record a version. A withdrawal undoes at least as much.
+            // The current release needs a model, and a rollback its version. A withdrawal undoes at least as much.
             if !(is_usable || is_known && has_current_release) {
                 (release.is_withdrawal, release.restored_release) = (true, None);
             }
             if !is_known {
                 // A withdrawal ends every policy, whichever version it names.
-                let Some(latest) = self.store.get_latest_version()? else { continue };
-                (release.version, release.hash) = (latest.manifest.version, latest.hash);
+                (release.version, release.hash) = match self.store.get_latest_version()? {
+                    Some(latest) => (latest.manifest.version, latest.hash),
+                    None if self.has_version_3_rules() => Default::default(),
+                    None => continue,
+                };
             }
             RELEASES.put_record(self.store, &release.release, &release)?;
             has_current_release = true;

@@ -11,7 +11,7 @@ use crate::codec::since_format_2;
 pub struct Release {
     pub release: u64,
     pub version: u64,
-    /// The hash of the version's manifest.
+    /// The hash of the version's manifest. Both are zero in a withdrawal of a restored ledger that had no version.
     pub hash: Hash,
     /// The run that made the release, unless an operator did.
     pub run: Option<u64>,
@@ -25,6 +25,11 @@ pub struct Release {
 }
 
 impl Release {
+    /// Returns `version`, unless this is a withdrawal that names none.
+    pub fn get_named_version(&self) -> Option<u64> {
+        (!self.is_withdrawal || self.hash != Hash::default()).then_some(self.version)
+    }
+
     /// Tells whether this takes the policy of the earlier release `installed` from the plants, also from held ones.
     pub fn undoes_release(&self, installed: &Self) -> bool {
         let skips_installed = self.restored_release.is_some_and(|target| target < installed.get_origin());

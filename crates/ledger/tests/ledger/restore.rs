@@ -312,6 +312,19 @@ fn withdrawal_after_the_backup_returns_although_its_version_is_lost() {
 }
 
 #[test]
+fn withdrawal_returns_to_a_ledger_without_versions() {
+    let mut lost = Harness::with_sites(1);
+    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
+    let mut ledger = recover_versions(&lost, &lost, &[]);
+    lost.run_night(&[101.0]);
+    lost.apply_valid(Command::WithdrawRelease { release: 2, now_ms: lost.now_ms });
+    finish_restore(&mut ledger, true);
+    return_decisions(&mut ledger, &lost);
+    let withdrawal = ledger.store.get_withdrawal().unwrap().unwrap();
+    assert_eq!((withdrawal.release, withdrawal.get_named_version()), (2, None));
+}
+
+#[test]
 fn release_after_the_backup_returns_only_with_its_model() {
     for has_model in [false, true] {
         let (mut ledger, lost) = restore_backup();

@@ -83,7 +83,7 @@ fn format_record(
     format!(
         "{label}: release {} (version {})\n  {}: {reason}\n  Estimated saving: {}\n",
         release.release,
-        release.version,
+        release.get_named_version().map_or("unknown".into(), |version| version.to_string()),
         if *adopted { "Adopted" } else { "Not adopted" },
         format_percent_interval(*estimated_gain_percent)
     )

@@ -50,7 +50,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
                 let time = format_time(release.released_at_ms);
                 [
                     release.release.to_string(),
-                    release.version.to_string(),
+                    format_option(release.get_named_version()),
                     time,
                     describe_origin(release),
                     format_option(*operator),

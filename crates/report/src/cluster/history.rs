@@ -32,8 +32,12 @@ pub fn render_releases(releases: &[Release], changes: &[Change], links: &Links) 
                 _ => "manual",
             }
         };
-        let version =
-            html! { @if release.is_withdrawal { "withdrawal of " } (links.link_record("version", release.version)) };
+        let version = match release.get_named_version() {
+            None => html! { "withdrawal" },
+            Some(version) => {
+                html! { @if release.is_withdrawal { "withdrawal of " } (links.link_record("version", version)) }
+            }
+        };
         let change = changes.iter().find(|change| change.release == Some(release.release));
         let operator = render_optional(change.map(|change| &change.operator));
         [links.link_record("release", release.release), render_time(release.released_at_ms), version, origin, operator]
