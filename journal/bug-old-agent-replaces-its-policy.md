@@ -25,5 +25,5 @@ An agent of 85c7974 installed that one with the same verdict as its first releas
 
 **Regression (old-held-agent-keeps-rolled-back-policy, old-held-agent-installs-rolled-back-release).** A tester of the operator's tools saw a held
 agent of 0.2.0 keep a rolled-back policy, and offer a rolled-back release for approval. That agent judges a rollback by the last release that it has stored, and
-the poll hid those. A held agent now gets every release, unless a reversal of its installed one is due. Offering it only every rollback would have made it remove
-its policy after an unrelated one. The same test shows it. The cost: `policy resume` at such a site installs a policy that the old rules derived.
+the poll hid those. A held agent now gets every release, unless a reversal of its installed one is due. The next tester saw that it then removed its policy after an unrelated rollback, if
+the hold began after hidden releases (`hold-removes-old-agents-policy`). Such a rollback now reaches it as an ordinary release. The same test shows both. The cost: `policy resume` at such a site installs a policy that the old rules derived.

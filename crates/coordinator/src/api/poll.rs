@@ -138,7 +138,11 @@ fn offer_only_reversals(
         release.release == installed_release || release.release > installed_release && is_reversal(release)
     });
     let has_reversal = offered.is_some_and(|release| release.release > installed_release);
-    if view.withdrawal.is_none() && (has_reversal || !is_held) {
+    if is_held && !has_reversal {
+        // If it has stored no release since the installed one, it takes any rollback for the end of that one.
+        let later_release = view.release.iter_mut().filter(|release| release.release > installed_release);
+        later_release.for_each(|release| release.restored_release = None);
+    } else if view.withdrawal.is_none() {
         view.release = offered.filter(|release| !release.is_withdrawal);
         view.withdrawal = offered.filter(|release| release.is_withdrawal);
     }
