@@ -66,7 +66,6 @@ def generate_template_log(seed, meter_step_count):
     return "\n".join(lines) + "\n"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-hourly-meter-misleads-learner.md")
 def test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged(binary, tmp_path):
     directory = tmp_path / "task"
     (directory / "sites").mkdir(parents=True)

@@ -2,7 +2,13 @@
 
 use std::ops::Range;
 
+use crate::statistics::compute_mean;
 use crate::{ActionLimits, CompoundConstraint, Task};
+
+/// A coarse meter's rounding error is the same for an interval of any length, so intervals between its updates are
+/// merged until they reach either limit.
+const MAX_MERGED_STEP_COUNT: usize = 12;
+const MAX_MERGED_MICROSECONDS: i64 = 3_600_000_000;
 
 /// Rows of one series that are one step apart, within the tolerance of import. It holds at least one transition.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +106,8 @@ pub struct Log {
     pub estimated_constraints: Vec<LoggedConstraint>,
     /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
     pub is_policy_action: Vec<bool>,
+    /// For each row, whether the reward's meter has a new reading. Empty unless its readings are several steps apart.
+    pub is_meter_updated: Vec<bool>,
     /// Only reports use them.
     pub omitted_steps: Vec<OmittedStep>,
     /// In microseconds, the steps of any series that are no transitions because the plant is not running.
@@ -188,6 +196,11 @@ impl Log {
             self.is_policy_action.resize(row_count, false);
             self.is_policy_action.extend((0..other.count_rows()).map(|row| other.has_policy_action(row)));
         }
+        if !(self.is_meter_updated.is_empty() && other.is_meter_updated.is_empty()) {
+            self.is_meter_updated.resize(row_count, true);
+            self.is_meter_updated.extend_from_slice(&other.is_meter_updated);
+            self.is_meter_updated.resize(self.rewards.len(), true);
+        }
         self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
         for (constraints, others) in [
             (&mut self.constraints, &other.constraints),
@@ -213,6 +226,9 @@ impl Log {
         let copy_rows = |values: &[f32], width: usize| {
             let blocks = segments.iter().map(|segment| &values[segment.start_row * width..segment.end_row * width]);
             blocks.collect::<Vec<_>>().concat()
+        };
+        let copy_flags = |flags: &[bool]| {
+            segments.iter().filter_map(|segment| flags.get(segment.get_rows())).flatten().copied().collect()
         };
         let copy_constraint = |constraint: &LoggedConstraint| LoggedConstraint {
             name: constraint.name.clone(),
@@ -241,15 +257,39 @@ impl Log {
             safe_ranges: self.safe_ranges.clone(),
             compound_constraints: self.compound_constraints.clone(),
             estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
-            is_policy_action: segments
-                .iter()
-                .filter_map(|segment| self.is_policy_action.get(segment.get_rows()))
-                .flatten()
-                .copied()
-                .collect(),
+            is_policy_action: copy_flags(&self.is_policy_action),
+            is_meter_updated: copy_flags(&self.is_meter_updated),
             omitted_steps: Vec::new(),
             stopped_periods: Vec::new(),
         }
+    }
+
+    /// Replaces the rewards between two updates of the meter by their mean, since the last of them holds the cost of
+    /// all. A row outside such an interval gets the mean of the nearest one. Terminal rows keep their reward.
+    pub fn average_meter_intervals(mut self) -> Self {
+        let mut intervals = Vec::new();
+        for segment in &self.segments {
+            let mut updates: Vec<_> =
+                segment.get_rows().filter(|&row| self.is_meter_updated.get(row) == Some(&true)).collect();
+            updates.dedup_by(|&mut end, &mut start| {
+                end - start < MAX_MERGED_STEP_COUNT
+                    && self.timestamps[end] - self.timestamps[start] < MAX_MERGED_MICROSECONDS
+            });
+            for rows in updates.windows(2).map(|pair| pair[0]..pair[1]) {
+                intervals.push((rows.clone(), compute_mean(self.rewards[rows].iter().copied())));
+            }
+        }
+        for segment in &self.segments {
+            for row in segment.start_row..segment.end_row - usize::from(segment.is_terminal) {
+                let index = intervals.partition_point(|(rows, _)| rows.end <= row);
+                let candidates = intervals[index.saturating_sub(1)..].iter().take(2);
+                let nearest = candidates.min_by_key(|(rows, _)| row.abs_diff(row.clamp(rows.start, rows.end - 1)));
+                if let Some(&(_, mean)) = nearest {
+                    self.rewards[row] = mean;
+                }
+            }
+        }
+        self
     }
 
     /// Returns the segment that contains `row`, by binary search.

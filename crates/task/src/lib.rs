@@ -18,6 +18,7 @@ mod format;
 mod held_rows;
 mod import;
 mod limits;
+mod meter_updates;
 mod other_tasks;
 mod plant;
 mod read;

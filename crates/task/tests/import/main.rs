@@ -7,6 +7,7 @@ mod frozen;
 mod headers;
 mod live_feeds;
 mod lost_updates;
+mod meter_updates;
 mod misreadings;
 mod parquet_files;
 mod periods;
