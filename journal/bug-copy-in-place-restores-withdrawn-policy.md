@@ -1,4 +1,4 @@
-# A withdrawn policy returns with earlier files
+# A withdrawn policy returns with earlier files (partly open)
 
 Cases: `copy-in-place-restores-withdrawn-policy`, `withdrawal-lost-while-disk-is-unmounted`. **Found by** a tester. Release 0.2.0 has both.
 The tester's scripts were lost, so the cases were reconstructed from their descriptions.
@@ -23,7 +23,8 @@ withdrawal, which would restart the agent and which a copy of the whole site dir
 
 **Limits.** A copied policy file stays until the agent runs. Replacing both directories with earlier ones, deletions included, leaves no trace of the plant's withdrawal.
 That is still open. The expected failure is `test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal`.
-An agent that was stopped during the copy learns the alliance's withdrawal again only from the cluster.
+An agent that was stopped during the copy learns the alliance's withdrawal again only from the cluster, and advice uses the policy until then. The expected failure is
+`test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_withdrawal`.
 
 **Tests.** In `tests/operations/test_agent_recovery.py`, from `test_copy_with_the_same_history_does_not_undo_the_plants_withdrawal` to
 `test_alliances_withdrawal_outlasts_a_long_outage_of_the_site_directory`. Cases 3 and 4 were also run with bind mounts.

@@ -1,4 +1,4 @@
-# A held setpoint outlived a damaged line or a lost export
+# A held setpoint outlived a damaged line or a lost export (partly open)
 
 Case: `held-value-survives-damage`. **Found by** a tester of the site's tools. Release 0.2.0 has it too.
 
@@ -19,4 +19,5 @@ of the adjacent lines. A gap in the required columns gives one for every field, 
 The step of a damaged row is no longer filled from the row before. Live feeds hold as before.
 
 **Open.** An update is still missed in a shorter gap, and in a lost file of only held tags, which leaves no gap and whose period is unknown. No fix was tried.
-`a_corrupt_file_of_only_a_held_tag_ends_its_hold` is an expected failure.
+A missing file of setpoints is not noticed either if one sensor file spans it. The expected failures are `a_corrupt_file_of_only_a_held_tag_ends_its_hold`,
+`a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it`.

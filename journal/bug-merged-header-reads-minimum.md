@@ -1,4 +1,4 @@
-# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum)
+# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
 
 Found by a tester of the plant's side.
 
@@ -23,3 +23,6 @@ Deciding by the order of the values was rejected: a value before its two alarm l
 
 **Intervals.** A tester found that `Minute average` and `15 min avg` then counted as a minimum, which refused the file (`minute-label-read-as-minimum`). Words for minute, and `min`
 between a number and another word, are now skipped. The same test has both kinds of label.
+
+**Still open.** The minimum is read under labels outside the list, such as `Lo,Norm,Hi`. The expected failure is
+`name_over_statistics_with_unknown_labels_gives_no_minimum`.

@@ -16,3 +16,6 @@ Reading such a header as local time would misread loggers that do keep one offse
 **Failed attempt** (08aa11b, reverted). It refused a log if reading the year first made its dates more recent but not future. A tester found that one daily file with `25.03.24`
 then refused a whole month (`one-short-year-file-refuses-log`), and that an unchanged log with `27.06.26` would be refused from June 2027 on. Without the clock, one such day
 cannot be told from an ordinary one, and refusing both would refuse today's export for `advise`. Test: `one_day_with_a_two_digit_year_is_day_first`.
+
+That also holds for 24 March 2022 as `22/03/24`, whose day-first reading is the more recent one. Its expected failure is
+`leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year`.

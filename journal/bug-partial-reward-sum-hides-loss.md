@@ -13,4 +13,4 @@ Cases: `partial-reward-sum-hides-loss`. **Found by** a tester of the unreleased 
 **Cost.** Such steps are unmetered. With held values, a missing row cannot be detected.
 
 **Still open.** Without regular intervals, a lost row lowers the step's cost. The expected failure is
-`a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed`.
+`a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed`. That for held values is `a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed`.

@@ -1,4 +1,4 @@
-# A policy file ignored a constraint on several observations (E36)
+# A policy file ignored a constraint on several observations (E36, partly open)
 
 Found by [a reader of the documents](bug-documents-contradict-each-other.md) of release 0.2.0.
 
@@ -15,3 +15,5 @@ only rescales them. The file holds the resulting formula and tests it in its gra
 
 **Limits.** The file's only input is one row of observations, so it cannot test a constraint on the time, on earlier rows or on another sensor. Functions other than
 `min`, `max`, `abs`, `sqrt`, `exp` and `log` are not translated. Control returns at the bound, without the buffer of a constraint on one observation.
+
+**Expected failure.** `a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid`.

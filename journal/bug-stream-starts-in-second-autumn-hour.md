@@ -1,4 +1,4 @@
-# A stream that started in the second autumn hour was dated an hour early
+# A stream that started in the second autumn hour was dated an hour early (partly open)
 
 **Found by** the developer of the [resolver](bug-live-hourly-repeated-hour.md).
 
@@ -15,3 +15,5 @@
 **A feed that starts later** stayed early until 03:00. Now, while all its lines are ambiguous, the first one that arrives in real time takes the second occurrence if that
 is not in the future (`a_feed_that_starts_in_the_second_hour_is_corrected_once_it_runs_in_real_time`). The lines before it stay early, since history from the first hour
 looks the same. A feed with a delay of one to two hours that starts in the first hour is dated an hour late until that hour ends.
+
+**Expected failure.** `a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it`.

@@ -1,4 +1,4 @@
-# Swapped dates were accepted in a workbook per day
+# Swapped dates were accepted in a workbook per day (partly open)
 
 Case: `swapped-dates-in-daily-workbooks`. **Found by** the tester of fbedf45. Release 0.2.0 has it too.
 
@@ -19,3 +19,5 @@ One or two swapped daily workbooks, or such a log beside another format, still p
 **Monthly prices.** A tester found that a sheet with a price for the first of each month refused the log beside it (`monthly-price-sheet-refused`), since one sheet was judged at once.
 With steps of under a day, that now needs two times within a day. Test: `test_a_sheet_of_monthly_values_beside_another_export_is_read`. The cost is that a swapped sheet of
 daily values for only the days 1 to 12 passes beside another export.
+
+**Expected failures.** `test_one_or_two_swapped_daily_workbooks_are_not_misdated`, `test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated`.

@@ -22,3 +22,6 @@ negation, a conversion or another name of the zone revokes it. An unknown remark
 
 **Sanitized names.** A tester found that `date_time_gmt_01_00` was then read as UTC (`sanitized-offset-read-as-utc`), because a number without a sign counted as an unknown word.
 A nonzero number directly after the word now leaves `time_zone` in force, as in 0.2.0. `a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it` has those names.
+
+**Intervals.** A tester of that rule found that `Time UTC (15 min)` and `timestamp_utc_15_min` were read as local time, two hours early in Berlin's summer, as in 0.2.0.
+A number of minutes directly after the word is now skipped. The same test has those names. Any other number there, as in `Time UTC 2024`, still leaves `time_zone` in force.

@@ -249,6 +249,33 @@ def test_swapped_daily_workbooks_without_a_text_date_are_refused(check_log):
     assert check_log(create_daily_workbooks(range(1, 11), is_swapped=False))["transition_count"] == 24 * 10 - 1
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md")
+@pytest.mark.parametrize("days", [[3], [3, 4]])
+def test_one_or_two_swapped_daily_workbooks_are_not_misdated(check_log, days):
+    report = check_log(create_daily_workbooks(days, is_swapped=True))
+    if isinstance(report, str):
+        assert "day and month" in report
+    elif not report["first_timestamp"].startswith("2024-02-03"):
+        pytest.fail(f"3 February was read as {report['first_timestamp']}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md")
+def test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated(check_log):
+    def check_daily_loads(dates):
+        sheet = save_workbook(create_workbook([[date, 1] for date in dates], header=["timestamp", "load"]))
+        files = create_zip([("hourly.csv", "timestamp,supply,reward\n" + lines), ("daily.xlsx", sheet)])
+        return check_log(files, "format.columns.load.hold_seconds = 86400")
+
+    days = [datetime.datetime(2024, 2, day) for day in range(1, 11)]
+    lines = "".join(f"{day.replace(hour=hour)},80,-1\n" for day in days for hour in range(24))
+    assert check_daily_loads(days)["transition_count"] == 239
+    report = check_daily_loads(day.replace(month=day.day, day=day.month) for day in days)
+    if isinstance(report, str):
+        assert "day and month" in report
+    elif report["transition_count"] != 239:
+        pytest.fail(f"the swapped dates leave {report['transition_count']} transitions")
+
+
 def test_monthly_workbooks_beside_another_export_are_read(check_log):
     days = [create_dated_workbook((2024, month, 1), 1, lambda time: time) for month in range(1, 5)]
     text = "timestamp,load,supply,reward\n2024-01-15 00:00,1,80,-1\n2024-01-15 01:00,1,80,-1\n"

@@ -286,6 +286,33 @@ def test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal(cl
         pytest.fail("the plant has a policy after its withdrawal")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only data_directory records this withdrawal")
+def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_withdrawal(cluster):
+    def read_advice():
+        command = [cluster.binary, "advise", "--live", "--json", "--config", "site.toml"]
+        line = json.dumps(next(iter(create_rows("north")))) + "\n"
+        output = subprocess.check_output(command, cwd=cluster.root / "north", input=line, text=True)
+        return json.loads(output)
+
+    directory = cluster.root / "north/data"
+    cluster.add_site("north")
+    install_next_version(cluster)
+    wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
+    cluster.stop_process("north")
+    shutil.copytree(directory, cluster.root / "copy")
+    cluster.start_agent("north")
+    cluster.run_command("releases", "withdraw")
+    state_path = directory / "release-state.json"
+    wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
+    wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
+    cluster.stop_process("north")
+    no_policy_reason = read_advice()["reason"]
+    shutil.rmtree(directory)
+    (cluster.root / "copy").rename(directory)
+    if (advice := read_advice())["reason"] != no_policy_reason:
+        pytest.fail(f"advice uses the withdrawn policy: {advice}")
+
+
 def test_alliances_withdrawal_outlasts_a_long_outage_of_the_site_directory(cluster):
     cluster.add_site("north")
     install_next_version(cluster)

@@ -110,6 +110,17 @@ fn a_violated_constraint_on_several_observations_is_invalid() {
     }
 }
 
+/// Open: see `journal/bug-policy-file-ignores-compound-constraint.md`.
+#[test]
+#[should_panic(expected = "the file is valid although hour_of_day + flow + 1 is positive")]
+fn a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid() {
+    // No flow satisfies these at any time or after any logged rows.
+    for expression in ["flow + 1", "hour_of_day + flow + 1", "mean(flow, 300) + flow + 1"] {
+        let is_valid = list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]);
+        assert_eq!(is_valid, [false; 4], "the file is valid although {expression} is positive");
+    }
+}
+
 /// See `journal/bug-policy-file-rows-count-as-own.md`.
 #[test]
 #[should_panic(expected = "the file's own rows widened its trust region")]

@@ -60,10 +60,11 @@ static CONVERSION: LazyLock<Regex> = LazyLock::new(|| {
 /// Matches the lower-case text after a UTC whose offset has no ASCII sign, as in the sanitized name "time_gmt_01_00".
 static UNSIGNED_OFFSET: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"^[^\p{L}0-9),\]]*[pm]?0*[1-9][0-9]*(?:[^\p{L}0-9]|$)"));
-/// Matches the lower-case text after a UTC that only confirms it.
+/// Matches the lower-case text after a UTC that only confirms it, or that is the log's interval, as in "UTC (15 min)".
 static CONFIRMATION: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?:not|non|no|without|from)[ _-]+(?:local|dst|offset)|coordinated|universal|zone|clock|server|based|utc|gmt",
+        r"(?x)(?:not|non|no|without|from)[\ _-]+(?:local|dst|offset)|coordinated|universal|zone|clock|server|based|utc|gmt
+        |^[\ _,(\[]+[0-9]+[\ _-]*min(?:ute)?s?(?:\b|_)",
     )
 });
 

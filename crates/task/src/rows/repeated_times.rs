@@ -131,6 +131,17 @@ mod tests {
         }
     }
 
+    /// Open: see `journal/bug-stream-starts-in-second-autumn-hour.md`.
+    #[test]
+    #[should_panic(expected = "the first line is an hour early with delay_seconds 900")]
+    fn a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it() {
+        for delay_seconds in [60, 900] {
+            let times = resolve_lines("", &[0, 300, 600].map(|seconds| (seconds, 3600 + seconds + delay_seconds)));
+            assert_eq!(times[1..], [3900, 4200]);
+            assert_eq!(times[0], 3600, "the first line is an hour early with delay_seconds {delay_seconds}");
+        }
+    }
+
     #[test]
     fn a_held_feed_that_was_silent_in_the_first_hour_continues_in_the_second() {
         let config = "format.hold_seconds = 9000";

@@ -96,6 +96,47 @@ fn a_corrupt_file_of_only_a_held_tag_ends_its_hold() {
     assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives its corrupt file");
 }
 
+/// Open: see `journal/bug-held-value-survives-damage.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives its missing file")]
+fn a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it() {
+    let lines: String = (0..5 * 288).map(|step| format!("{},3,{},-1\n", get_seconds(step), step / 288)).collect();
+    let sensors = format!("timestamp,outdoor_temperature,load,reward\n{lines}");
+    // Each day has its own file of setpoints, except day 2.
+    let format_day = |day: i64| format!("timestamp,setpoint\n{},{}\n", get_seconds(288 * day), 70 + day);
+    let files: Vec<_> = [0, 1, 3, 4].map(format_day).into_iter().chain([sensors]).collect();
+    let loads = list_loads(&import_files(TASK, &files, FORMATS[0]).unwrap().0);
+    assert!(loads.contains(&0.0) && loads.contains(&4.0), "{loads:?}");
+    assert!(!loads.contains(&2.0), "the setpoint outlives its missing file");
+}
+
+/// Open: see `journal/bug-held-value-survives-damage.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives a gap of 6 steps")]
+fn a_missing_export_of_under_an_hour_ends_a_hold() {
+    for step_count in [24, 6] {
+        let files = [create_long_csv(0..30, ""), create_long_csv(30 + step_count..100, "")];
+        assert!(!is_setpoint_held(&files, FORMATS[0]), "the setpoint outlives a gap of {step_count} steps");
+    }
+}
+
+/// Open: see `journal/bug-gaps-end-held-values.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives the missing days [7, 14, 21]")]
+fn missing_exports_of_the_same_weekday_end_a_hold() {
+    let format_day = |day: i64| {
+        let format_step = |step| format!("{},{},3,{day},-1\n", get_seconds(step), if step == 0 { "70" } else { "" });
+        let lines: String = (288 * day..288 * (day + 1)).map(format_step).collect();
+        format!("timestamp,setpoint,outdoor_temperature,load,reward\n{lines}")
+    };
+    for missing_days in [[7, 12, 21], [7, 14, 21]] {
+        let files: Vec<_> = (0..25).filter(|day| !missing_days.contains(day)).map(format_day).collect();
+        let loads = list_loads(&import_files(TASK, &files, FORMATS[0]).unwrap().0);
+        assert!(loads.contains(&6.0), "{loads:?}");
+        assert!(!loads.contains(&8.0), "the setpoint outlives the missing days {missing_days:?}");
+    }
+}
+
 fn move_tag_first(csv: &str) -> String {
     let format_line = |line: &str| match line.split(',').collect::<Vec<_>>()[..] {
         [time, tag, value] => format!("{tag},{time},{value}\n"),

@@ -514,6 +514,29 @@ fn rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read() {
     assert_eq!(count_damaged_rows(200, &|index| index < 100), 0);
 }
 
+/// Open: see `journal/bug-misread-time.md`.
+#[test]
+#[should_panic(expected = "22/03/24 was dated 2024")]
+fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
+    let csv = create_indexed_csv(["22/03/24 12:00", "22/03/24 12:05"]);
+    if let Ok((_, report)) = import_file(csv, "") {
+        let year = report.first_timestamp.unwrap().strftime("%Y").to_string();
+        assert!(year == "2022", "22/03/24 was dated {year}");
+    }
+}
+
+/// Open: see `journal/bug-merged-header-reads-minimum.md`.
+#[test]
+#[should_panic(expected = "the minimum was read under Lo,Norm,Hi")]
+fn name_over_statistics_with_unknown_labels_gives_no_minimum() {
+    for labels in ["Low,Mean,High", "Lo,Norm,Hi"] {
+        let header = format!("timestamp,reward,setpoint,outdoor_temperature,load,,\n,,,,{labels}");
+        let csv = create_csv(&header, 5, |index| format!("{},-1,80,3,800,900,1000", format_time(300 * index)));
+        let has_minimum = import_file(csv, "").is_ok_and(|(log, _)| list_loads(&log).contains(&800.0));
+        assert!(!has_minimum, "the minimum was read under {labels}");
+    }
+}
+
 #[test]
 fn one_day_with_a_two_digit_year_is_day_first() {
     for (date, expected) in [("25.03.24", "2024-03-25"), ("14/03/24", "2024-03-14"), ("27.06.26", "2026-06-27")] {

@@ -377,6 +377,20 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
     assert!(partial_sum.is_nan(), "the partial sum passed for the step's reward: {partial_sum}");
 }
 
+/// See `journal/bug-partial-reward-sum-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the partial sum passed for the step's reward")]
+fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
+    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
+    let [complete_sum, partial_sum] = [None, Some(2820)].map(|lost_seconds| {
+        let times = (0..=3000).step_by(60).filter(|&seconds| Some(seconds) != lost_seconds);
+        let lines: String = times.map(|seconds| format!("\n{seconds},1,900,80,-1")).collect();
+        read_live_rows(&reader, &format!("{HEADER}{lines}")).pop().unwrap().previous_reward
+    });
+    assert_eq!(complete_sum, -5.0);
+    assert!(partial_sum.is_nan() || partial_sum == -5.0, "the partial sum passed for the step's reward: {partial_sum}");
+}
+
 /// Returns the rows of a feed with a lag of 6 steps. Each of `samples` is a step's index and its load.
 fn follow_lagged_feed(samples: impl Iterator<Item = (i64, i64)>, is_long: bool) -> Vec<Row> {
     let reader = create_reader(&add_observation("load - lag(load, 6) + lag(setpoint, 2)"), "");

@@ -223,3 +223,26 @@ fn an_unambiguous_single_unit_overrides_the_declared_unit() {
         assert_eq!(list_loads(&log)[0], expected, "{unit}");
     }
 }
+
+/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
+#[test]
+#[should_panic(expected = "equal exports have different units")]
+fn concatenated_exports_with_an_ambiguous_and_a_declared_unit_are_converted_alike() {
+    let format_export = |seconds| {
+        let rows = [0, 300].map(|offset| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds + offset)).concat();
+        format!("Plant,North\nUnit,MW\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}")
+    };
+    if let Ok((log, _)) = import_file([0, 600].map(format_export).concat(), "columns.load.unit = 'kW'") {
+        let loads = list_loads(&log);
+        assert!(loads == [loads[0]; 4], "equal exports have different units: {loads:?}");
+    }
+}
+
+/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
+#[test]
+#[should_panic(expected = "kWh was read as kW")]
+fn a_named_column_with_the_unit_of_another_quantity_is_refused() {
+    let rows = [0, 300].map(|seconds| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds)).concat();
+    let csv = format!("Tag,load\nUnit,kWh\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}");
+    assert!(import_file(csv, "").is_err(), "kWh was read as kW");
+}
