@@ -1,4 +1,4 @@
-# After a restore, a policy outside the task's new limits kept the release
+# After a restore, a policy outside the task's new limits kept the release (partly open)
 
 Cases: `narrower-limit-after-restore-keeps-release`, `task-change-after-restore-skips-gate`, `task-change-after-restore-releases-worse-policy`.
 **Found by** a tester of the unreleased 0.3.0.
@@ -10,7 +10,8 @@ Cases: `narrower-limit-after-restore-keeps-release`, `task-change-after-restore-
 
 **Fix.** It also searches the other runs and the schedule for the task's hash. That also lets a changed task inherit that policy.
 The release rule reads the columns from the released model itself. If the task is newer than the backup, the ledger has no text of it, so the next
-task starts untrained, and a narrower limit replaces a better release only through `releases create`.
+task starts untrained, and a narrower limit replaces a better release only through `releases create`. The expected failure is
+`test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup`.
 
 **Tests.** `test_release_of_a_task_that_is_newer_than_the_backup_is_compared`, `test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup`.
 
