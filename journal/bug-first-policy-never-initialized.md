@@ -1,4 +1,4 @@
-# Alternating sizes kept a fleet from its first policy
+# Alternating sizes kept a fleet from its first policy (partly open)
 
 Case: `two-high-prices-stop-first-night`. **Found by** a tester of the fix for [a minority of large plants](bug-shared-policy-on-unlike-plants.md).
 
@@ -17,7 +17,23 @@ follow the price, did not alternate: they stayed flagged without the size too.
 
 **Cost.** A run of two rounds gets a first policy in sizes that its flags have not corrected. Before, it got none.
 
-**Still open.** A lone disturbance that differs at a minority still counts as a size, since the statistics do not tell a price from a load. The first
-round of a later night can propose it again, and if the gate accepts that version, the expensive sites can be flagged for that night.
-An observation with `optional = true` is never a size. The expected failure is `a_high_price_is_no_reason_for_a_flag`.
-A test of the factor or a second proportional column would undo `sizes_are_found_if_two_of_six_plants_are_large` for some fleets, so neither was tried.
+## Later nights
+
+**Symptom.** The first round of a later night proposed the price as a size again, and the expensive sites were flagged for that whole night.
+
+**Cause.** The statistics do not tell a price from a load; only the gradients under the new sizes do. A trained policy's sizes could change only
+in a run's first round, before that evidence exists.
+
+**Fix.** A run that has published new sizes corrects them once, if they rest on sites that are then flagged as `reversed_effect`. A last round does not.
+
+**Tests.** `a_high_price_is_no_reason_for_a_flag` and `a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night`.
+
+**Cost.** Such a fleet spends two rounds of every night on the sizes, and its expensive sites are flagged in one of them. The merge state has format 3, and still reads format 2.
+
+**Still open.** The price stays a size if the gate refuses the correction, or if no gradient changes its sign with it. The shared file then cannot read it.
+An observation with `optional = true` is never a size. A test of the factor or a second proportional column would undo
+`sizes_are_found_if_two_of_six_plants_are_large` for some fleets, so neither was tried.
+
+The developer of this fix found the opposite case. If a trained fleet of equal test plants gets two that are 15 times as large, the first round flags
+them, since it evaluates them without sizes. The others then show no size. The expected failure is `large_plants_in_a_later_night_are_not_flagged`.
+Proposing sizes from the flagged sites too, and relying on the correction, was not tried.

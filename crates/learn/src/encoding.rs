@@ -13,7 +13,9 @@ pub struct Format {
     version: u8,
 }
 
-pub const MERGE_STATE: Format = Format { name: "merge state", version: 2 };
+pub const MERGE_STATE: Format = Format { name: "merge state", version: 3 };
+/// Lacks `MergeState::has_new_sizes`.
+pub const MERGE_STATE_VERSION_2: Format = Format { version: 2, ..MERGE_STATE };
 pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 4 };
 pub const LEARNER_STATE: Format = Format { name: "learner state", version: 4 };
 

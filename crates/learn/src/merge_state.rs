@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
-use crate::encoding::MERGE_STATE;
+use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2};
 use crate::mixture::Mixture;
 use crate::upload::LogStatistics;
 use crate::{Error, GlobalModel};
@@ -17,6 +17,8 @@ pub struct MergeState {
     pub(crate) distribution: Mixture,
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
     records: BTreeMap<String, SiteRecord>,
+    /// Whether the run's first round changed the sizes of a trained policy, and no later one has proposed a correction.
+    pub(crate) has_new_sizes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,9 +47,12 @@ impl MergeState {
         MERGE_STATE.encode_value(self)
     }
 
-    /// Reads [`Self::to_bytes`].
+    /// Reads [`Self::to_bytes`], and the format of release 0.2.0.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        MERGE_STATE.decode_value(bytes)
+        match MERGE_STATE_VERSION_2.decode_value(bytes) {
+            Ok((distribution, records)) => Ok(Self { distribution, records, has_new_sizes: false }),
+            Err(_) => MERGE_STATE.decode_value(bytes),
+        }
     }
 
     /// Returns the default for bytes of another version or damaged ones. One round rebuilds the state.
@@ -70,6 +75,7 @@ impl MergeState {
         sites: impl Iterator<Item = (&'a str, &'a LogStatistics)>,
     ) {
         self.records.retain(|_, record| record.is_from_run(round, index_in_run));
+        self.has_new_sizes &= !self.records.is_empty();
         for (site, statistics) in sites {
             self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
         }

@@ -114,23 +114,30 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let statistics =
         contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary.statistics));
     state.record_statistics(states.round, input.position.index_in_run, statistics);
-    let (trusts, diagnoses) =
-        diagnosis::assess_sites(input, &fleet::find_size_scaling(&state.list_statistics(), &model));
+    let all_site_scaling = fleet::find_size_scaling(&state.list_statistics(), &model);
+    let (trusts, diagnoses) = diagnosis::assess_sites(input, &all_site_scaling);
     let ensemble = Ensemble::new(input, &trusts);
     let participation_rate = state.record_supports(states.round, ensemble.list_supports());
 
     // 2. Update the policy. That needs a usable site, and states in which unlike plants are comparable.
-    // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once.
+    // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once, and corrects
+    // them at most once: only the flags under new sizes show that a column, such as a price, is no size.
     let can_update = states.count_states() > 0 && !ensemble.is_empty();
     let must_initialize = !model.is_trained() && can_update && !may_defer_first_policy(input, &state);
-    let may_resize = if model.is_trained() { input.position.index_in_run == 0 } else { !must_initialize };
+    let RoundPosition { index_in_run, round_count } = input.position;
+    let may_correct_sizes = state.has_new_sizes
+        && index_in_run + 1 < round_count
+        && diagnoses.contains(&Some(Diagnosis::ReversedEffect))
+        && all_site_scaling.observations == model.header.size_scaling.observations;
+    let may_resize = if model.is_trained() { index_in_run == 0 || may_correct_sizes } else { !must_initialize };
     let usable_sites = state.list_usable_statistics();
     let size_scaling = match may_resize && !usable_sites.is_empty() {
         true => fleet::find_size_scaling(&usable_sites, &model),
         false => model.header.size_scaling.clone(),
     };
+    let is_resized = size_scaling.observations != model.header.size_scaling.observations;
     let is_ready = can_update
-        && size_scaling.observations == model.header.size_scaling.observations
+        && !is_resized
         && (model.is_trained()
             || must_initialize
             || fleet::find_site_constants(&usable_sites) == model.header.site_constants);
@@ -154,7 +161,9 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
     fleet::update_statistics(&mut model, &usable_sites, size_scaling);
     model.header.settings = states.settings.clone();
+    state.has_new_sizes &= !is_resized;
     let refusal_state = state.clone();
+    state.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
     let participations = ensemble.measure_participations();
     state.distribution =
         distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);

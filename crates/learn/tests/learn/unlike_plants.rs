@@ -1,6 +1,6 @@
 //! Sizes, absent columns, limits, constraints and stepped actions.
 
-use pessimist_learn::{GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
+use pessimist_learn::{Candidate, GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
 use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -385,11 +385,47 @@ fn a_fleet_gets_a_first_policy_although_sizes_and_flags_depend_on_each_other() {
 
 /// See journal/bug-first-policy-never-initialized.md.
 #[test]
-#[should_panic(expected = "a site is flagged in the second night")]
 fn a_high_price_is_no_reason_for_a_flag() {
     let task = create_pump_task("");
-    let mut fleet = Fleet::new(&task, &generate_price_logs(&task, 6), create_settings());
+    let logs = generate_price_logs(&task, 6);
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
     fleet.run_night(6, |_, _| ());
+    for night in 2..5 {
+        let Candidate { model, evidence, .. } = fleet.run_night(6, |_, _| ());
+        assert!(evidence.iter().all(|site| !site.flagged), "a site is flagged in night {night}: {evidence:?}");
+        let speeds = [10.0, 30.0].map(|price| compute_action(&model.get_policy(), &[price, 0.5]));
+        assert!(speeds[0] > 0.7 && speeds[1] < 0.3, "speeds {speeds:?} in night {night}");
+    }
+}
+
+/// Returns a fleet that has trained on equal plants, and now has logs of plants of `sizes`.
+fn create_resized_fleet(sizes: [f32; 7], change_logs: fn(&mut [Log])) -> (Fleet, Vec<Log>) {
+    let task = create_pump_task("");
+    let [earlier_logs, mut logs]: [Vec<Log>; 2] = [[20.0; 7], sizes]
+        .map(|sizes| (0..).zip(sizes).map(|(seed, size)| generate_pump_log(&task, seed, size, true)).collect());
+    let mut fleet = Fleet::new(&task, &earlier_logs, create_settings());
+    fleet.run_night(3, |_, _| ());
+    change_logs(&mut logs);
+    fleet.replace_logs(&task, &logs);
+    (fleet, logs)
+}
+
+#[test]
+fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
+    let (mut fleet, logs) = create_resized_fleet([20.0, 5.0, 10.0, 20.0, 30.0, 50.0, 80.0], |logs| {
+        logs[0].rewards.iter_mut().for_each(|reward| *reward = -*reward)
+    });
+    let Candidate { model, evidence, .. } = fleet.run_night(12, |_, _| ());
+    assert!((0..).zip(&evidence).all(|(index, site)| site.flagged == (index == 0)), "{evidence:?}");
+    let speed = compute_action(&model.get_site_policy(&SiteProfile::from_log(&logs[6])), &[20.0, 0.5]);
+    assert!((speed - 0.25).abs() < 0.06, "speed {speed} at a quarter of the load");
+}
+
+/// See journal/bug-first-policy-never-initialized.md.
+#[test]
+#[should_panic(expected = "a large plant is flagged")]
+fn large_plants_in_a_later_night_are_not_flagged() {
+    let (mut fleet, _) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
     let evidence = fleet.run_night(6, |_, _| ()).evidence;
-    assert!(evidence.iter().all(|site| !site.flagged), "a site is flagged in the second night: {evidence:?}");
+    assert!(evidence.iter().all(|site| !site.flagged), "a large plant is flagged: {evidence:?}");
 }

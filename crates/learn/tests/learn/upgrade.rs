@@ -1,7 +1,9 @@
-//! Files that learner version 1 wrote.
+//! Files that earlier learner versions wrote.
 
 use pessimist_learn::{GlobalModel, MergeState, Settings};
 use pessimist_nn::{Matrix, Policy};
+
+use crate::fixture::{Fleet, create_settings, create_task, generate_logs};
 
 const MODEL: &[u8] = include_bytes!("../version-1/model.safetensors");
 
@@ -25,6 +27,16 @@ fn a_version_1_or_damaged_merge_state_is_reset() {
         assert!(MergeState::from_bytes(bytes).is_err());
         assert_eq!(MergeState::decode_or_reset(bytes), MergeState::default());
     }
+}
+
+#[test]
+fn a_version_2_merge_state_keeps_its_distribution_and_records() {
+    let state =
+        Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(1, |_, _| ()).merge_state;
+    let bytes = state.to_bytes();
+    // Version 3 appends a flag.
+    let body = bytes[1..].strip_suffix(&[0]).unwrap();
+    assert_eq!(MergeState::decode_or_reset(&[&[2], body].concat()), state);
 }
 
 #[test]
