@@ -8,7 +8,16 @@ from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
 NIGHTS = "--sites 24 --scale 0.1 --rounds 10 --nights 30 --check-noise 0.01"
-FAULTS = ["wrong-meter", "mild-meter", "gain-error", "drift", "step-change", "wrong-unit", "mixed-faults"]
+FAULTS = [
+    "wrong-meter",
+    "mild-meter",
+    "gain-error",
+    "drift",
+    "step-change",
+    "wrong-unit",
+    "mixed-faults",
+    "unmetered-shortfall",
+]
 SCENARIOS = ["no-poor", "poor-largest", "poor-exploring", "byzantine", "low-participation", "slow-best", *FAULTS]
 SIMULATORS = ["building", "battery", "reactor", "mill", "tank", "greenhouse", "crane"]
 

@@ -22,7 +22,7 @@ const VALVE_PRESSURE: f32 = 0.1;
 /// A bypass keeps at least this flow in the pipes.
 const MIN_CIRCULATION: f32 = 0.2;
 const MAX_STORAGE_HEAT_RATE: f32 = 0.15;
-const UNMET_DEMAND_PRICE: f32 = 3.0;
+pub(crate) const UNMET_DEMAND_PRICE: f32 = 3.0;
 
 /// The parameters in which plants differ.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

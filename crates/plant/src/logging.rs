@@ -7,7 +7,7 @@ use pessimist_task::{Log, LogBuilder};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 
-use crate::dynamics::{ACTION_COUNT, Snapshot, State};
+use crate::dynamics::{ACTION_COUNT, Snapshot, State, UNMET_DEMAND_PRICE};
 use crate::form::{INITIAL_SETPOINTS, OFFSET_LIMITS, PRESSURE_INDICES, clamp_action};
 use crate::random::sample_normal;
 use crate::scenario::compute_mild_meter_error;
@@ -123,6 +123,7 @@ impl LogSimulator {
                         let total_cost = transition.avoidable_cost + snapshot.compute_unavoidable_cost();
                         total_cost * compute_mild_meter_error(setpoints[0]) - cost
                     }
+                    Some(Fault::UnmeteredShortfall) => UNMET_DEMAND_PRICE * transition.unmet_demand - cost,
                     Some(Fault::Byzantine { reward_factor }) => -cost * reward_factor,
                     Some(fault) => {
                         observation[PRESSURE_INDICES]

@@ -43,6 +43,8 @@ pub enum Scenario {
     MixedFaults,
     /// The poor sites have good operators, but a fuel meter that reads 0.1% less for each kelvin of supply temperature
     MildMeter,
+    /// The poor sites have good operators, but their reward omits the cost of unmet demand
+    UnmeteredShortfall,
 }
 
 impl Scenario {
@@ -52,6 +54,7 @@ impl Scenario {
         match self {
             Self::WrongMeter => Some(Fault::WrongMeter),
             Self::MildMeter => Some(Fault::MildMeter),
+            Self::UnmeteredShortfall => Some(Fault::UnmeteredShortfall),
             Self::GainError => Some(Fault::GainError { meter, gain }),
             Self::Drift => Some(Fault::Drift { meter, gain }),
             Self::StepChange => Some(Fault::StepChange { meter, gain, start_years: [1.3, 1.5, 1.7][index % 3] }),
@@ -77,6 +80,8 @@ pub enum Fault {
     WrongMeter,
     /// The fuel meter's gain falls by 0.1% for each kelvin of supply temperature.
     MildMeter,
+    /// The logged reward omits the cost of unmet demand, so it errs only near and beyond the optimum.
+    UnmeteredShortfall,
     /// The logged reward is multiplied by `reward_factor`.
     Byzantine {
         reward_factor: f32,

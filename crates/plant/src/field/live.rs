@@ -244,13 +244,16 @@ impl LivePlant {
     fn measure_cost(&self, costs: Costs) -> f32 {
         let Self { design, network, .. } = self;
         let sales = network.heat_sold * self.get_fuel_price();
+        let metered_shortfall =
+            f32::from(design.is_comfort_metered || network.customer_temperature_rise > 0.0) * costs.unmet_demand;
         let avoidable_cost = costs.energy
             - (1.0 - self.features.get_weight(Feature::HeatCarryOver)) * costs.stored_heat
-            + f32::from(design.is_comfort_metered || network.customer_temperature_rise > 0.0) * costs.unmet_demand;
+            + metered_shortfall;
         let total_cost = sales + avoidable_cost;
         let measured_cost = match self.fault {
             None => total_cost,
             Some(Fault::Byzantine { reward_factor }) => sales + reward_factor.max(-1.0) * avoidable_cost,
+            Some(Fault::UnmeteredShortfall) => total_cost - metered_shortfall,
             Some(Fault::MildMeter) => total_cost * (1.0 - compute_mild_meter_error(network.supply_temperature)),
             // The error is large enough to reverse the sign of the cost's gradient in both setpoints.
             Some(Fault::WrongMeter) => {
