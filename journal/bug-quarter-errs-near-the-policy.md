@@ -5,7 +5,63 @@ Found by [a reader of the documents](bug-documents-contradict-each-other.md) of 
 **Symptom.** Three of 12 test plants run closest to the optimum, and their rewards put it 12 K too low. None is flagged, and the policy costs 47,
 against 16 for the best honest operator.
 
-**Cause.** Trust comes from agreement at the logged actions, and beyond the optimum only the faulty sites have data. [No rule that looks at one state
-at a time](trust-and-constants.md) tolerated that.
+The heating simulator shows it with an ordinary fault: a reward that omits unmet demand (`--scenario unmetered-shortfall --dominant-faults`). The shared
+policy scored below -2,000 and left 44% of the demand unmet on seed 0, also under the fleet check. With the simulator as the check, three fleets scored 24, 30 and -36.
+Without `--dominant-faults`, four fleets scored 26 to 63.
+
+Unless stated, figures are scores of single runs with 12 sites, `--scale 0.1 --no-check` and seeds 0 to 3.
+
+**Cause.** The faulty sites agree with everyone at the logged actions, so they keep their trust. Beyond the logs they are the most relevant, and each step
+takes weight from the honest sites that have seen the loss. The veto never acts, although the manual said so: the distant honest sites have not seen the optimum,
+and side with the faulty ones. In the test, six of the nine honest sites asked for a lower temperature at a cost of 47.
+
+So at most a quarter contradicts a quarter, and no vote can name the faulty one. An exclusion would hit the honest quarter in the mirrored fleet.
+
+## Attempts
+
+The best one detects the contradiction, and keeps that action within the range of the sites' mean logged actions for the rest of the run. Both groups have
+evidence there. A state counts as *disputed* if the policy is beyond that range, the ensemble moves it further, and the median without the most relevant quarter
+opposes that. The commit "Limit an action to the operators' range when sites dispute a step beyond it" has it with its tests, and the next one removes it.
+
+| Attempt | Faulty fleets | Clean fleets |
+|---|---|---|
+| None | -3654, -2052, -3892, -3008 | `standard` 59, 52, 69 |
+| Beyond all logs, a veto by the aggregate without the most relevant quarter | 52, -5, -337, -8 | 57, 49, 67; `district` 58 to 48, `reactor` 46 to 19, `greenhouse` 27 to 20 |
+| That, beyond all but a tenth of the logs | seeds 1 to 3: -11, -959, -10 | 57, 46, 66 |
+| That, without the most relevant quarter of those that ask for the step | 58, -30 | 56 |
+| That, only for gradients above their dispersion | 21, -99 | 56 |
+| No site counts as exploring more widely than the typical one | -1440, -388, -1075, -191 | |
+| That, with the fleet's range from over a quarter of the sites | -1354, -461, -1268, -174 | |
+| Both, with the veto | 22, -214, -615, -34 | |
+| Every action always within the operators' range | 26, 30, 25, 33 | 33, 21 |
+| The same for one action, once a quarter of the states dispute it | 43, 54, 42, 57 | Never triggered |
+
+A veto at single states fails twice. Its minimum of two noisy estimates costs clean fleets, and the faulty sites still lead where no honest one has data.
+The next to last row is the cost of a false dispute about every action. Among operators who all keep wide margins, it would cost most of the gain.
+
+The constants came from the highest rate in any round of unlimited runs:
+
+| States at which the others' gradient exceeds | Eight clean generated fleets | 36 test fleets with unlike optima | Four faulty fleets | The faulty test fleet, 16 seeds |
+|---|---|---|---|---|
+| Its dispersion | Up to 30% | Up to 21% | 47 to 78% | 25 to 80% |
+| Twice that (**chosen**, with a limit of 20%) | Up to 8% | Up to 13% | 31 to 62% | 5 to 78% |
+| Its dispersion plus their gradient at the logged actions | Up to 17% | Up to 2% | 42 to 75% | Up to 6% |
+
+The last row asks whether the policy is worse than the sites' own operators. It misses the test fleet, whose models underestimate a loss beyond their logs.
+
+## Why the limit was removed
+
+On held-out seeds from 8100, it repaired six of eight faulty fleets, which scored 25 to 55. The other two peaked at 15% of the states, and kept -2518 and -2275.
+But a clean `reactor` fleet reached 26%, and fell from 39 to 10. So no limit separates the two kinds, and a clean fleet was harmed. No clean heating fleet reached 8%.
+
+It would also have left these cases:
+
+- A dispute needs an overshoot, which the fleet check does not see. One of four tuning fleets kept it as its best version, and released -1136.
+- Rewards that omit 90% and 75% of the unmet demand gave -400 and -63 on seed 1, below the limit. Four of the 16 test fleets were missed too.
+- If the faulty operators themselves run beyond the optimum, their range includes the error. Where no honest site has logged the optimum, the uploads
+  equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.
+
+Not tried: a dispute that must persist over several rounds, and a rate per dissenting site. On the tuning fleets that rate was at least 44% with
+the fault, at most 24% without it, and 36% on `reactor`. It would let one site limit an action.
 
 **Expected failure.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`.
