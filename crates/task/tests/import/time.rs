@@ -412,3 +412,10 @@ fn a_logger_with_latency_or_a_new_phase_keeps_its_rows() {
     let csv = create_indexed_csv([120, 420, 720, 900, 1200].map(|seconds| START_SECONDS + seconds));
     assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [0.0, 1.0, 2.0, 3.0, 4.0]);
 }
+
+/// Open: see `journal/bug-zone-label-read-as-fixed-offset.md`.
+#[test]
+#[should_panic(expected = "UTC was ignored")]
+fn utc_applies_before_a_number_that_is_no_offset() {
+    assert_eq!(import_noon_hour("Time UTC 2024", "Europe/Berlin", 7), 12, "UTC was ignored");
+}
