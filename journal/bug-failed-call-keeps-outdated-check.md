@@ -12,4 +12,9 @@ code; two failures in a row give the same wrong score every time. The leader's o
 **Tests.** `failed_call_on_the_only_current_replica_does_not_keep_the_outdated_check` and
 `failed_call_on_any_replica_does_not_skip_the_comparison_of_scores`. Both fail without the fix.
 
-**Cost.** Where the task directories differ, a replica whose command always fails delays each comparison by two more calls and 2 s.
+**Regression (hung-leader-check-retried).** A tester of the fix saw a hung leader use 12 to 15 timeouts: the comparison ignored the leader's failure, and the
+step made three more attempts. That failure now ends the step, which passes the leadership on even if the log has changed.
+`leader_whose_command_fails_asks_for_a_successor_after_three_attempts` shows it.
+
+**Cost.** Where the task directories differ, a follower whose command always fails delays a comparison by two more calls and 2 s. If it hangs while the third
+replica is down, each comparison takes three timeouts instead of one.

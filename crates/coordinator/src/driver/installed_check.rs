@@ -150,7 +150,7 @@ impl Driver {
                 // A missed ping can keep a replica from leading for a moment, but its check still applies.
                 for (voter, _) in better {
                     if let Some(score) = self.request_score_with_retries(voter, &request).await
-                        && self.compute_own_score(request).await?.is_some_and(|own_score| !is_similar(own_score, score))
+                        && !is_similar(self.compute_own_score(request).await?, score)
                     {
                         return Err(Error::new(ErrorCode::Unavailable, format!("{cause}, which cannot lead yet")));
                     }
@@ -166,12 +166,9 @@ impl Driver {
         retry_check(|| self.request_score(voter, request).map(|score| score.ok_or(&cause))).await.ok()
     }
 
-    /// Returns `None` if the command fails, which the step's own calls then report.
-    async fn compute_own_score(&self, request: HealthCheckRequest) -> Result<Option<f64>> {
-        match retry_check(|| self.coordinator.run_health_check(request)).await {
-            Err(error) if error.get_code() == ErrorCode::InvalidRequest => Ok(None),
-            result => result.map(Some),
-        }
+    /// The step needs this model's score too, so a failure ends it.
+    async fn compute_own_score(&self, request: HealthCheckRequest) -> Result<f64> {
+        retry_check(|| self.coordinator.run_health_check(request)).await
     }
 
     /// Digests cannot tell an input from a log, so this compares the scores of the replicas whose files differ.
@@ -191,7 +188,7 @@ impl Driver {
             return Ok(());
         }
         let start = Instant::now();
-        let Some(own_score) = self.compute_own_score(request).await? else { return Ok(()) };
+        let own_score = self.compute_own_score(request).await?;
         let hedge_delay = MINORITY_TIMEOUT + 2 * start.elapsed();
         let count_votes = |scores: &[f64], score| scores.iter().filter(|&&other| is_similar(other, score)).count();
         let (mut scores, mut conflicts) = (vec![own_score; 1 + equal.len()], Vec::new());

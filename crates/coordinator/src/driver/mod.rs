@@ -173,6 +173,12 @@ impl Driver {
         // The next plan loads the check again, and its new ID gets the baselines scored again.
         if check.is_some_and(|check| check.is_outdated()) {
             tracing::warn!("the reference command's files have changed, so the step's scores are discarded");
+            // The change may be only a log. A failure does not end the run then, but another replica may not have it.
+            if let (Err(error), Some(run)) = (command, active_run)
+                && error.get_code() == ErrorCode::InvalidRequest
+            {
+                self.try_leadership_transfer(HealthCheckRequest { run, model_hash: None }, &error.to_string()).await?;
+            }
             return Ok(());
         }
         match command? {

@@ -183,3 +183,15 @@ async fn changed_check_scores_the_release_without_a_further_round() {
     let released = wait_until("the baselines are scored again", find_rescored_run).await.released_baseline;
     assert_eq!(released.map(|scored| (scored.version, scored.score)), Some((2, 101.0)));
 }
+
+#[tokio::test]
+async fn leader_whose_command_fails_asks_for_a_successor_after_three_attempts() {
+    let cluster = start_cluster().await;
+    let scripts =
+        ["printf L >> ../order; echo >> check.log; exit 1", "printf F >> ../order # b", "printf F >> ../order # c"];
+    install_modules(&cluster, scripts.map(Some)).await;
+    cluster.start_run(1).await;
+    cluster.wait_until_opened(1).await;
+    let order = fs::read_to_string(cluster.directory.path().join("order")).unwrap();
+    assert!(!order.starts_with("LLLL"), "the calls were {order}");
+}
