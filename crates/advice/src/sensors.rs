@@ -19,6 +19,10 @@ const MAX_REPEAT_RATE: f64 = 0.5;
 const RATE_READING_COUNT: f64 = 1000.0;
 /// Each run of equal readings adds at most this many, so that a fault hardly raises the rate.
 const MAX_RUN_READING_COUNT: usize = 12;
+/// Calm weather keeps a coarse reading constant for longer than its rate of repeats predicts.
+const COARSE_DISTURBANCE_FACTOR: usize = 2;
+/// The median change of a fine sensor is at least this many times its resolution.
+const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
 
 /// How a working sensor behaves in the plant's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,10 +42,14 @@ impl SensorProfile {
         let curvatures = values.windows(3).map(|triple| (triple[0] - 2.0 * triple[1] + triple[2]).abs());
         // The median of the absolute second difference of white noise is 1.65 standard deviations.
         let noise = compute_quantile(curvatures.filter(|value| value.is_finite()), 0.5) / 1.65;
+        let repeat_counts = values.chunk_by(|left, right| left == right).map(|run| (run.len() - 1) as f64);
+        let unusual_count = (2.0 * compute_quantile(repeat_counts, 0.9999)).ceil() as usize;
+        let max_repeat_count = count_improbable_repeats(repeat_rate).max(unusual_count);
+        let mut profile = Self { noise, max_steady_hours: f64::MAX, max_repeat_count, is_disturbance };
         if !(repeat_rate < MAX_REPEAT_RATE && noise > 0.0) {
-            return None;
+            // Such a disturbance may be a tariff. The constraint's noise is unknown, so it can be frozen but not stuck.
+            return (!is_disturbance && is_slowly_updated(values)).then_some(Self { noise: f64::MAX, ..profile });
         }
-        let mut profile = Self { noise, max_steady_hours: f64::MAX, max_repeat_count: usize::MAX, is_disturbance };
         let (mut monitor, mut durations) = (SensorMonitor::default(), Vec::new());
         for &value in values {
             let steady_hours = monitor.steady_hours;
@@ -54,11 +62,20 @@ impl SensorProfile {
         if long_hours * steps_per_hour < MAX_STEADY_FRACTION * values.len() as f64 {
             profile.max_steady_hours = MIN_STEADY_HOURS.max(2.0 * compute_quantile(durations, 0.998));
         }
-        let repeat_counts = values.chunk_by(|left, right| left == right).map(|run| (run.len() - 1) as f64);
-        let unusual_count = (2.0 * compute_quantile(repeat_counts, 0.9999)).ceil() as usize;
-        profile.max_repeat_count = count_improbable_repeats(repeat_rate).max(unusual_count);
         Some(profile)
     }
+}
+
+/// Returns true if `values` repeat because a fine sensor is updated only every few steps.
+fn is_slowly_updated(values: &[f64]) -> bool {
+    let runs = values.chunk_by(|left, right| left == right).filter(|run| run[0].is_finite());
+    let changes = values.windows(2).map(|pair| (pair[1] - pair[0]).abs()).filter(|&change| change > 0.0);
+    let [min_length, max_length] =
+        [0.25, 0.75].map(|level| compute_quantile(runs.clone().map(|run| run.len() as f64), level));
+    let [resolution, median_change] = [0.01, 0.5].map(|level| compute_quantile(changes.clone(), level));
+    min_length > 1.0
+        && max_length <= MAX_RUN_READING_COUNT as f64
+        && median_change >= MIN_FINE_CHANGE_RATIO * resolution
 }
 
 fn count_improbable_repeats(repeat_rate: f64) -> usize {
@@ -108,12 +125,13 @@ impl SensorMonitor {
             self.finish_run();
         }
         self.value = value;
-        // As with a coarse log, such repeats are left to the row reader's check for frozen sensors.
-        if self.repeat_count > 0 && self.repeat_rate >= MAX_REPEAT_RATE {
-            return;
+        // A coarse or slowly updated feed repeats its reading while the plant moves, so only the run's length counts.
+        let is_coarse = self.repeat_rate >= MAX_REPEAT_RATE;
+        if self.repeat_count == 0 || !is_coarse {
+            self.observe_movement(profile, value, expected_change, steps_per_hour);
         }
-        self.observe_movement(profile, value, expected_change, steps_per_hour);
-        if self.repeat_count >= profile.max_repeat_count.max(count_improbable_repeats(self.repeat_rate)) {
+        let factor = if is_coarse && profile.is_disturbance { COARSE_DISTURBANCE_FACTOR } else { 1 };
+        if self.repeat_count >= profile.max_repeat_count.max(factor * count_improbable_repeats(self.repeat_rate)) {
             self.fault = Some(SensorFault::Frozen);
         }
     }
@@ -204,6 +222,40 @@ mod tests {
                 let mut indexes = list_fault_indexes(&values);
                 indexes.retain(|&index| values[..index].iter().any(|&value| value != values[index]));
                 assert_eq!(indexes, [0; 0], "{seed} {resolution} {hold_count}");
+            }
+        }
+    }
+
+    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    #[test]
+    fn a_slowly_updated_sensor_that_freezes_is_detected() {
+        let (original, end) = (round_values(&generate_temperatures(1), 0.01), 10 * STEPS_PER_DAY);
+        for (hold_count, start, max_delay) in [(2, 1440, 72), (3, 1440, 120), (12, 1440, 480), (20, 20, 260)] {
+            let mut values: Vec<_> = (0..end).map(|index| original[index - index % hold_count]).collect();
+            values[start..].fill(original[start]);
+            values.extend(&original[end..end + STEPS_PER_DAY]);
+            let mut indexes = list_fault_indexes(&values);
+            indexes.retain(|&index| index >= start + max_delay);
+            assert!(indexes.into_iter().eq(start + max_delay..end), "{hold_count}");
+        }
+    }
+
+    #[test]
+    fn a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing() {
+        for (hold_count, max_delay) in [(2, 36), (3, 60), (12, 300)] {
+            let [logged, mut live] = [0, 1].map(|seed| {
+                let values = round_values(&generate_temperatures(seed), 0.001);
+                (0..values.len()).map(|index| values[index - index % hold_count]).collect::<Vec<_>>()
+            });
+            assert!(SensorProfile::from_values(&round_values(&logged, 0.5), false, 12.0).is_none());
+            let profile = SensorProfile::from_values(&logged, false, 12.0).unwrap();
+            let (mut monitor, start, end) = (SensorMonitor::default(), 2000, 3000);
+            live[start..end].fill(50.0);
+            for (index, &value) in live.iter().enumerate() {
+                monitor.observe_value(&profile, value, Some(1.0), 12.0);
+                if !(start..start + max_delay).contains(&index) {
+                    assert_eq!(monitor.fault.is_some(), (start..end).contains(&index), "{hold_count} {index}");
+                }
             }
         }
     }
