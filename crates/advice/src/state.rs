@@ -87,7 +87,10 @@ impl SeriesState {
         let order = match self.step.includes_row(settings, now) {
             true => RowOrder::SameStep,
             false => match self.classify_step(settings, now, is_current) {
-                RowOrder::Repeated if !self.fingerprints.contains(&fingerprint) => RowOrder::New,
+                // A repetition that precedes the reader's rows has unknown lags, and so another fingerprint.
+                RowOrder::Repeated if row.problem.is_none() && !self.fingerprints.contains(&fingerprint) => {
+                    RowOrder::New
+                }
                 order => order,
             },
         };

@@ -243,6 +243,27 @@ fn history_that_a_restarted_feed_repeats_does_not_change_the_supervisor() {
     }
 }
 
+/// See `journal/bug-resent-rows-move-setpoint.md`.
+#[test]
+fn repeated_rows_with_unknown_lags_do_not_change_a_running_supervisor() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let (mut advisor, mut rows) = (LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap(), Vec::new());
+    plant.run_steps(2 * STEPS_PER_DAY, |row| {
+        rows.push(row.clone());
+        advisor.decide_row(row)
+    });
+    let read_supervisor = |advisor: &LiveAdvisor| {
+        serde_json::to_value(advisor.get_advisor().get_supervisor_state()).unwrap()["series"][""]["supervisor"].take()
+    };
+    let expected = read_supervisor(&advisor);
+    for row in &mut rows[2 * STEPS_PER_DAY - 30..] {
+        (row.observation[1], row.problem) = (f32::NAN, Some("flow needs 500 earlier steps".into()));
+        advisor.decide_row(row);
+    }
+    assert_eq!(read_supervisor(&advisor), expected);
+}
+
 #[test]
 fn a_clock_that_was_set_back_during_a_restart_is_no_history() {
     let directory = tempfile::tempdir().unwrap();
