@@ -8,7 +8,7 @@ Found by the tester of the supervisor's fixes. Release 0.2.0 detected it.
 since [fc78363](bug-coarser-live-sensor-declined.md) if only the live feed repeats half of its readings, and for lack of a profile if the log does too.
 
 **Fix.** The limit on equal readings applies at any live rate: 52 steps for a constraint that is updated every third step. A constraint also gets a profile
-if most of its logged runs have 2 to 12 readings and its median change is at least 4 times its resolution. Neither case has a violation now.
+if most of its logged runs have 2 to 12 readings and its median change is over 4 times its resolution. Neither case has a violation now.
 
 **Failed attempt.** With the same limit for a disturbance, a calm outdoor temperature with a resolution of 0.5 K counted as frozen. Its limit is doubled.
 

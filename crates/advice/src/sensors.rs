@@ -21,7 +21,7 @@ const RATE_READING_COUNT: f64 = 1000.0;
 const MAX_RUN_READING_COUNT: usize = 12;
 /// Calm weather keeps a coarse reading constant for longer than its rate of repeats predicts.
 const COARSE_DISTURBANCE_FACTOR: usize = 2;
-/// The median change of a fine sensor is at least this many times its resolution.
+/// The median change of a fine sensor is more than this many times its resolution.
 const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
 
 /// How a working sensor behaves in the plant's log.
@@ -73,9 +73,7 @@ fn is_slowly_updated(values: &[f64]) -> bool {
     let [min_length, max_length] =
         [0.25, 0.75].map(|level| compute_quantile(runs.clone().map(|run| run.len() as f64), level));
     let [resolution, median_change] = [0.01, 0.5].map(|level| compute_quantile(changes.clone(), level));
-    min_length > 1.0
-        && max_length <= MAX_RUN_READING_COUNT as f64
-        && median_change >= MIN_FINE_CHANGE_RATIO * resolution
+    min_length > 1.0 && max_length <= MAX_RUN_READING_COUNT as f64 && median_change > MIN_FINE_CHANGE_RATIO * resolution
 }
 
 fn count_improbable_repeats(repeat_rate: f64) -> usize {
