@@ -11,3 +11,6 @@
 **Test.** `test_rollback_installs_a_release_of_an_earlier_task_whose_run_is_lost`.
 
 **Cost.** None.
+
+`test_release_whose_task_a_restore_lost_is_never_installed_beside_another_task` failed in CI after this fix, since the site now found a copy that the test
+had not deleted. It deletes `tasks/` too, and keeps its assertions.

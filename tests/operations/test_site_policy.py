@@ -216,7 +216,7 @@ def test_release_whose_task_a_restore_lost_is_never_installed_beside_another_tas
     cluster.stop_process("north")
     for name in ["released-task.bin", "task.toml"]:
         (cluster.root / "north/data" / name).unlink()
-    for name in ["released", "latest"]:
+    for name in ["released", "latest", "tasks"]:
         shutil.rmtree(cluster.root / "north/data" / name)
     shutil.copytree(cluster.root / "first-policy", released_directory)
     assert (read_installed_version(cluster), (released_directory / "task.toml").read_text()) == (first_version, TASK)
