@@ -18,4 +18,4 @@ The next known number may be that of a lost release, and leaves the order to two
 `test_operator_withdraws_the_release_while_a_restore_waits_for_a_silent_site`.
 
 **Cost.** Release numbers jump by 100 for each second of the backup's age, and the reply's number is not the request's.
-Sites store the withdrawal for a further restore only once this one has ended.
+A repeated restore has [its own entry](bug-second-restore-loses-withdrawal.md).

@@ -1,6 +1,7 @@
 """Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
 
 import json
+import time
 
 import pytest
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
@@ -159,3 +160,59 @@ def test_withdrawal_after_a_forced_restore_ends_a_held_release_with_its_number(c
     cluster.start_agent("north")
     wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"]["version"] == 2, "the release")
     assert has_policy(cluster, "north") != is_withdrawn
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_withdrawn):
+    fleet.complete_run()
+    create_backup(fleet)
+    fleet.run_command("releases", "create", 1)
+    for name in ("north", "south", "west"):
+        fleet.wait_for_policy(name, 1)
+    fleet.stop_process("south")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    if is_withdrawn:
+        fleet.run_command("releases", "withdraw")
+        wait_until(lambda: not has_policy(fleet, "north"), "the removal of the policy at north")
+    fleet.run_command("sites", "revoke", "west")
+    path = fleet.root / "north/data/restore-revocations.bin"
+    wait_until(lambda: path.exists() and b"west" in path.read_bytes(), "the stored revocation")
+    fleet.kill_process("west")
+    epoch = fleet.run_command("status")["state"]["epoch"]
+    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    fleet.start_agent("south")
+    wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["west"], "the reports of north and south")
+    fleet.run_command("finish-restore", "--force")
+
+    wait_until(lambda: fleet.get_site("west")["status"] == "revoked", "the return of the list")
+    if is_withdrawn:
+        wait_until(lambda: not has_policy(fleet, "south"), "the removal of the policy at south")
+        fleet.run_command("releases", "rollback")
+    assert fleet.run_command("status")["release"]["version"] == 1
+    for name in ("north", "south"):
+        fleet.wait_for_policy(name, 1)
+    wait_until(lambda: not path.exists(), "the removal of the returned list")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rollback's target is compared by its number")
+def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_target(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    for version in (2, 3, 1):
+        cluster.run_command("releases", "create", version)
+    cluster.wait_for_policy("north", 1)
+    cluster.run_command("policy", "hold", machine="north")
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    cluster.run_command("finish-restore", "--force")
+    for arguments in (["create", 2], ["create", 3], ["rollback"], ["create", 3]):
+        cluster.run_command("releases", *arguments)
+    cluster.start_agent("north")
+    wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"]["version"] == 3, "the release")
+    if not has_policy(cluster, "north"):
+        pytest.fail("north has removed version 1, which no rollback undid")

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
 use crate::report::Report;
-use crate::storage::{Slot, Storage};
+use crate::storage::Storage;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -51,16 +51,19 @@ fn select_addresses(announced: &[String], stored: Vec<String>, is_epoch_verified
     Vec::from_iter(BTreeSet::from_iter(kept.chain(announced.iter().cloned())))
 }
 
-/// Sends the stored list if it predates `epoch`. A restore that ended without this site may lack its decisions.
+/// Sends the stored lists that predate `epoch`. A restore that ended without this site may lack their decisions.
+/// That of an unfinished restore is sent only here: during a restore it would displace the lost history's releases.
 async fn return_earlier_revocations(client: &Client, storage: &Storage, epoch: u64) -> Result<(), ClientError> {
     let storage = storage.clone();
-    let stored = run_blocking(move || storage.read_slot(Slot::Revocations)).await.ok().flatten();
-    let Some((_, text)) = stored.filter(|(stored_epoch, _)| *stored_epoch < epoch) else { return Ok(()) };
-    match client.restore_revocations(String::from_utf8_lossy(&text).into()).await {
-        // The cluster refuses a list that adds nothing.
-        Err(ClientError::Refused(_)) => Ok(()),
-        result => result,
+    let lists = run_blocking(move || anyhow::Ok(storage.list_revocations())).await.unwrap_or_default();
+    for (_, text) in lists.into_iter().filter(|(stored_epoch, _)| *stored_epoch < epoch) {
+        match client.restore_revocations(text).await {
+            // The cluster refuses a list that adds nothing.
+            Ok(()) | Err(ClientError::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
     }
+    Ok(())
 }
 
 /// Returns only if the cluster refuses the site for good.
@@ -124,14 +127,13 @@ pub(crate) async fn run_heartbeat(
                 }
             }
         }
-        let may_replace_list = !view.is_restoring && returned_epoch >= view.epoch;
+        let may_store_list = view.is_restoring || returned_epoch >= view.epoch;
         // Only the first view of a revision has the list, and the main loop may skip that view.
-        if let Some(text) =
-            view.revocations.clone().filter(|_| may_replace_list && view.revocations != stored_revocations)
-        {
+        let list = view.revocations.clone().map(|text| (text, view.is_restoring));
+        if let Some((text, is_restoring)) = list.clone().filter(|_| may_store_list && list != stored_revocations) {
             let (storage, epoch) = (storage.clone(), view.epoch);
-            match run_blocking(move || storage.write_slot(Slot::Revocations, epoch, text.as_bytes())).await {
-                Ok(()) => stored_revocations.clone_from(&view.revocations),
+            match run_blocking(move || storage.write_revocations(epoch, text, is_restoring)).await {
+                Ok(()) => stored_revocations = list,
                 Err(error) => warnings.log_warning(error),
             }
         }
