@@ -1,4 +1,4 @@
-# The bias of an old cost reference hides losses under a new one
+# The bias of an old cost reference hides losses under a new one (partly open)
 
 Found by the tester of the site's programs.
 
@@ -17,3 +17,31 @@ fall. Always taking the reference's own bias discards a change that the log does
 **Cost.** A pause that is in progress when the reference arrives is refunded only as far as the bias was measured by then.
 
 **Test.** `a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives`.
+
+## References that alternate erased a measured bias
+
+Suspected by the second reader of that fix, which caused it.
+
+**Symptom.** The supervisor had measured a price of 0.7 that no reference included. References that then alternated by 2% for 20 nights, or one with that price
+followed by the earlier one, let advice that costs 10% more lose 10% in 14 days. Before the fix above it lost 3.6% and 1.8%.
+
+**Cause.** The bias only ever moved toward the reference's own, so the opposite change of the reference did not move it back.
+
+**Fix.** The budget stores how far references have raised the bias, and a later reference can reverse that. The amount decays as the bias is measured again.
+A bias that references have lowered needs no such record: it causes a pause, which measures it.
+
+**Cost.** If such a price returns together with its reference, and the own controller has not acted meanwhile, advice pauses for about 4 of the next 7 days.
+The same increase without a new reference costs 6.
+
+**Tests.** `a_measured_price_decrease_survives_references_that_alternate`, `advice_resumes_after_a_price_that_decreased_returns_with_its_reference`.
+
+## Still open: only the reference gets a higher price
+
+Without a trial, the loss stays hidden (10% in 14 days, also before both fixes) if the reference's price rises and the live reward's does not. That takes an agent that is
+restarted with a new price while `advise --live` or `control` is not, or an older policy file that is copied back. A rollback does not cause it, since the agent derives that policy
+again from the current log and constants.
+
+At the time of the change, it cannot be told from a price that rises in both. Keeping the expected reward would pause advice for days after each such ordinary increase.
+Deciding from the following hours' residuals has not been tried.
+
+**Expected failure.** `a_loss_is_detected_while_only_the_reference_has_a_higher_price`.

@@ -58,6 +58,9 @@ pub(super) struct LossBudget {
     /// The mean relative residual under the own controller, or `None` for the reference's own.
     bias: Option<f64>,
     lasting_bias: f64,
+    /// The part of `bias` that new references have added, and that no measurement has replaced yet.
+    #[serde(default)]
+    unmeasured_bias_increase: f64,
     /// The cost that was charged at the current bias, and the gain that the full bucket discarded meanwhile.
     exposure: f64,
     overflow: f64,
@@ -152,6 +155,7 @@ impl LossBudget {
     fn update_bias(&mut self, settings: &Settings, error: f64) {
         let change = settings.compute_gain(BIAS_MEMORY_HOURS) * error;
         self.bias = self.bias.map(|bias| bias + change);
+        self.unmeasured_bias_increase *= 1.0 - settings.compute_gain(BIAS_MEMORY_HOURS);
         // The bias is taken to have drifted linearly since it was last measured.
         let refund = 0.5 * change * self.exposure;
         let covered = (-refund).clamp(0.0, self.overflow);
@@ -163,12 +167,18 @@ impl LossBudget {
 
     /// Takes the predictions of the previous step's reference and of `reference` for one observation. A new reference
     /// may include a price that the bias has learned, or one that the live reward gets only now. So the bias moves toward
-    /// the reference's own, as far as the change of the prediction explains.
+    /// the reference's own, as far as the change of the prediction explains. A later reference can reverse an increase,
+    /// which would otherwise accumulate over references that alternate.
     pub fn rebase_bias(&mut self, reference: &CostReference, earlier_prediction: f64, prediction: f64) {
         let Some(bias) = self.bias else { return };
         let explained_change =
             (prediction - earlier_prediction + bias * (earlier_prediction.abs() - prediction.abs())) / prediction.abs();
-        let change = (reference.bias - bias).max(explained_change.min(0.0)).min(explained_change.max(0.0));
+        let target_bias = match explained_change < 0.0 {
+            true => reference.bias.min(bias - self.unmeasured_bias_increase),
+            false => reference.bias,
+        };
+        let change = (target_bias - bias).max(explained_change.min(0.0)).min(explained_change.max(0.0));
+        self.unmeasured_bias_increase = (self.unmeasured_bias_increase + change).max(0.0);
         (self.bias, self.lasting_bias) = (Some(bias + change), self.lasting_bias + change);
     }
 

@@ -3,7 +3,7 @@
 use jiff::SignedDuration;
 use pessimist_advice::{AdvicePolicy, Advisor, Status};
 use pessimist_safety::VerdictKind::{Adopted, InsufficientEvidence, Vetoed};
-use pessimist_task::{Log, Row};
+use pessimist_task::Row;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -214,33 +214,87 @@ fn a_spent_budget_stays_spent_when_the_series_gains_a_name() {
     }
 }
 
+/// Returns an adopted policy whose cost reference includes `price`.
+fn encode_policy_with_price(price: f64) -> Vec<u8> {
+    let mut log = Plant::new("").import_log();
+    log.rewards.iter_mut().for_each(|reward| *reward *= price as f32);
+    let mut policy = fit_model(&TASK, &log).derive_site_policy(&create_constant_policy(&TASK, 40.0)).unwrap();
+    policy.verdict.kind = Adopted;
+    policy.to_onnx()
+}
+
+/// Returns the relative loss of 14 days in which advice costs 10% more.
+fn measure_fortnight_loss(plant: &mut Plant, advisor: &mut Advisor) -> f64 {
+    (plant.advice_cost, plant.true_saving) = (0.6, 0.0);
+    plant.run_days(14, advisor);
+    -plant.true_saving / (14.0 * plant.price * MEAN_DAILY_COST)
+}
+
 /// See `journal/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives() {
     for (price, delay_days) in [(1.4, 14), (1.4, 0), (0.7, 3), (0.7, 0)] {
         let mut plant = Plant::new("");
-        let mut log = plant.import_log();
-        let create_policy = |log: &Log| {
-            let mut policy = fit_model(&TASK, log).derive_site_policy(&create_constant_policy(&TASK, 40.0)).unwrap();
-            policy.verdict.kind = Adopted;
-            policy.to_onnx()
-        };
         let mut advisor = Advisor::new(&TASK, &plant.reader, None).unwrap();
-        set_policy(&mut advisor, &create_policy(&log));
+        set_policy(&mut advisor, &encode_policy_with_price(1.0));
         plant.run_days(2, &mut advisor);
         plant.price = price;
         plant.run_days(delay_days, &mut advisor);
-        log.rewards.iter_mut().for_each(|reward| *reward *= price as f32);
-        set_policy(&mut advisor, &create_policy(&log));
+        set_policy(&mut advisor, &encode_policy_with_price(price));
         assert_eq!(
             count_status(&plant.run_days(2, &mut advisor), Status::Ok),
             2 * STEPS_PER_DAY,
             "{price} {delay_days}"
         );
 
-        (plant.advice_cost, plant.true_saving) = (0.6, 0.0);
-        plant.run_days(14, &mut advisor);
-        let loss = -plant.true_saving / (14.0 * price * MEAN_DAILY_COST);
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor);
         assert!(loss < 0.04, "{price} {delay_days} {loss}");
+    }
+}
+
+/// See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+fn a_measured_price_decrease_survives_references_that_alternate() {
+    for (other_price, cycle_count) in [(0.7, 1), (0.98, 10)] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_site_policy(40.0, Vetoed, 1), None);
+        plant.price = 0.7;
+        plant.run_days(3, &mut advisor);
+        let policies = [other_price, 1.0].map(encode_policy_with_price);
+        for policy in policies.iter().cycle().take(2 * cycle_count) {
+            set_policy(&mut advisor, policy);
+            assert_eq!(count_status(&plant.run_days(1, &mut advisor), Status::Ok), STEPS_PER_DAY, "{other_price}");
+        }
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor);
+        assert!(loss < 0.04, "{other_price} {loss}");
+    }
+}
+
+#[test]
+fn advice_resumes_after_a_price_that_decreased_returns_with_its_reference() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_site_policy(40.0, Vetoed, 1), None);
+    plant.price = 0.7;
+    plant.run_days(3, &mut advisor);
+    for price in [0.7, 1.0] {
+        plant.price = price;
+        set_policy(&mut advisor, &encode_policy_with_price(price));
+        // A price increase of this size that no reference includes pauses advice for up to 7 days.
+        plant.run_days(8, &mut advisor);
+        assert_eq!(count_status(&plant.run_days(4, &mut advisor), Status::Ok), 4 * STEPS_PER_DAY, "{price}");
+    }
+}
+
+/// See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 4% with reference_price 1.4")]
+fn a_loss_is_detected_while_only_the_reference_has_a_higher_price() {
+    for reference_price in [1.0, 1.4] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
+        plant.run_days(2, &mut advisor);
+        set_policy(&mut advisor, &encode_policy_with_price(reference_price));
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor);
+        assert!(loss < 0.04, "the loss exceeds 4% with reference_price {reference_price}: {loss}");
     }
 }
