@@ -206,10 +206,11 @@ fn a_trial_records_no_block_while_its_advice_cannot_be_written() {
         advisor.save_state().unwrap();
         (TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len(), read_advised_hours(&path))
     };
-    let (_, advised_hours) = run_days(1, true);
-    let (block_count, _) = run_days(1, false);
-    assert_eq!(run_days(2, false), (block_count, advised_hours));
-    assert!(run_days(1, true).0 > block_count && advised_hours > 0.0);
+    let (initial_block_count, advised_hours) = run_days(6, true);
+    assert!(initial_block_count > 0 && advised_hours > 0.0);
+    let (block_count, _) = run_days(3, false);
+    assert_eq!(run_days(6, false), (block_count, advised_hours));
+    assert!(run_days(9, true).0 >= block_count + initial_block_count);
 }
 
 #[test]
