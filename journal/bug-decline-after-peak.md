@@ -9,6 +9,10 @@ A reference check releases the best version that it has scored, so this decides 
 **Cause.** Not established. [learner-bias.md](learner-bias.md) found that all sites' gradients share a bias toward the cliff on `district`, which
 no bound from their spread can see. That was not measured on `hard`.
 
-**Attempt.** A clipped mean instead of the median made both seeds worse: -253 and 2.
+`standard` shows it too. With 12 sites and poor ones that have the largest logs, seed 8113 peaks at 11 and ends at 1, with nine times the best operator's unmet demand.
+Without that quarter's logs it falls from 14 to -10, and with average operators there it ends at 30.
+
+**Attempts.** A clipped mean instead of the median made both seeds worse: -253 and 2. A [veto without the most relevant quarter](bug-quarter-errs-near-the-policy.md)
+took seed 0 to 19, still 26 below its peak, and seed 1 from 22 to 11. It also cost other clean fleets up to 27 points.
 
 **Test.** `policy_keeps_its_peak_score_without_a_check` is an expected failure.

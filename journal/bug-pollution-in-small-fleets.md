@@ -18,7 +18,11 @@ of false flags was [a missed plant size](bug-shared-policy-on-unlike-plants.md).
 | 24 | 7100 to 7115 | 56 (35 to 68) | 93/96 | 0/288 |
 | 120 | 7100 to 7104 | 66 (62 to 69) | 144/150 | 0/450 |
 
-Poor sites with the largest logs ran only on the test's three seeds, at 12 sites. The one earlier fleet of 80 that scored -14, and -18
+A second measurement, on seeds from 8100 and also with poor sites that have the largest logs, is in [results.md](../docs/results.md#faulty-sites).
+The scenarios in which that quarter has ordinary logs were not run. Its one weak fleet is
+[a decline after the peak](bug-decline-after-peak.md), and no pollution.
+
+The one earlier fleet of 80 that scored -14, and -18
 without its faulty sites, was not diagnosed. False flags were not measured again on Pendulum or over a year, where 0.6% of the site-nights had one.
 
 **Tests.** `wrong_meters_at_the_best_run_quarter_leave_the_policy_above_the_best_operator` and

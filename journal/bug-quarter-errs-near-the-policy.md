@@ -52,6 +52,7 @@ The last row asks whether the policy is worse than the sites' own operators. It 
 ## Why the limit was removed
 
 On held-out seeds from 8100, it repaired six of eight faulty fleets, which scored 25 to 55. The other two peaked at 15% of the states, and kept -2518 and -2275.
+Two fleets of 24 sites scored 58 and 44, and four of 12 under the fleet check 8 to 28.
 But a clean `reactor` fleet reached 26%, and fell from 39 to 10. So no limit separates the two kinds, and a clean fleet was harmed. No clean heating fleet reached 8%.
 
 It would also have left these cases:
