@@ -2,10 +2,13 @@
 
 use crate::Segment;
 use crate::expression::Term;
-use crate::schema::{Schema, Slot};
+use crate::schema::Slot;
+use crate::settings::Settings;
 use crate::statistics::compute_correlation;
 use crate::table::Table;
 
+/// The supervisor meters a loss over an hour. A longer mean would also erase the effect of a setpoint in the other terms.
+const MAX_INTERVAL_SECONDS: f64 = 3600.0;
 /// The fraction of all steps that must lie between isolated updates. A burner that rests runs for several steps.
 const MIN_STEPWISE_FRACTION: f64 = 0.25;
 /// Updates that correlate less with the reward add less noise than averaging is worth.
@@ -14,7 +17,8 @@ const MIN_REWARD_CORRELATION: f32 = 0.5;
 const MAX_ACTION_CORRELATION: f32 = 0.2;
 
 /// Returns [`crate::Log::is_meter_updated`] for the rows of `segments`, which cover `table`.
-pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], schema: &Schema) -> Vec<bool> {
+pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], settings: &Settings) -> Vec<bool> {
+    let (schema, max_length) = (&settings.schema, (MAX_INTERVAL_SECONDS / settings.task.step_seconds).round() as usize);
     let reward = &schema.fields[schema.find_field_index(Slot::Reward)];
     let inputs = reward.expression.iter().flat_map(|expression| &expression.terms).filter_map(|term| match term {
         Term::Next { slot: slot @ Slot::Input(_) } => Some(*slot),
@@ -26,7 +30,9 @@ pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], schema: &S
         for row in list_rows() {
             is_updated[row + 1] = table.get_value(row + 1, slot) > table.get_value(row, slot);
         }
-        if (count_stepwise_rows(&is_updated, segments) as f64) < MIN_STEPWISE_FRACTION * list_rows().count() as f64 {
+        if (count_stepwise_rows(&is_updated, segments, max_length) as f64)
+            < MIN_STEPWISE_FRACTION * list_rows().count() as f64
+        {
             return None;
         }
         let updates: Vec<_> = list_rows().map(|row| f32::from(is_updated[row + 1])).collect();
@@ -45,12 +51,15 @@ pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], schema: &S
     meter.map(|(_, is_updated)| is_updated).unwrap_or_default()
 }
 
-/// Returns the number of steps in intervals between updates that last several steps, as the interval before them does.
-fn count_stepwise_rows(is_updated: &[bool], segments: &[Segment]) -> usize {
+/// Returns the number of steps in intervals between updates that last 2 to `max_length` steps, and follow one of several steps.
+fn count_stepwise_rows(is_updated: &[bool], segments: &[Segment], max_length: usize) -> usize {
     let count_in_segment = |segment: &Segment| {
         let rows: Vec<_> = segment.get_rows().filter(|&row| is_updated[row]).collect();
         let lengths = rows.windows(3).map(|rows| [rows[1] - rows[0], rows[2] - rows[1]]);
-        lengths.filter(|lengths| !lengths.contains(&1)).map(|lengths| lengths[1]).sum::<usize>()
+        lengths
+            .filter(|lengths| !lengths.contains(&1) && lengths[1] <= max_length)
+            .map(|lengths| lengths[1])
+            .sum::<usize>()
     };
     segments.iter().map(count_in_segment).sum()
 }

@@ -95,7 +95,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
-    let is_meter_updated = find_meter_updates(&table, &segments, schema);
+    let is_meter_updated = find_meter_updates(&table, &segments, settings);
     let compound_constraints = find_compound_constraints(&table, &is_absent, settings);
     let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
     let columns =

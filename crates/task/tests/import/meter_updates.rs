@@ -100,6 +100,7 @@ fn other_meters_keep_their_rewards() {
     let logs = [
         ("a continuous meter", import_meters(read_meter, read_meter)),
         ("a negligible hourly meter", import_meters(|row| read_meter(row + 1), |row| read_meter(row - row % 12))),
+        ("a meter that is read every two hours", import_meters(|row| read_meter(row - row % 24), read_meter)),
         ("a cycling burner", import_meters(count_steps(|row| row % 8 < 2), read_meter)),
         ("pulses that the action causes", import_meters(count_steps(|row| draw_uniform(row, 1) > 0.8), read_meter)),
     ];
