@@ -1,4 +1,4 @@
-# A quarter that errs only near the policy leads it (X2, open)
+# A quarter that errs only near the policy leads it (X2, partly open)
 
 Found by [a reader of the documents](bug-documents-contradict-each-other.md) of release 0.2.0.
 
@@ -19,9 +19,9 @@ So at most a quarter contradicts a quarter, and no vote can name the faulty one.
 
 ## Attempts
 
-The best one detects the contradiction, and keeps that action within the range of the sites' mean logged actions for the rest of the run. Both groups have
+The fix detects the contradiction, and keeps that action within the range of the sites' mean logged actions for the rest of the run. Both groups have
 evidence there. A state counts as *disputed* if the policy is beyond that range, the ensemble moves it further, and the median without the most relevant quarter
-opposes that. The commit "Limit an action to the operators' range when sites dispute a step beyond it" has it with its tests, and the next one removes it.
+opposes that.
 
 | Attempt | Faulty fleets | Clean fleets |
 |---|---|---|
@@ -49,13 +49,14 @@ The constants came from the highest rate in any round of unlimited runs:
 
 The last row asks whether the policy is worse than the sites' own operators. It misses the test fleet, whose models underestimate a loss beyond their logs.
 
-## Why the limit was removed
+## What the limit gains and costs
 
 On held-out seeds from 8100, it repaired six of eight faulty fleets, which scored 25 to 55. The other two peaked at 15% of the states, and kept -2518 and -2275.
 Two fleets of 24 sites scored 58 and 44, and four of 12 under the fleet check 8 to 28.
 But a clean `reactor` fleet reached 26%, and fell from 39 to 10. So no limit separates the two kinds, and a clean fleet was harmed. No clean heating fleet reached 8%.
+The limit was removed for that reason, and then restored: a false dispute keeps the policy within the operators' range, while a missed one can leave 44% of the demand unmet.
 
-It would also have left these cases:
+These cases remain too:
 
 - A dispute needs an overshoot, which the fleet check does not see. One of four tuning fleets kept it as its best version, and released -1136.
 - Rewards that omit 90% and 75% of the unmet demand gave -400 and -63 on seed 1, below the limit. Four of the 16 test fleets were missed too.
@@ -65,4 +66,5 @@ It would also have left these cases:
 Not tried: a dispute that must persist over several rounds, and a rate per dissenting site. On the tuning fleets that rate was at least 44% with
 the fault, at most 24% without it, and 36% on `reactor`. It would let one site limit an action.
 
-**Expected failure.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`.
+**Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators` and `a_dispute_outlasts_a_refusal_and_ends_with_its_run`.
+**Expected failure.** `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`.

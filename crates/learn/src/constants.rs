@@ -171,6 +171,10 @@ pub const CHANCE_CORRELATION_FACTOR: f32 = 5.0;
 pub const MIN_DESIGN_CORRELATION: f32 = 0.25;
 /// The error of one site's gradient, as a fraction of its dispersion on the rollouts.
 pub const SITE_ERROR_FRACTION: f32 = 0.4;
+/// A site disputes a step beyond all logs if its gradient opposes it by this multiple of its dispersion.
+pub const MIN_DISPUTE_DISPERSIONS: f32 = 2.0;
+/// An action that is disputed at over this fraction of the states keeps to the operators' range for the rest of the run.
+pub const MAX_DISPUTE_RATE: f32 = 0.2;
 
 // The policy.
 

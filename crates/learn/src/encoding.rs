@@ -14,7 +14,7 @@ pub struct Format {
 }
 
 pub const MERGE_STATE: Format = Format { name: "merge state", version: 3 };
-/// Lacks `MergeState::has_new_sizes`.
+/// Lacks `MergeState::run`.
 pub const MERGE_STATE_VERSION_2: Format = Format { version: 2, ..MERGE_STATE };
 pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 4 };
 pub const LEARNER_STATE: Format = Format { name: "learner state", version: 4 };

@@ -17,8 +17,16 @@ pub struct MergeState {
     pub(crate) distribution: Mixture,
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
     records: BTreeMap<String, SiteRecord>,
-    /// Whether the run's first round changed the sizes of a trained policy, and no later one has proposed a correction.
-    pub(crate) has_new_sizes: bool,
+    pub(crate) run: RunFindings,
+}
+
+/// What the current run's earlier rounds have found. Like the records, it ends with the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RunFindings {
+    /// The indices of the actions that keep to the operators' range. There the sites no longer dispute them.
+    pub disputed_actions: Vec<usize>,
+    /// Whether the first round changed the sizes of a trained policy, and no later one has proposed to correct them.
+    pub has_new_sizes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +58,7 @@ impl MergeState {
     /// Reads [`Self::to_bytes`], and the format of release 0.2.0.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
         match MERGE_STATE_VERSION_2.decode_value(bytes) {
-            Ok((distribution, records)) => Ok(Self { distribution, records, has_new_sizes: false }),
+            Ok((distribution, records)) => Ok(Self { distribution, records, run: RunFindings::default() }),
             Err(_) => MERGE_STATE.decode_value(bytes),
         }
     }
@@ -75,7 +83,9 @@ impl MergeState {
         sites: impl Iterator<Item = (&'a str, &'a LogStatistics)>,
     ) {
         self.records.retain(|_, record| record.is_from_run(round, index_in_run));
-        self.has_new_sizes &= !self.records.is_empty();
+        if self.records.is_empty() {
+            self.run = RunFindings::default();
+        }
         for (site, statistics) in sites {
             self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
         }

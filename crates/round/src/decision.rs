@@ -109,13 +109,13 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         ..MergeInput::new(input.probes, &contributions, position)
     };
     // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { model, merge_state, refusal_state, evidence, metrics, .. } =
+    let Candidate { model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
         rayon::scope(|_| merge_contributions(merge_input))
             .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
     tracing::debug!(round = round.round, ?evidence, "site diagnostics");
     let flagged_count = evidence.iter().filter(|site| site.flagged).count();
-    tracing::info!(round = round.round, flagged_count, ?metrics, "uploads merged");
+    tracing::info!(round = round.round, flagged_count, ?disputed_actions, ?metrics, "uploads merged");
     // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
     let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
     let directions = EffectDirections::new(

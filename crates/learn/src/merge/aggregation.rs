@@ -1,5 +1,6 @@
 //! Combines the sites' estimates for one action at one state, so that no minority can lead the policy away.
 
+use super::dispute::Extrapolation;
 use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_weighted_mean, compute_weighted_median};
@@ -34,6 +35,7 @@ pub struct AggregateEstimate {
     pub support_offset: f32,
     /// The standard deviation of the logged action at the supporting sites.
     pub standard_deviation: f32,
+    pub extrapolation: Extrapolation,
 }
 
 /// Returns the largest cap on the relevances under which no site has more than `identifiability / quorum` of the total

@@ -73,7 +73,7 @@ pub fn improve_local_policy(
     let ensemble = Ensemble::new(input, &[1.0]);
     let estimates = ensemble.aggregate_estimates(1.0);
     let mut model = convert_policy_widths(&states).unwrap_or_else(|| model.clone());
-    improve_policy(&mut model.network, &ensemble, &estimates, compute_step_size(&ensemble, 1.0), generator);
+    improve_policy(&mut model.network, &ensemble, &estimates, &[], compute_step_size(&ensemble, 1.0), generator);
     let LogStatistics { profile, moments, .. } = &upload.summary.statistics;
     Ok(model.get_site_network(profile, &moments.replace_zero_scales()))
 }
@@ -116,7 +116,7 @@ fn follow_gradients(
     let estimates: Vec<_> =
         ensemble.aggregate_estimates(1.0).into_iter().zip(gradients).map(replace_gradient).collect();
     let mut policy = input.states.parent.network.clone();
-    improve_policy(&mut policy, ensemble, &estimates, compute_step_size(ensemble, 1.0), generator);
+    improve_policy(&mut policy, ensemble, &estimates, &[], compute_step_size(ensemble, 1.0), generator);
     policy
 }
 

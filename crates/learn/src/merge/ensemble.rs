@@ -7,6 +7,7 @@ use super::MergeInput;
 use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
 use super::designs::DesignMetric;
 use super::diagnosis::measure_identifiabilities;
+use super::dispute::Extrapolation;
 use crate::Contribution;
 use crate::constants::*;
 use crate::evaluation::Estimate;
@@ -205,7 +206,8 @@ impl<'a> Ensemble<'a> {
                 relevance: site.member.weights[site.get_index(action)] / identifiability,
             }
         };
-        let average = aggregate_votes(members.iter().map(create_vote).collect(), self.has_unlike_plants);
+        let votes: Vec<_> = members.iter().map(create_vote).collect();
+        let average = aggregate_votes(votes.clone(), self.has_unlike_plants);
         let (support_weight, support_offset) = self.measure_support(members, action);
         let distance = state_distance / MAX_STATE_DISTANCE;
         AggregateEstimate {
@@ -213,6 +215,7 @@ impl<'a> Ensemble<'a> {
             standard_error: average.standard_error.hypot(distance.min(2.0) * average.gradient),
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
+            extrapolation: Extrapolation::new(&votes, average.gradient),
             ..average
         }
     }

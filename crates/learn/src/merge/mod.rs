@@ -4,6 +4,7 @@ mod aggregation;
 pub(crate) mod baselines;
 mod designs;
 mod diagnosis;
+mod dispute;
 mod distribution;
 mod ensemble;
 mod fleet;
@@ -92,6 +93,8 @@ pub struct Candidate {
     pub evidence: Vec<SiteDiagnostics>,
     /// The figures of the policy update.
     pub metrics: MergeMetrics,
+    /// The indices of the actions that keep to the operators' range in this run, since sites dispute steps beyond it.
+    pub disputed_actions: Vec<usize>,
 }
 
 /// Builds the next version. Equal inputs give an equal candidate.
@@ -125,7 +128,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let can_update = states.count_states() > 0 && !ensemble.is_empty();
     let must_initialize = !model.is_trained() && can_update && !may_defer_first_policy(input, &state);
     let RoundPosition { index_in_run, round_count } = input.position;
-    let may_correct_sizes = state.has_new_sizes
+    let may_correct_sizes = state.run.has_new_sizes
         && index_in_run + 1 < round_count
         && diagnoses.contains(&Some(Diagnosis::ReversedEffect))
         && all_site_scaling.observations == model.header.size_scaling.observations;
@@ -142,6 +145,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
             || must_initialize
             || fleet::find_site_constants(&usable_sites) == model.header.site_constants);
     let (mut metrics, mut bias) = (MergeMetrics::default(), None);
+    let mut disputed_actions = state.run.disputed_actions.clone();
     if is_ready {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {
@@ -150,7 +154,15 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
             (Phase::Improvement, Method::Ensemble) => {
                 let step_size = update::compute_step_size(&ensemble, participation_rate);
                 let estimates = ensemble.aggregate_estimates(participation_rate);
-                metrics = update::improve_policy(&mut model.network, &ensemble, &estimates, step_size, generator);
+                disputed_actions = dispute::find_disputed_actions(&estimates, model.count_actions(), &disputed_actions);
+                metrics = update::improve_policy(
+                    &mut model.network,
+                    &ensemble,
+                    &estimates,
+                    &disputed_actions,
+                    step_size,
+                    generator,
+                );
                 bias = imitation::SafetyBias::new(&ensemble, &estimates);
             }
             (Phase::Improvement, _) => model.network = baselines::merge_policies(input, &ensemble, generator),
@@ -161,9 +173,10 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
     fleet::update_statistics(&mut model, &usable_sites, size_scaling);
     model.header.settings = states.settings.clone();
-    state.has_new_sizes &= !is_resized;
+    state.run.disputed_actions.clone_from(&disputed_actions);
+    state.run.has_new_sizes &= !is_resized;
     let refusal_state = state.clone();
-    state.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
+    state.run.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
     let participations = ensemble.measure_participations();
     state.distribution =
         distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
@@ -182,7 +195,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
                 metrics: contribution.scores.summary.metrics,
             }
         });
-    Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics })
+    Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics, disputed_actions })
 }
 
 /// Returns the fraction by which a candidate's inherited action ranges approach the task's.

@@ -62,10 +62,12 @@ impl ActionScales {
 }
 
 /// Moves `policy` along the lower bound where the logs support it, and toward the logged actions elsewhere.
+/// `disputed_actions` keep to the operators' range.
 pub fn improve_policy(
     policy: &mut Mlp,
     ensemble: &Ensemble,
     estimates: &[AggregateEstimate],
+    disputed_actions: &[usize],
     step_size: f32,
     generator: &mut Generator,
 ) -> MergeMetrics {
@@ -76,8 +78,13 @@ pub fn improve_policy(
         .map(|action| ActionScales::from_estimates(estimates.iter().skip(action).step_by(action_count)))
         .collect();
     let mut targets = states.actions.clone();
-    for ((target, estimate), &scales) in targets.as_mut_slice().iter_mut().zip(estimates).zip(scales.iter().cycle()) {
-        *target += compute_action_change(estimate, scales, step_size, states.settings.pessimism);
+    for ((target, estimate), action) in targets.as_mut_slice().iter_mut().zip(estimates).zip((0..action_count).cycle())
+    {
+        let change = compute_action_change(estimate, scales[action], step_size, states.settings.pessimism);
+        *target += match disputed_actions.contains(&action) {
+            true => estimate.extrapolation.limit_change(change, ensemble.input.step_scale),
+            false => change,
+        };
     }
     clamp_columns(&mut targets, &action_ranges);
 

@@ -4,7 +4,7 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, MergeInput, RoundPosition, Settings, evaluate_upload, merge_contributions,
 };
 use pessimist_nn::TensorMap;
-use pessimist_task::Coverage;
+use pessimist_task::{Coverage, Log};
 
 use crate::fixture::{Fleet, change_tensor, create_settings, create_task, generate_log, generate_logs, measure_cost};
 
@@ -221,20 +221,60 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     assert!(cost < 4.0, "cost {cost}");
 }
 
+/// The first three of 12 sites have operators with `margin`, and rewards that put the optimum `optimum_error` too low.
+/// Like the honest sites, they ask for a lower temperature, but also beyond the true optimum.
+fn generate_logs_with_wrong_optimum(margin: f32, optimum_error: f32) -> Vec<Log> {
+    let mut logs = generate_logs(12, 1.0);
+    for (seed, log) in (0..).zip(&mut logs[..3]) {
+        *log = generate_log(seed, 3000, margin, 1.0);
+        let errors = log.observations.chunks(2).map(|state| state[1] - state[0] + optimum_error);
+        log.rewards = errors.map(|error| -error.powi(2) / 3.0).collect();
+    }
+    logs
+}
+
 /// See `journal/bug-quarter-errs-near-the-policy.md`.
 #[test]
-#[should_panic(expected = "the policy loses to the operators with optimum_error 12")]
 fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators() {
     for optimum_error in [0.0, 12.0] {
-        let mut logs = generate_logs(12, 1.0);
-        // Like the honest sites, these ask for a lower temperature, but also beyond the true optimum.
-        for (seed, log) in (0..).zip(&mut logs[..3]) {
-            *log = generate_log(seed, 3000, 1.0, 1.0);
-            let errors = log.observations.chunks(2).map(|state| state[1] - state[0] + optimum_error);
-            log.rewards = errors.map(|error| -error.powi(2) / 3.0).collect();
-        }
+        let logs = generate_logs_with_wrong_optimum(1.0, optimum_error);
         let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ());
         let cost = measure_cost(&candidate.model.get_policy());
         assert!(cost < 16.0, "the policy loses to the operators with optimum_error {optimum_error}: cost {cost}");
+        assert_eq!(candidate.disputed_actions.is_empty(), optimum_error == 0.0);
     }
+}
+
+#[test]
+fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs_with_wrong_optimum(1.0, 12.0), create_settings());
+    let candidate = fleet.run_night(16, |_, _| ());
+    assert_eq!(candidate.disputed_actions, [0]);
+
+    fleet.state = candidate.refusal_state;
+    fleet.replace_logs(&create_task(), &generate_logs_with_wrong_optimum(1.0, 0.0));
+    let states = fleet.create_states(16);
+    let scores: Vec<_> = (fleet.learners.iter_mut().enumerate())
+        .map(|(index, learner)| {
+            let upload =
+                learner.train_round(&fleet.model, RoundPosition { index_in_run: 0, round_count: 1 }, &|| false);
+            let site = format!("site-{index}");
+            let scores = evaluate_upload(&upload.unwrap(), &site, &states).unwrap();
+            (site, scores)
+        })
+        .collect();
+    let list_disputed_actions = |index_in_run| {
+        fleet.merge_scores(&states, &scores, RoundPosition { index_in_run, round_count: 20 }).disputed_actions
+    };
+    assert_eq!([16, 0].map(list_disputed_actions), [vec![0], vec![]]);
+}
+
+/// See `journal/bug-quarter-errs-near-the-policy.md`.
+#[test]
+#[should_panic(expected = "the policy loses to the honest operators")]
+fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators() {
+    let logs = generate_logs_with_wrong_optimum(-6.0, 12.0);
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let cost = measure_cost(&model.get_policy());
+    assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }

@@ -34,8 +34,8 @@ fn a_version_2_merge_state_keeps_its_distribution_and_records() {
     let state =
         Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(1, |_, _| ()).merge_state;
     let bytes = state.to_bytes();
-    // Version 3 appends a flag.
-    let body = bytes[1..].strip_suffix(&[0]).unwrap();
+    // Version 3 appends an empty list and a flag.
+    let body = bytes[1..].strip_suffix(&[0, 0]).unwrap();
     assert_eq!(MergeState::decode_or_reset(&[&[2], body].concat()), state);
 }
 
