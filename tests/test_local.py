@@ -106,13 +106,16 @@ def test_night_after_sigkill_of_the_launcher_completes(binary, fleet, tmp_path):
 
 
 def test_bad_log_is_reported_and_does_not_stop_the_other_sites(binary, fleet, tmp_path):
-    bad_log = list_site_logs(fleet)[0]
-    bad_log.write_bytes(bad_log.read_bytes()[:1000])
+    # With two of five, the quorum needs every other site, so no round can end without a slow one.
+    bad_logs = list_site_logs(fleet)[:2]
+    for bad_log in bad_logs:
+        bad_log.write_bytes(bad_log.read_bytes()[:1000])
     night = run_night(binary, fleet, tmp_path / "out", "--rounds", "3")
     assert night.process.returncode == 0, night.read_log()
-    [agent_log] = re.findall(rf"site {bad_log.stem} cannot train: .* \(see (.*)\)", night.read_log())
-    assert f"cannot read {bad_log}" in Path(agent_log).read_text()
-    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {4}
+    for bad_log in bad_logs:
+        [agent_log] = re.findall(rf"site {bad_log.stem} cannot train: .* \(see (.*)\)", night.read_log())
+        assert f"cannot read {bad_log}" in Path(agent_log).read_text()
+    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {3}
 
 
 def test_config_beside_a_log_describes_its_format(binary, fleet, tmp_path):
@@ -164,13 +167,15 @@ def test_night_that_fails_early_or_is_killed_replaces_the_previous_summary(binar
 def test_site_without_a_required_constant_does_not_stop_the_other_sites(binary, fleet, tmp_path):
     with (fleet / "task.toml").open("a") as task:
         task.write('\n[[inputs]]\nname = "fuel_price"\nmin = 0\nmax = 100\nper_site = true\n')
-    incomplete_log, *other_logs = list_site_logs(fleet)
-    for log in other_logs:
+    # With two of five, the quorum needs every other site, so no round can end without a slow one.
+    logs = list_site_logs(fleet)
+    for log in logs[2:]:
         log.with_suffix(".toml").write_text("[constants]\nfuel_price = 30\n")
     night = run_night(binary, fleet, tmp_path / "out", "--rounds", "2")
     assert night.process.returncode == 0, night.read_log()
-    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {4}
-    assert "fuel_price" in (tmp_path / f"out/logs/sites/{incomplete_log.stem}.log").read_text()
+    assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {3}
+    for log in logs[:2]:
+        assert "fuel_price" in (tmp_path / f"out/logs/sites/{log.stem}.log").read_text()
 
 
 def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):
