@@ -1,18 +1,25 @@
-# A slowly updated sensor that freezes is never detected
+# A slowly updated sensor that freezes is never detected (partly open)
 
-Found by the tester of the supervisor's fixes. Release 0.2.0 detected it.
+Found by the tester of the supervisor's fixes, and again by the tester of the first fix. Release 0.2.0 detected it.
 
 **Symptom.** A constraint's sensor was updated every third step, and then froze. In 14 days of a trial, over 2,100 advised steps violated the constraint.
 
 **Cause.** The row reader takes such a sensor for a coarse one, and checks those only if they measure the weather. The supervisor did not check it either:
 since [fc78363](bug-coarser-live-sensor-declined.md) if only the live feed repeats half of its readings, and for lack of a profile if the log does too.
 
-**Fix.** The limit on equal readings applies at any live rate: 52 steps for a constraint that is updated every third step. A constraint also gets a profile
-if most of its logged runs have 2 to 12 readings and its median change is over 4 times its resolution. Neither case has a violation now.
+**Fix.** Every constraint that changes in a tenth of its logged steps, which was the condition of 0.2.0, has a limit on equal readings at any live rate, except at its
+[resting values](bug-resting-constraint-declined.md). So has one whose logged runs mostly have 2 to 12 readings, if its median change is over 4 times its resolution.
+A logged run of over 8 times the 99th percentile is a past fault, and does not raise the limit. That is 52 steps if every third step has a new value. No case has a violation now.
 
-**Failed attempt.** With the same limit for a disturbance, a calm outdoor temperature with a resolution of 0.5 K counted as frozen. Its limit is doubled.
+**Failed attempts.** With the same limit for a disturbance, a calm outdoor temperature with a resolution of 0.5 K counted as frozen. Its limit is doubled.
+The second condition alone (b6adba1) missed a sensor with two decimals or with irregular updates, and a past freeze of three days delayed the detection by six days.
 
-**Cost.** A constraint that is much coarser live than in the log is declined if it stays constant beyond the limit, which is at most 239 steps
-unless the log has longer runs. One that is slowly updated in the log is not checked for being stuck with noise, and one with over 12 steps between its logged updates is not checked at all.
+**Cost.** [A constraint that is much coarser live than in the log can be declined.](bug-coarse-live-constraint-declined.md)
 
-**Tests.** `a_slowly_updated_sensor_that_freezes_is_detected` and `a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing`.
+**Open.** A constraint that is slowly updated in the log is not checked for being stuck with noise, since its noise is unknown. One that meets neither condition,
+as with over 12 steps between its logged updates, is not checked for freezing either.
+
+**Tests.** In `crates/advice/src/sensors.rs`: `a_slowly_updated_sensor_that_freezes_is_detected`, `a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing`,
+`a_slowly_updated_constraint_with_few_decimals_is_checked_for_freezing`, `an_irregularly_updated_constraint_is_checked_for_freezing` and
+`a_past_freeze_of_a_slowly_updated_constraint_does_not_raise_its_limit`. Expected failures: `a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise` and
+`a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing`.

@@ -23,6 +23,10 @@ const MAX_RUN_READING_COUNT: usize = 12;
 const COARSE_DISTURBANCE_FACTOR: usize = 2;
 /// The median change of a fine sensor is more than this many times its resolution.
 const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
+/// A value that changes in this fraction of the steps is a measurement, as in the row reader.
+const MIN_CHANGE_RATE: f64 = 0.1;
+/// A logged run of equal readings is a past fault if it is this many times longer than almost all others.
+const PAST_FAULT_FACTOR: f64 = 8.0;
 
 /// How a working sensor behaves in the plant's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,22 +37,32 @@ pub(crate) struct SensorProfile {
     max_repeat_count: usize,
     /// A disturbance must always move, and a constraint only while the policy moves the setpoints.
     is_disturbance: bool,
+    /// The readings that a constraint may keep for any duration, such as the power of a boiler that is off.
+    #[serde(default)]
+    resting_values: Vec<f32>,
 }
 
 impl SensorProfile {
-    /// Returns `None` for a constant, a schedule or a coarse sensor.
+    /// Returns `None` for a constant, a schedule, a coarse disturbance or a constraint that rarely changes.
     pub fn from_values(values: &[f64], is_disturbance: bool, steps_per_hour: f64) -> Option<Self> {
         let repeat_rate = compute_mean(values.windows(2).map(|pair| f64::from(pair[0] == pair[1])));
         let curvatures = values.windows(3).map(|triple| (triple[0] - 2.0 * triple[1] + triple[2]).abs());
         // The median of the absolute second difference of white noise is 1.65 standard deviations.
         let noise = compute_quantile(curvatures.filter(|value| value.is_finite()), 0.5) / 1.65;
         let repeat_counts = values.chunk_by(|left, right| left == right).map(|run| (run.len() - 1) as f64);
-        let unusual_count = (2.0 * compute_quantile(repeat_counts, 0.9999)).ceil() as usize;
-        let max_repeat_count = count_improbable_repeats(repeat_rate).max(unusual_count);
-        let mut profile = Self { noise, max_steady_hours: f64::MAX, max_repeat_count, is_disturbance };
+        let find_repeat_limit = |fault_count: f64| {
+            let unusual_count = compute_quantile(repeat_counts.clone().filter(|&count| count <= fault_count), 0.9999);
+            count_improbable_repeats(repeat_rate).max((2.0 * unusual_count).ceil() as usize)
+        };
+        let max_repeat_count = find_repeat_limit(f64::MAX);
+        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values) };
+        let mut profile = Self { noise, max_steady_hours: f64::MAX, max_repeat_count, is_disturbance, resting_values };
         if !(repeat_rate < MAX_REPEAT_RATE && noise > 0.0) {
             // Such a disturbance may be a tariff. The constraint's noise is unknown, so it can be frozen but not stuck.
-            return (!is_disturbance && is_slowly_updated(values)).then_some(Self { noise: f64::MAX, ..profile });
+            let is_checked = !is_disturbance && (is_measurement(values) || is_slowly_updated(values));
+            // The row reader does not limit this sensor's runs, so a past fault must not raise the only limit.
+            let max_repeat_count = find_repeat_limit(PAST_FAULT_FACTOR * compute_quantile(repeat_counts.clone(), 0.99));
+            return is_checked.then_some(Self { noise: f64::MAX, max_repeat_count, ..profile });
         }
         let (mut monitor, mut durations) = (SensorMonitor::default(), Vec::new());
         for &value in values {
@@ -64,6 +78,19 @@ impl SensorProfile {
         }
         Some(profile)
     }
+}
+
+/// Returns those of the minimum and the maximum at which `values` stay in more than one long run.
+fn find_resting_values(values: &[f64]) -> Vec<f32> {
+    let long_runs = values.chunk_by(|left, right| left == right).filter(|run| run.len() > MAX_RUN_READING_COUNT);
+    let extremes = [f64::min, f64::max].map(|select| values.iter().copied().fold(f64::NAN, select));
+    let is_recurring = |&extreme: &f64| long_runs.clone().filter(|run| run[0] == extreme).count() > 1;
+    extremes.into_iter().filter(is_recurring).map(|extreme| extreme as f32).collect()
+}
+
+fn is_measurement(values: &[f64]) -> bool {
+    let changes = values.windows(2).map(|pair| pair[1] - pair[0]).filter(|change| change.is_finite());
+    compute_mean(changes.map(|change| f64::from(change != 0.0))) >= MIN_CHANGE_RATE
 }
 
 /// Returns true if `values` repeat because a fine sensor is updated only every few steps.
@@ -123,6 +150,9 @@ impl SensorMonitor {
             self.finish_run();
         }
         self.value = value;
+        if profile.resting_values.contains(&(value as f32)) {
+            return self.observe_movement(profile, value, None, steps_per_hour);
+        }
         // A coarse or slowly updated feed repeats its reading while the plant moves, so only the run's length counts.
         let is_coarse = self.repeat_rate >= MAX_REPEAT_RATE;
         if self.repeat_count == 0 || !is_coarse {
@@ -256,6 +286,109 @@ mod tests {
                 }
             }
         }
+    }
+
+    fn hold_values(values: &[f64], hold_count: usize) -> Vec<f64> {
+        (0..values.len()).map(|index| values[index - index % hold_count]).collect()
+    }
+
+    /// Returns the indexes of the `live` values of a constraint with a fault.
+    fn list_constraint_faults(logged: &[f64], live: &[f64], expected_change: Option<f64>) -> Vec<usize> {
+        let Some(profile) = SensorProfile::from_values(logged, false, 12.0) else { return Vec::new() };
+        let mut monitor = SensorMonitor::default();
+        let has_fault = |&index: &usize| {
+            monitor.observe_value(&profile, live[index], expected_change, 12.0);
+            monitor.fault.is_some()
+        };
+        (0..live.len()).filter(has_fault).collect()
+    }
+
+    /// Asserts that a constraint has no fault until it freezes, and has one from a day later.
+    fn assert_freeze_is_detected(logged: &[f64], mut live: Vec<f64>) {
+        live[2000..].fill(0.123);
+        let mut indexes = list_constraint_faults(logged, &live, None);
+        indexes.retain(|index| !(2000..2000 + STEPS_PER_DAY).contains(index));
+        assert!(indexes.into_iter().eq(2000 + STEPS_PER_DAY..live.len()), "the freeze is not detected");
+    }
+
+    fn generate_constraint(seed: u64, resolution: f64, hold_count: usize) -> Vec<f64> {
+        hold_values(&round_values(&generate_temperatures(seed), resolution), hold_count)
+    }
+
+    #[test]
+    fn a_slowly_updated_constraint_with_few_decimals_is_checked_for_freezing() {
+        assert_freeze_is_detected(&generate_constraint(0, 0.05, 3), generate_constraint(1, 0.05, 3));
+    }
+
+    #[test]
+    fn an_irregularly_updated_constraint_is_checked_for_freezing() {
+        let [logged, live] = [0, 1].map(|seed| {
+            let (mut values, mut rng) = (generate_temperatures(seed), StdRng::seed_from_u64(seed));
+            for index in (1..values.len()).filter(|_| rng.random_bool(2.0 / 3.0)) {
+                values[index] = values[index - 1];
+            }
+            values
+        });
+        assert_freeze_is_detected(&logged, live);
+    }
+
+    #[test]
+    fn a_past_freeze_of_a_slowly_updated_constraint_does_not_raise_its_limit() {
+        let mut logged = generate_constraint(0, 0.001, 3);
+        logged[2000..2000 + 3 * STEPS_PER_DAY].fill(0.5);
+        assert_freeze_is_detected(&logged, generate_constraint(1, 0.001, 3));
+    }
+
+    #[test]
+    fn a_constraint_with_the_same_coarse_resolution_as_in_the_log_has_no_fault() {
+        for seed in 0..20 {
+            for (resolution, hold_count) in [(0.1, 1), (0.2, 1), (0.3, 1), (0.5, 1), (0.05, 3), (0.1, 3), (0.2, 3)] {
+                let [logged, live] = [seed, seed + 20].map(|seed| generate_constraint(seed, resolution, hold_count));
+                assert_eq!(list_constraint_faults(&logged, &live, None), [0; 0], "{seed} {resolution} {hold_count}");
+            }
+        }
+    }
+
+    /// See `journal/bug-resting-constraint-declined.md`.
+    #[test]
+    fn a_constraint_may_stay_at_a_recurring_extreme_of_its_log() {
+        for (hold_count, sign) in [(1, 1.0), (3, 1.0), (1, -1.0)] {
+            let compute_power = |value: f64| sign * (value + 1.5).max(0.0);
+            let logged: Vec<_> = generate_constraint(0, 0.001, hold_count).into_iter().map(compute_power).collect();
+            let mut live = logged[..STEPS_PER_DAY].to_vec();
+            live.resize(30 * STEPS_PER_DAY, 0.0);
+            assert_eq!(list_constraint_faults(&logged, &live, Some(0.0)), [0; 0], "{hold_count} {sign}");
+            live[STEPS_PER_DAY..].fill(sign);
+            assert_eq!(list_constraint_faults(&logged, &live, Some(0.0)).last(), Some(&(live.len() - 1)));
+        }
+    }
+
+    /// See `journal/bug-coarse-live-constraint-declined.md`.
+    #[test]
+    #[should_panic(expected = "a working sensor has a fault")]
+    fn a_constraint_that_is_much_coarser_live_than_in_the_log_has_no_fault() {
+        let indexes = list_constraint_faults(&generate_constraint(0, 0.01, 1), &generate_constraint(1, 1.0, 1), None);
+        assert!(indexes.iter().all(|&index| index < 2 * STEPS_PER_DAY), "a working sensor has a fault");
+    }
+
+    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    #[test]
+    #[should_panic(expected = "the freeze is not detected")]
+    fn a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing() {
+        let mut live = generate_constraint(1, 0.001, 24);
+        live[2000..].fill(0.123);
+        let indexes = list_constraint_faults(&generate_constraint(0, 0.001, 24), &live, None);
+        assert!(indexes.contains(&(live.len() - 1)), "the freeze is not detected");
+    }
+
+    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    #[test]
+    #[should_panic(expected = "the stuck sensor is not detected")]
+    fn a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let noise: Vec<f64> = (0..10 * STEPS_PER_DAY).map(|_| rng.random_range(-0.026..0.026)).collect();
+        let indexes = list_constraint_faults(&generate_constraint(0, 0.001, 3), &hold_values(&noise, 3), Some(1.0));
+        assert!(indexes.contains(&(noise.len() - 1)), "the stuck sensor is not detected");
     }
 
     #[test]
