@@ -9,6 +9,8 @@ use crate::table::Table;
 
 /// The supervisor meters a loss over an hour. A longer mean would also erase the effect of a setpoint in the other terms.
 const MAX_INTERVAL_SECONDS: f64 = 3600.0;
+/// Each longer interval gives the supervisor an hour without an update, and those inflate its budgets.
+const MAX_LONG_INTERVAL_FRACTION: f64 = 0.002;
 /// The fraction of all steps that must lie between isolated updates. A burner that rests runs for several steps.
 const MIN_STEPWISE_FRACTION: f64 = 0.25;
 /// Updates that correlate less with the reward add less noise than averaging is worth.
@@ -30,8 +32,11 @@ pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], settings: 
         for row in list_rows() {
             is_updated[row + 1] = table.get_value(row + 1, slot) > table.get_value(row, slot);
         }
-        if (count_stepwise_rows(&is_updated, segments, max_length) as f64)
-            < MIN_STEPWISE_FRACTION * list_rows().count() as f64
+        let pairs = list_interval_pairs(&is_updated, segments);
+        let stepwise_count: usize = pairs.iter().filter(|pair| !pair.contains(&1)).map(|pair| pair[1]).sum();
+        let long_count = pairs.iter().filter(|pair| pair[1] > max_length).count();
+        if (stepwise_count as f64) < MIN_STEPWISE_FRACTION * list_rows().count() as f64
+            || long_count as f64 > MAX_LONG_INTERVAL_FRACTION * pairs.len() as f64
         {
             return None;
         }
@@ -51,15 +56,11 @@ pub(crate) fn find_meter_updates(table: &Table, segments: &[Segment], settings: 
     meter.map(|(_, is_updated)| is_updated).unwrap_or_default()
 }
 
-/// Returns the number of steps in intervals between updates that last 2 to `max_length` steps, and follow one of several steps.
-fn count_stepwise_rows(is_updated: &[bool], segments: &[Segment], max_length: usize) -> usize {
-    let count_in_segment = |segment: &Segment| {
+/// Returns the steps between each two updates, after those between the previous two.
+fn list_interval_pairs(is_updated: &[bool], segments: &[Segment]) -> Vec<[usize; 2]> {
+    let list_in_segment = |segment: &Segment| {
         let rows: Vec<_> = segment.get_rows().filter(|&row| is_updated[row]).collect();
-        let lengths = rows.windows(3).map(|rows| [rows[1] - rows[0], rows[2] - rows[1]]);
-        lengths
-            .filter(|lengths| !lengths.contains(&1) && lengths[1] <= max_length)
-            .map(|lengths| lengths[1])
-            .sum::<usize>()
+        rows.windows(3).map(|rows| [rows[1] - rows[0], rows[2] - rows[1]]).collect::<Vec<_>>()
     };
-    segments.iter().map(count_in_segment).sum()
+    segments.iter().flat_map(list_in_segment).collect()
 }

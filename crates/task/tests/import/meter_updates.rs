@@ -27,6 +27,11 @@ fn read_meter(row: usize) -> f64 {
     (0..row).map(|row| get_load(row) + 1.0).sum()
 }
 
+/// Returns an hourly meter whose every fifth reading is a step late.
+fn read_meter_with_jitter(row: usize) -> f64 {
+    read_meter((0..=row).rfind(|row| row % 60 == 1 || (row % 12 == 0 && row % 60 != 0)).unwrap_or(0))
+}
+
 fn import_meters(read_fuel: impl Fn(usize) -> f64, read_pump: impl Fn(usize) -> f64) -> Log {
     let list_values = |get_value: &dyn Fn(usize) -> f64| (0..ROW_COUNT).map(get_value).collect::<Vec<_>>();
     let columns = [
@@ -101,6 +106,7 @@ fn other_meters_keep_their_rewards() {
         ("a continuous meter", import_meters(read_meter, read_meter)),
         ("a negligible hourly meter", import_meters(|row| read_meter(row + 1), |row| read_meter(row - row % 12))),
         ("a meter that is read every two hours", import_meters(|row| read_meter(row - row % 24), read_meter)),
+        ("an hourly meter with jitter", import_meters(read_meter_with_jitter, read_meter)),
         ("a cycling burner", import_meters(count_steps(|row| row % 8 < 2), read_meter)),
         ("pulses that the action causes", import_meters(count_steps(|row| draw_uniform(row, 1) > 0.8), read_meter)),
     ];
@@ -108,4 +114,13 @@ fn other_meters_keep_their_rewards() {
         assert!(log.is_meter_updated.is_empty(), "{description}");
         assert_eq!(log.clone().average_meter_intervals(), log, "{description}");
     }
+}
+
+/// See journal/bug-hourly-meter-misleads-learner.md.
+#[test]
+#[should_panic(expected = "the meter is not recognized")]
+fn averaging_restores_the_rewards_of_an_hourly_meter_with_jitter() {
+    let log = import_meters(read_meter_with_jitter, read_meter);
+    assert!(!log.is_meter_updated.is_empty(), "the meter is not recognized");
+    assert_true_rewards(log);
 }
