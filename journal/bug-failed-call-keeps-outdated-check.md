@@ -16,5 +16,7 @@ code; two failures in a row give the same wrong score every time. The leader's o
 step made three more attempts. That failure now ends the step, which passes the leadership on even if the log has changed.
 `leader_whose_command_fails_asks_for_a_successor_after_three_attempts` shows it.
 
+In four later runs of that case the former leader got 4 to 6 calls, probably some as a follower.
+
 **Cost.** Where the task directories differ, a follower whose command always fails delays a comparison by two more calls and 2 s. If it hangs while the third
 replica is down, each comparison takes three timeouts instead of one.
