@@ -174,10 +174,13 @@ async fn cancel_active_run(client: &Client) -> Result<()> {
 }
 
 async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: &Progress) -> Result<()> {
+    let mut reported_sites = BTreeSet::new();
     tokio::select! {
         result = follow_rounds(client, run.run, run.first_round, progress) => result,
-        result = watch_site_health(client, log_directory, progress) => result,
-    }
+        result = watch_site_health(client, log_directory, progress, &mut reported_sites) => result,
+    }?;
+    // A run can end before the next periodic report.
+    report_site_problems(client, log_directory, progress, &mut reported_sites).await.map(drop)
 }
 
 /// Cancels the run of a `local` that was killed, and activates exactly the sites that have a log.
@@ -214,22 +217,15 @@ async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, pr
 }
 
 /// Reports each site that cannot train, and fails when the others are too few for a quorum.
-async fn watch_site_health(client: &Client, log_directory: &Path, progress: &Progress) -> Result<()> {
-    let mut reported_sites: BTreeSet<SiteId> = BTreeSet::new();
+async fn watch_site_health(
+    client: &Client,
+    log_directory: &Path,
+    progress: &Progress,
+    reported_sites: &mut BTreeSet<SiteId>,
+) -> Result<()> {
     loop {
         tokio::time::sleep(HEALTH_INTERVAL).await;
-        let mut problems = Vec::new();
-        for report in client.list_sites().await? {
-            let problem = report.health.and_then(|health| health.problem);
-            if let Some(problem) = problem.filter(|_| report.site.status == SiteStatus::Active) {
-                let log_path = get_agent_log_path(log_directory, &report.site.id);
-                let line = format!("site {} cannot train: {problem} (see {})", report.site.id, log_path.display());
-                if reported_sites.insert(report.site.id) {
-                    progress.print_line(format!("warning: {line}"));
-                }
-                problems.push(line);
-            }
-        }
+        let problems = report_site_problems(client, log_directory, progress, reported_sites).await?;
         if let (Some(round), Some(first_problem)) = (client.get_status().await?.round, problems.first())
             && problems.len() as u32 + round.quorum_size > round.roster_size
         {
@@ -241,4 +237,26 @@ async fn watch_site_health(client: &Client, log_directory: &Path, progress: &Pro
             );
         }
     }
+}
+
+/// Returns the problems of the active sites, and prints those of sites that are not in `reported_sites` yet.
+async fn report_site_problems(
+    client: &Client,
+    log_directory: &Path,
+    progress: &Progress,
+    reported_sites: &mut BTreeSet<SiteId>,
+) -> Result<Vec<String>> {
+    let mut problems = Vec::new();
+    for report in client.list_sites().await? {
+        let problem = report.health.and_then(|health| health.problem);
+        if let Some(problem) = problem.filter(|_| report.site.status == SiteStatus::Active) {
+            let log_path = get_agent_log_path(log_directory, &report.site.id);
+            let line = format!("site {} cannot train: {problem} (see {})", report.site.id, log_path.display());
+            if reported_sites.insert(report.site.id) {
+                progress.print_line(format!("warning: {line}"));
+            }
+            problems.push(line);
+        }
+    }
+    Ok(problems)
 }
