@@ -36,6 +36,9 @@ a meter, so such plants behave as before the fix. The next tester saw the same l
 (`hourly-meter-jitter-hides-loss`), so at most 0.2% of the intervals may be longer. `other_meters_keep_their_rewards` shows both. The real repair, not tried, is to end
 the supervisor's windows at the meter's updates.
 
+That limit also prevents a hidden loss of 13% with a resolution of 2 MWh at spring load. It costs adoptions (`rare-long-interval-stops-adoption`): 1 of 9 plants with that meter
+adopted, and 2 of 9 whose hourly meter misses 0.5% of its readings.
+
 **Cost.** At such a plant, every term of the reward is averaged, a penalty for moving a setpoint too. A log's sample changes, so a run in progress
 repeats that site's preprocessing.
 

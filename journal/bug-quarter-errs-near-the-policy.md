@@ -56,6 +56,9 @@ Two fleets of 24 sites scored 58 and 44, and four of 12 under the fleet check 8 
 But a clean `reactor` fleet reached 26%, and fell from 39 to 10. So no limit separates the two kinds, and a clean fleet was harmed. No clean heating fleet reached 8%.
 The limit was removed for that reason, and then restored: a false dispute keeps the policy within the operators' range, while a missed one can leave 44% of the demand unmet.
 
+A tester repeated this on new seeds: 8 of 11 fleets of 12 sites and 4 of 5 of 24 were repaired (`missed-dispute-at-24-sites`), and none of 35 clean, poor or wrongly metered
+heating fleets disputed an action.
+
 These cases remain too:
 
 - A dispute needs an overshoot, which the fleet check does not see. One of four tuning fleets kept it as its best version, and released -1136.

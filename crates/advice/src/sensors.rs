@@ -363,6 +363,15 @@ mod tests {
         }
     }
 
+    /// See `journal/bug-resting-constraint-declined.md`.
+    #[test]
+    #[should_panic(expected = "a working sensor has a fault")]
+    fn a_constraint_may_stay_at_a_recurring_value_between_its_extremes() {
+        let mut logged = generate_constraint(0, 0.001, 1);
+        logged.chunks_mut(STEPS_PER_DAY).for_each(|day| day[..STEPS_PER_DAY / 2].fill(0.0));
+        assert!(list_constraint_faults(&logged, &logged, Some(0.0)).is_empty(), "a working sensor has a fault");
+    }
+
     /// See `journal/bug-coarse-live-constraint-declined.md`.
     #[test]
     #[should_panic(expected = "a working sensor has a fault")]

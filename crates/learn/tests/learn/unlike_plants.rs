@@ -1,5 +1,7 @@
 //! Sizes, absent columns, limits, constraints and stepped actions.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use pessimist_learn::{Candidate, GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
 use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
@@ -428,4 +430,27 @@ fn large_plants_in_a_later_night_are_not_flagged() {
     let (mut fleet, _) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
     let evidence = fleet.run_night(6, |_, _| ()).evidence;
     assert!(evidence.iter().all(|site| !site.flagged), "a large plant is flagged: {evidence:?}");
+}
+
+/// See journal/bug-slow-site-changes-sizes.md.
+#[test]
+#[should_panic(expected = "the sizes depend on the first round's sites")]
+fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
+    let task = create_pump_task("");
+    let sizes = [20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0];
+    let logs: Vec<_> = (0..).zip(sizes).map(|(seed, size)| generate_pump_log(&task, seed, size, true)).collect();
+    let has_sizes = |model: &GlobalModel| {
+        let compute_speed = |log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[15.0, 0.5]);
+        compute_speed(&logs[0]) != compute_speed(&logs[6])
+    };
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
+    assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
+    assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
+    let is_late = AtomicBool::new(true);
+    let omit_first_upload = |index, upload: &mut TensorMap| {
+        if index == 6 && is_late.swap(false, Ordering::Relaxed) {
+            *upload = TensorMap::default();
+        }
+    };
+    assert!(has_sizes(&fleet.run_night(3, omit_first_upload).model), "the sizes depend on the first round's sites");
 }
