@@ -1,4 +1,4 @@
-# One missing row moved all later rows of a fine export off the multiples of the step (open)
+# One missing row moved all later rows of a fine export off the multiples of the step (partly open)
 
 Case: `short-gap-shifts-import-grid`. **Found by** a tester of the site's tools. Release 0.2.0 has it too.
 
@@ -17,7 +17,24 @@ transition and a reward that mostly belong to the next one.
 
 It moved to rows of the same chain, and to chains that were short or had no sensor values, and discarded the rows before them.
 
-**Why it was not repaired.** Chains do not overlap, so each return to the multiples gives up the part of a step between the two phases. Even a correct search therefore loses
-transitions in every fine export with short gaps. A fix must accept that cost, and move only to a chain that has the required values and is at least as long.
+**Fix.** `find_row_in_phase` searches 12 steps for a row on the multiples, or else in the phase of the previous chain, as `advise --live` counts steps from a feed's
+first row. It moves only within a regular export with several rows per step, and only if a row is missing. The three logs above keep their transitions.
 
-**Tests.** `a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap` is an expected failure. `a_logger_with_latency_or_a_new_phase_keeps_its_rows` fails with the attempt.
+**Rejected.** Restoring the phase after jitter too cut a one-minute log that is stamped 4 to 12 s late from 4,521 to 2,199 transitions. Starting every off-grid log
+at the first row after a multiple would shift a gapless log whose controller started at another minute.
+
+**Tests.** `a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap`, `a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap`. The controls are
+`a_logger_with_latency_or_a_new_phase_keeps_its_rows`, `rows_of_another_source_on_the_multiples_do_not_displace_an_export`,
+`a_fine_log_with_latency_keeps_the_rows_before_the_first_punctual_one` and `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions`.
+
+**Cost.** The steps next to a missing row are dropped and counted. Transitions from 25,000 one-minute rows:
+
+| Log | Before | Now |
+|---|---|---|
+| 1% of the rows lost | 4,979 | 4,904 |
+| 20% lost | 4,593 | 3,234 |
+| Stamped 4 to 12 s late | 4,521 | 4,510 |
+| Stamped 0 to 59 s late, tolerance 30 s | 4,637 | 4,139 |
+
+**Still open.** Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
+`a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.

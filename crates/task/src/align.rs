@@ -3,6 +3,7 @@
 use std::collections::TryReserveError;
 use std::ops::Range;
 
+use crate::chain_phase::find_row_in_phase;
 use crate::diagnosis::is_finer_than_step;
 use crate::file_coverage::list_file_coverages;
 use crate::format::{Duplicates, RewardAggregation};
@@ -99,6 +100,10 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     let has_reward = |row: usize| is_exported[row] && !table.rewards[row].is_nan();
     let reward_interval_seconds = fine_reward_interval_seconds
         .or_else(|| find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward));
+    let list_recorded_times = |series: &SeriesRows| {
+        series.rows.clone().filter(|&row| !is_exported[row]).map(|row| table.timestamps[row]).collect()
+    };
+    let recorded_times: Vec<_> = all_series.iter().map(list_recorded_times).collect();
     if settings.format.is_reward_summed() {
         invalidate_incomplete_sums(&mut table, &all_series, settings);
     }
@@ -107,7 +112,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
             .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();
-    let chains = select_chains(&mut table, &all_series, settings);
+    let chains = select_chains(&mut table, &all_series, &recorded_times, settings);
     report.skipped_rows.between_steps = row_count - table.count_rows();
     if let Some(interval) =
         row_interval_seconds.filter(|&interval| is_finer_than_step(interval, settings.task.step_seconds))
@@ -280,11 +285,21 @@ pub(crate) fn find_nearest_index(timestamps: &[i64], target: i64, settings: &Set
     nearest.filter(|index| get_distance(index) <= settings.tolerance_microseconds)
 }
 
-/// Keeps one row per step and returns the chains.
-fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settings) -> Vec<SeriesRows> {
+/// Keeps one row per step and returns the chains. `recorded_times` has, for each of `all_series`, the times that only
+/// `control` recorded.
+fn select_chains(
+    table: &mut Table,
+    all_series: &[SeriesRows],
+    recorded_times: &[Vec<i64>],
+    settings: &Settings,
+) -> Vec<SeriesRows> {
     let step = settings.step_microseconds;
     let (mut chains, mut kept_count) = (Vec::new(), 0);
-    for &SeriesRows { series_index, rows: Range { mut start, end } } in all_series {
+    for (&SeriesRows { series_index, rows: Range { mut start, end } }, recorded_times) in
+        all_series.iter().zip(recorded_times)
+    {
+        let is_recorded = |time| recorded_times.binary_search(&time).is_ok();
+        let mut previous_time = None;
         let find_row = |table: &Table, start: usize, target| {
             find_nearest_index(&table.timestamps[start..end], target, settings).map(|index| start + index)
         };
@@ -295,7 +310,11 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
             let grid_row = find_row(table, start, find_grid_time(table.timestamps[start], settings));
             let is_usable =
                 |&row: &usize| find_successor(table, row).is_some() && !(start..row).any(|row| table.is_terminal(row));
-            let (chain_start, mut row) = (kept_count, grid_row.filter(is_usable).unwrap_or(start));
+            // A log that is off the multiples keeps the phase of its previous chain.
+            let mut anchors = std::iter::once(0).chain(previous_time);
+            let find_later_row = |anchor| find_row_in_phase(table, start..end, anchor, is_recorded, settings);
+            let first_row = grid_row.filter(is_usable).or_else(|| anchors.find_map(find_later_row));
+            let (chain_start, mut row) = (kept_count, first_row.unwrap_or(start));
             loop {
                 let successor = find_successor(table, row);
                 let step_rows = row..successor.unwrap_or(row + 1);
@@ -320,6 +339,7 @@ fn select_chains(table: &mut Table, all_series: &[SeriesRows], settings: &Settin
             // The rest of the last step belongs to the chain, unless a new chain starts there.
             start = row;
             let last_time = table.timestamps[kept_count - 1];
+            previous_time = (!table.is_terminal(kept_count - 1)).then_some(last_time);
             while start < end && table.timestamps[start] < last_time + step && !table.is_terminal(start) {
                 if table.is_terminal(kept_count - 1) || find_successor(table, start).is_some() {
                     break;

@@ -6,6 +6,7 @@
 //! `transitions` drops the rows that cannot be learned from.
 
 mod align;
+mod chain_phase;
 mod compound_constraints;
 mod constants;
 mod derive;

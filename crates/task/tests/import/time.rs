@@ -389,9 +389,7 @@ fn a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it() {
     }
 }
 
-/// Open: see `journal/bug-short-gap-shifts-import-grid.md`.
 #[test]
-#[should_panic(expected = "rows are off the multiples")]
 fn a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap() {
     for missing_minutes in [&[20][..], &[20, 21], &[20, 21, 22, 23], &[18, 19, 20], &[20, 25], &[20, 30], &[0], &[5]] {
         let minutes = (0..101).filter(|minute| !missing_minutes.contains(minute));
@@ -401,6 +399,64 @@ fn a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap() {
         let is_aligned = loads.len() >= 18 && loads.iter().all(|load| load % 5.0 == 0.0);
         assert!(is_aligned, "rows are off the multiples without {missing_minutes:?}: {loads:?}");
     }
+}
+
+#[test]
+fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
+    for (phase_seconds, missing_minutes) in [(30, 20..21), (137, 20..24), (137, 5..6), (30, 18..42), (137, 0..0)] {
+        let minutes = (0..101).filter(|minute| !missing_minutes.contains(minute));
+        let format_row = |minute: i64| format!("{},1,{minute},80,-1\n", START_SECONDS + phase_seconds + 60 * minute);
+        let csv = format!("{HEADER}\n{}", minutes.map(format_row).collect::<String>());
+        let loads = list_loads(&import_file(csv, "reward_aggregation = 'mean'").unwrap().0);
+        // Without minute 5, minute 0 starts no transition.
+        let minutes = (if missing_minutes.start == 5 { 10 } else { 0 }..101).step_by(5);
+        let expected: Vec<_> =
+            minutes.filter(|minute| !missing_minutes.contains(minute)).map(|minute| minute as f32).collect();
+        assert_eq!(loads, expected, "phase_seconds {phase_seconds}, without {missing_minutes:?}");
+    }
+}
+
+#[test]
+fn rows_of_another_source_on_the_multiples_do_not_displace_an_export() {
+    let task = TASK.replace("\n]", "\n{ name = 'wind', min = 0, max = 50, optional = true },\n]");
+    for phase_seconds in [120, 150] {
+        let export = create_indexed_csv((0..140).map(|step| START_SECONDS + 300 * step + phase_seconds));
+        let format_recorded_row = |step: i64| format!("{},1,{step},80,-1\n", START_SECONDS + 300 * step);
+        let rows: String = (0..140).filter(|step| step % 7 < 2).map(format_recorded_row).collect();
+        let recorded = format!("{}\n{HEADER}\n{rows}", pessimist_task::RECORDED_LOG_PREAMBLE);
+        let rows: String = (3..140).map(|step| format!("{},4\n", START_SECONDS + 300 * step)).collect();
+        for other in [recorded, format!("timestamp,wind\n{rows}")] {
+            let (_, report) = import_files(&task, &[&export, &other], "").unwrap();
+            assert!(report.transition_count >= 139, "{} transitions beside {other}", report.transition_count);
+        }
+    }
+}
+
+#[test]
+fn a_fine_log_with_latency_keeps_the_rows_before_the_first_punctual_one() {
+    let get_latency = |minute| if minute == 20 { 3 } else { 5 };
+    let csv = create_indexed_csv((0..41).map(|minute| START_SECONDS + 60 * minute + get_latency(minute)));
+    let loads = list_loads(&import_file(csv, "reward_aggregation = 'mean'").unwrap().0);
+    assert_eq!(loads, [0.0, 5.0, 10.0, 15.0, 20.0, 25.0, 30.0, 35.0, 40.0]);
+}
+
+fn import_fine_log_with_jitter() -> pessimist_task::Log {
+    let get_latency = |minute| if minute % 23 == 5 { 12 } else { 4 };
+    let csv = create_indexed_csv((0..1000).map(|minute| START_SECONDS + 60 * minute + get_latency(minute)));
+    import_file(csv, "reward_aggregation = 'mean'").unwrap().0
+}
+
+#[test]
+fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions() {
+    let transition_count = import_fine_log_with_jitter().count_transitions();
+    assert!(transition_count >= 195, "{transition_count}");
+}
+
+/// Open: see `journal/bug-short-gap-shifts-import-grid.md`.
+#[test]
+#[should_panic(expected = "jitter moved the phase")]
+fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase() {
+    assert!(list_loads(&import_fine_log_with_jitter()).iter().all(|load| load % 5.0 == 0.0), "jitter moved the phase");
 }
 
 #[test]
