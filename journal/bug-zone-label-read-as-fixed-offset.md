@@ -1,4 +1,4 @@
-# A zone's label in the time column's name was read as a fixed offset (partly open)
+# A zone's label in the time column's name was read as a fixed offset
 
 Case: `zone-label-read-as-fixed-offset`. **Found by** the tester of fbedf45, which caused it.
 
@@ -24,5 +24,5 @@ negation, a conversion or another name of the zone revokes it. An unknown remark
 A nonzero number directly after the word now leaves `time_zone` in force, as in 0.2.0. `a_plain_utc_is_applied_ignored_or_refused_by_the_words_around_it` has those names.
 
 **Intervals.** A tester of that rule found that `Time UTC (15 min)` and `timestamp_utc_15_min` were read as local time, two hours early in Berlin's summer, as in 0.2.0.
-A number of minutes directly after the word is now skipped. The same test has those names. Any other number there, as in `Time UTC 2024`, still leaves `time_zone` in force.
-The expected failure is `utc_applies_before_a_number_that_is_no_offset`.
+A number of minutes directly after the word is now skipped. The same test has those names. So are seconds, a year or a date, and a number that cannot be an offset,
+as in `Time UTC 2024`. Test: `utc_applies_before_a_number_that_is_no_offset`.

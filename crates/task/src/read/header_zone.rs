@@ -58,13 +58,20 @@ static CONVERSION: LazyLock<Regex> = LazyLock::new(|| {
     )
 });
 /// Matches the lower-case text after a UTC whose offset has no ASCII sign, as in the sanitized name "time_gmt_01_00".
-static UNSIGNED_OFFSET: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"^[^\p{L}0-9),\]]*[pm]?0*[1-9][0-9]*(?:[^\p{L}0-9]|$)"));
-/// Matches the lower-case text after a UTC that only confirms it, or that is the log's interval, as in "UTC (15 min)".
+/// The number must be possible as hours, as minutes, or as hours with minutes or seconds.
+static UNSIGNED_OFFSET: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"(?x)^[^\p{L}0-9),\]]*[pm]?0*(?:[1-9]|1[0-4]|[69]0|[1-9][0-9]{2}|[1-9][0-9]{1,3}00|1[0-4][34][05])
+        (?:[^\p{L}0-9]|$)",
+    )
+});
+/// Matches the lower-case text after a UTC that only confirms it, or that is the log's interval or period, as in
+/// "UTC (15 min)" or "UTC 2024-03".
 static CONFIRMATION: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?x)(?:not|non|no|without|from)[\ _-]+(?:local|dst|offset)|coordinated|universal|zone|clock|server|based|utc|gmt
-        |^[\ _,(\[]+[0-9]+[\ _-]*min(?:ute)?s?(?:\b|_)",
+        |^[\ _,(\[]+[0-9]+[\ _-]*(?:min(?:ute)?s?|s|sec(?:ond)?s?)(?:\b|_)
+        |^[\ _,(\[]+(?:19|20)[0-9]{2}(?:[-./]?[0-9]{2}){0,2}(?:\b|_)",
     )
 });
 

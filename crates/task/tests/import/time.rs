@@ -469,9 +469,14 @@ fn a_logger_with_latency_or_a_new_phase_keeps_its_rows() {
     assert_eq!(list_loads(&import_file(csv, "").unwrap().0), [0.0, 1.0, 2.0, 3.0, 4.0]);
 }
 
-/// Open: see `journal/bug-zone-label-read-as-fixed-offset.md`.
 #[test]
-#[should_panic(expected = "UTC was ignored")]
 fn utc_applies_before_a_number_that_is_no_offset() {
-    assert_eq!(import_noon_hour("Time UTC 2024", "Europe/Berlin", 7), 12, "UTC was ignored");
+    for name in
+        ["Time UTC 2024", "Time (UTC 2024)", "Time UTC 2024-07", "time_utc_20240701", "time_utc_15", "UTC (10 s)"]
+    {
+        assert_eq!(import_noon_hour(name, "Europe/Berlin", 7), 12, "UTC was ignored in {name}");
+    }
+    for name in ["time_utc_0100", "time_utc_010000", "time_utc_60", "time_utc_3600", "time_utc_1_2024", "UTC 1 start"] {
+        assert_eq!(import_noon_hour(name, "Europe/Berlin", 7), 10, "the offset was ignored in {name}");
+    }
 }
