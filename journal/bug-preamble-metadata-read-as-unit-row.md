@@ -1,4 +1,4 @@
-# Metadata above the header became the second column's unit (partly open)
+# Metadata above the header became the second column's unit
 
 Case: `preamble-metadata-read-as-unit-row`. **Found by** the tester of fbedf45, which caused it.
 
@@ -41,9 +41,10 @@ Tests: `a_single_unit_is_ambiguous_beside_any_other_key_and_value`, `an_unambigu
 `,F,F,F` and `Data-type,F,F` below a distant row of units were refused, because they lack a plain title. One letter in every column now counts as a data type if the
 distant row has several quantities. Test: `a_row_of_units_applies_from_any_line_above_its_header`.
 
-**Still open.** A tester of the rule for the end of a list of keys found two cases that it returns to the behavior of 0.2.0. No fix was tried.
+**A tester of the rule for the end of a list of keys** found two cases that it returned to the behavior of 0.2.0. Now a line that was ignored above the first header is ignored
+between rows too, and a row whose column another line names applies whatever its quantity, so that decoding refuses it.
 
-| Symptom | Cause | Expected failure |
+| Symptom | Cause | Test |
 |---|---|---|
 | Two concatenated exports with `Plant,North` and `Unit,MW` above each header differ by a factor of 1,000 if `unit` is `kW` | The declared unit overrides the ambiguous row above the first header, but between rows any line of units applies | `concatenated_exports_with_an_ambiguous_and_a_declared_unit_are_converted_alike` |
 | `Tag,load` and `Unit,kWh` above the header are read as kW | `find_short_unit_row` ignores a row that does not fit the quantity, even if a line names the column | `a_named_column_with_the_unit_of_another_quantity_is_refused` |

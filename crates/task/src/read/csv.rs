@@ -43,6 +43,8 @@ pub(crate) struct CsvSource<'a> {
     has_rows: bool,
     /// The lines since the last row of data, which may state the units of the next header.
     preamble: Vec<String>,
+    /// The lines above the first header that state no units of its columns, until a line between rows states some.
+    ignored_preamble: Vec<Vec<String>>,
     /// Whether the layout's units are from above its header, so that a row below it takes precedence.
     has_preamble_units: bool,
     row_lengths: RowLengths,
@@ -119,12 +121,15 @@ impl<'a> CsvSource<'a> {
                         unusable_header_line: None,
                         has_rows: false,
                         preamble,
+                        ignored_preamble: Vec::new(),
                         has_preamble_units: false,
                         row_lengths: RowLengths::default(),
                         has_ended: false,
                     };
-                    let rows = source.read_preamble_units();
+                    let mut rows = source.read_preamble_units();
                     source.read_short_unit_row(&rows)?;
+                    rows.retain(|row| *row != source.layout.units);
+                    source.ignored_preamble = rows;
                     return Ok(source);
                 }
                 Err(_) if lines.text.trim().is_empty() => {}
@@ -154,7 +159,7 @@ impl<'a> CsvSource<'a> {
         rows
     }
 
-    /// Only for the first header. Between rows, any line of units applies.
+    /// Only for the first header. Between rows, any line of units applies that was not ignored there.
     fn read_short_unit_row(&mut self, rows: &[Vec<String>]) -> Result<(), ImportError> {
         let row = find_short_unit_row(rows, &self.layout, self.settings).filter(|_| !self.has_preamble_units);
         let Some(row) = row else { return Ok(()) };
@@ -181,7 +186,7 @@ impl<'a> CsvSource<'a> {
         Ok(self.record.list_cells().any(is_unit_cell))
     }
 
-    /// Returns true if the record is a row of units, which then apply to the rows after it.
+    /// Returns true if the record is a row of units, which then apply to the rows after it, or an ignored one.
     fn read_unit_row(&mut self) -> bool {
         let cells =
             || self.layout.list_value_columns().into_iter().map(|column| trim_cell(self.record.get_cell(column)));
@@ -191,6 +196,13 @@ impl<'a> CsvSource<'a> {
             return false;
         }
         let mut units: Vec<_> = self.record.list_cells().map(String::from).collect();
+        if self.has_rows {
+            // Concatenated exports repeat their preamble, which means the same each time.
+            if self.ignored_preamble.contains(&units) {
+                return true;
+            }
+            self.ignored_preamble.clear();
+        }
         if std::mem::take(&mut self.has_preamble_units) {
             fill_missing_units(&mut units, &self.layout);
         }

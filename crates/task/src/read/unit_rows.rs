@@ -72,7 +72,8 @@ pub(crate) fn find_unit_row_above(rows: &[Vec<String>], column_count: usize, is_
     if is_preferred { Some(index) } else { adjacent_index }
 }
 
-/// A row such as `Unit,MW` whose shape does not show that it follows the columns, but whose units fit them.
+/// A row such as `Unit,MW` whose shape does not show that it follows the columns, but whose units fit them, or whose
+/// column another line names.
 pub(super) struct ShortUnitRow {
     pub index: usize,
     /// If another line has a value, to which the unit may belong instead: the first field that it would convert.
@@ -86,6 +87,14 @@ pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, setting
     let labelled_indexes: Vec<_> = (0..rows.len()).filter(|&index| has_unit_label(&rows[index])).collect();
     let [index] = labelled_indexes[..] else { return None };
     let (row, width) = (&rows[index], measure_row_width(&rows[index]));
+    let list_named_columns = |cell: &String| -> Vec<usize> {
+        let is_named = |&column: &usize| {
+            !cell.is_empty() && ColumnName::new(&layout.names[column]).rank_match(cell, &normalize_name(cell)).is_some()
+        };
+        (1..layout.names.len()).filter(is_named).collect()
+    };
+    let other_rows = rows[..index].iter().chain(&rows[index + 1..]);
+    let named_columns: Vec<_> = other_rows.clone().filter_map(|row| row.get(1)).flat_map(list_named_columns).collect();
     let (mut has_unit, mut converted_field_index) = (false, None);
     for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
         let Some(unit) = row.get(column).filter(|_| column > 0).and_then(|cell| StatedUnit::from_cell(cell)) else {
@@ -93,7 +102,10 @@ pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, setting
         };
         let tag = &settings.tags[tag_index?];
         let Some(task_unit) = &settings.schema.fields[tag.field_index].unit else { continue };
-        find_conversion(unit.symbol, task_unit).ok()?;
+        // A unit of another quantity belongs to another key, unless a line names the column. Decoding then refuses it.
+        if find_conversion(unit.symbol, task_unit).is_err() && !named_columns.contains(&column) {
+            return None;
+        }
         // A single letter may be a data type.
         if unit.symbol.len() > 1
             && !tag.is_scaled
@@ -105,14 +117,6 @@ pub(super) fn find_short_unit_row(rows: &[Vec<String>], layout: &Layout, setting
             }
         }
     }
-    let list_named_columns = |cell: &String| -> Vec<usize> {
-        let is_named = |&column: &usize| {
-            !cell.is_empty() && ColumnName::new(&layout.names[column]).rank_match(cell, &normalize_name(cell)).is_some()
-        };
-        (1..layout.names.len()).filter(is_named).collect()
-    };
-    let other_rows = rows[..index].iter().chain(&rows[index + 1..]);
-    let named_columns: Vec<_> = other_rows.clone().filter_map(|row| row.get(1)).flat_map(list_named_columns).collect();
     if !has_unit || width > layout.names.len() || named_columns.iter().any(|&column| column != 1) {
         return None;
     }

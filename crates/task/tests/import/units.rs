@@ -224,25 +224,31 @@ fn an_unambiguous_single_unit_overrides_the_declared_unit() {
     }
 }
 
-/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
 #[test]
-#[should_panic(expected = "equal exports have different units")]
 fn concatenated_exports_with_an_ambiguous_and_a_declared_unit_are_converted_alike() {
-    let format_export = |seconds| {
-        let rows = [0, 300].map(|offset| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds + offset)).concat();
-        format!("Plant,North\nUnit,MW\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}")
+    let import_loads = |preambles: &[&str], format| {
+        let format_export = |(index, preamble): (i64, _)| {
+            let rows =
+                [0, 300].map(|offset| format!("{},0.5,3,70,-1\n", START_SECONDS + 600 * index + offset)).concat();
+            format!("{preamble}\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}")
+        };
+        list_loads(&import_file((0..).zip(preambles).map(format_export).collect::<String>(), format).unwrap().0)
     };
-    if let Ok((log, _)) = import_file([0, 600].map(format_export).concat(), "columns.load.unit = 'kW'") {
-        let loads = list_loads(&log);
-        assert!(loads == [loads[0]; 4], "equal exports have different units: {loads:?}");
-    }
+    assert_eq!(import_loads(&["Plant,North\nUnit,MW"; 2], "columns.load.unit = 'kW'"), [0.5; 4]);
+    assert_eq!(import_loads(&["Plant,North\nUnit,MW"; 2], "columns.load.unit = 'MW'"), [500.0; 4]);
+    assert_eq!(import_loads(&["Plant,North\nUnit,MWh"; 2], ""), [0.5; 4]);
+    assert_eq!(import_loads(&["Unit,MW"; 2], ""), [500.0; 4]);
+    assert_eq!(import_loads(&["Unit,MW", "Unit,kW", "Unit,MW"], ""), [500.0, 500.0, 0.5, 0.5, 500.0, 500.0]);
 }
 
-/// Open: see `journal/bug-preamble-metadata-read-as-unit-row.md`.
 #[test]
-#[should_panic(expected = "kWh was read as kW")]
 fn a_named_column_with_the_unit_of_another_quantity_is_refused() {
     let rows = [0, 300].map(|seconds| format!("{},0.5,3,70,-1\n", START_SECONDS + seconds)).concat();
-    let csv = format!("Tag,load\nUnit,kWh\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}");
-    assert!(import_file(csv, "").is_err(), "kWh was read as kW");
+    let format_csv = |preamble| format!("{preamble}\ntimestamp,load,outdoor_temperature,setpoint,reward\n{rows}");
+    for preamble in ["Tag,load\nUnit,kWh", "Unit,kWh\nTag,load\n", "Plant,North\nTag,load\nUnit,kWh"] {
+        assert_refused(format_csv(preamble), "", &["kWh", "load"]);
+    }
+    for (preamble, format) in [("Tag,meter\nUnit,kWh", ""), ("Tag,load\nUnit,kWh", "columns.load.scale = 12")] {
+        import_file(format_csv(preamble), format).unwrap();
+    }
 }
