@@ -24,5 +24,8 @@ Deciding by the order of the values was rejected: a value before its two alarm l
 **Intervals.** A tester found that `Minute average` and `15 min avg` then counted as a minimum, which refused the file (`minute-label-read-as-minimum`). Words for minute, and `min`
 between a number and another word, are now skipped. The same test has both kinds of label.
 
-**Still open.** The minimum is read under labels outside the list, such as `Lo,Norm,Hi`. The expected failure is
+**Abbreviations.** `Lo` and `Hi` count as whole words, and the same test has them.
+
+**Still open.** The minimum is read under labels outside the list, such as `Bottom,Center,Top`. Such a file has the same shape as one with a value before its setpoint
+and its limit, which must be read. The expected failure is
 `name_over_statistics_with_unknown_labels_gives_no_minimum`.

@@ -11,7 +11,11 @@ Reading such a header as local time would misread loggers that do keep one offse
 
 **Cost.** Those loggers' sites must give the whole column name.
 
-**Still open.** 100 rows of `24/03/14` are dated 24 March 2014. The expected failure is `leading_two_digit_year_is_not_misread_in_a_log_of_one_day`.
+**Other days as evidence.** That rule needed rows on both sides of a midnight, so daily files of working hours, or one such day beside ISO dates, were still misdated.
+`YearEvidence` refuses a log whose period is a year shorter, and under half as long, with day and year swapped. It reads no clock. Test:
+`leading_two_digit_year_is_refused_if_other_days_show_it`, which also has the file that undid the attempt below.
+
+**Still open.** A log of one date is the same text in both orders, so no rule can tell them apart: 100 rows of `24/03/14` are dated 24 March 2014. The expected failure is `leading_two_digit_year_is_not_misread_in_a_log_of_one_day`.
 
 **Failed attempt** (08aa11b, reverted). It refused a log if reading the year first made its dates more recent but not future. A tester found that one daily file with `25.03.24`
 then refused a whole month (`one-short-year-file-refuses-log`), and that an unchanged log with `27.06.26` would be refused from June 2027 on. Without the clock, one such day

@@ -14,10 +14,13 @@ Case: `swapped-dates-in-daily-workbooks`. **Found by** the tester of fbedf45. Re
 Tests: `test_swapped_daily_workbooks_without_a_text_date_are_refused`; `test_monthly_workbooks_beside_another_export_are_read` is the control.
 
 **Cost.** Workbooks that really hold only the same day, 1 to 12, of consecutive months are refused, as one such sheet already was. As CSV they are read.
-One or two swapped daily workbooks, or such a log beside another format, still pass.
 
 **Monthly prices.** A tester found that a sheet with a price for the first of each month refused the log beside it (`monthly-price-sheet-refused`), since one sheet was judged at once.
-With steps of under a day, that now needs two times within a day. Test: `test_a_sheet_of_monthly_values_beside_another_export_is_read`. The cost is that a swapped sheet of
-daily values for only the days 1 to 12 passes beside another export.
+With steps of under a day, that now needs two times within a day. Test: `test_a_sheet_of_monthly_values_beside_another_export_is_read`.
 
-**Expected failures.** `test_one_or_two_swapped_daily_workbooks_are_not_misdated`, `test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated`.
+**Two workbooks, and daily values beside another export.** Two dates now suffice, as they do in one sheet. Beside files that are no sheets, the swapped dates must fill over
+three quarters of the whole log's period, and those files must span as many days. Tests: `test_one_or_two_swapped_daily_workbooks_are_not_misdated`,
+`test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated`; `test_a_year_of_monthly_values_beside_an_export_of_january_is_read` is the control.
+The cost is that a sheet of twelve monthly prices is refused beside a log of only the first 12 to 15 days of January.
+
+**Still open.** A log of one swapped daily workbook has the same cells as a correct one of another day, so no rule can tell them apart. That case of the first test is an expected failure.

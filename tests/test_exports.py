@@ -249,8 +249,12 @@ def test_swapped_daily_workbooks_without_a_text_date_are_refused(check_log):
     assert check_log(create_daily_workbooks(range(1, 11), is_swapped=False))["transition_count"] == 24 * 10 - 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md")
-@pytest.mark.parametrize("days", [[3], [3, 4]])
+ONE_DATE_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md"
+)
+
+
+@pytest.mark.parametrize("days", [pytest.param([3], marks=ONE_DATE_MARK), [3, 4]])
 def test_one_or_two_swapped_daily_workbooks_are_not_misdated(check_log, days):
     report = check_log(create_daily_workbooks(days, is_swapped=True))
     if isinstance(report, str):
@@ -259,7 +263,6 @@ def test_one_or_two_swapped_daily_workbooks_are_not_misdated(check_log, days):
         pytest.fail(f"3 February was read as {report['first_timestamp']}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md")
 def test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated(check_log):
     def check_daily_loads(dates):
         sheet = save_workbook(create_workbook([[date, 1] for date in dates], header=["timestamp", "load"]))
@@ -290,3 +293,13 @@ def test_a_sheet_of_monthly_values_beside_another_export_is_read(check_log, is_w
     workbook = save_workbook(create_dated_workbook((2024, 1, 15), 1, lambda time: time))
     members = [("other.xlsx", workbook) if is_workbook else ("other.csv", text), ("m.xlsx", save_workbook(monthly))]
     assert check_log(create_zip(members))["transition_count"] == (23 if is_workbook else 1)
+
+
+@pytest.mark.parametrize("day_count", [4, 31])
+def test_a_year_of_monthly_values_beside_an_export_of_january_is_read(check_log, day_count):
+    rows = [[datetime.datetime(2024, month, 1), 1] for month in range(1, 13)]
+    sheet = save_workbook(create_workbook(rows, header=["timestamp", "load"]))
+    times = [datetime.datetime(2024, 1, 1) + datetime.timedelta(hours=hour) for hour in range(24 * day_count)]
+    text = "timestamp,supply,reward\n" + "".join(f"{time},80,-1\n" for time in times)
+    files = create_zip([("hourly.csv", text), ("monthly.xlsx", sheet)])
+    assert check_log(files, "format.columns.load.hold_seconds = 2700000")["transition_count"] == len(times) - 1

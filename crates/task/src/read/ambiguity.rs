@@ -6,6 +6,7 @@ use super::RawRows;
 use super::cells::CellDecoder;
 use super::dialect::Dialect;
 use super::source::FileLabel;
+use super::year_order::report_leading_year;
 use crate::align::find_nearest_index;
 use crate::error::quote_cell;
 use crate::report::convert_timestamp;
@@ -213,11 +214,6 @@ pub(crate) fn check_year_order(timestamps: &[i64], file_name: &str, settings: &S
             && continues_next_year(times[1], times[1] - times[0]).is_some()
     };
     if timestamps.windows(3).any(is_misread) {
-        report.add_error(ImportErrorKind::AmbiguousTime, None, || {
-            format!(
-                "{file_name}: the dates jump by a year at midnight, so the year probably comes first; set \
-                 format.timestamp_format, for example to \"%y/%m/%d %H:%M\""
-            )
-        });
+        report_leading_year(file_name, "the dates jump by a year at midnight", report);
     }
 }

@@ -22,6 +22,7 @@ use super::swapped_dates::{MIN_DAY_MICROSECONDS, report_swapped_date};
 use super::tag_spellings::{is_certain_match, is_setpoint_of_tag};
 use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
+use super::year_order::list_outer_dates;
 use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
 use crate::schema::{INVALID, MISSING, Slot};
@@ -262,9 +263,15 @@ impl<'a> FileReader<'a> {
             report_swapped_date(&self.label.name, dates, &mut rows.report);
         } else if is_sheet {
             rows.swap_evidence.merge_evidence(evidence);
-        } else {
-            rows.swap_evidence.has_other_rows |= self.timestamp_parser.has_seen_date();
+        } else if self.timestamp_parser.has_seen_date() {
+            rows.swap_evidence.other_dates.extend(list_outer_dates(&rows.table.timestamps[start_row..]));
         }
+    }
+
+    /// `start_row` is the table's first row from this file.
+    pub fn record_year_evidence(&self, start_row: usize, rows: &mut RawRows) {
+        let dates = &self.timestamp_parser.two_digit_year_dates;
+        rows.year_evidence.record_file(&self.label.name, dates, &rows.table.timestamps[start_row..]);
     }
 
     /// `start_row` is the table's first row from this file.

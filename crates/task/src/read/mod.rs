@@ -33,6 +33,7 @@ pub(crate) mod time_spelling;
 pub(crate) mod timestamp;
 pub(crate) mod unit_rows;
 mod workbook;
+mod year_order;
 
 use ambiguity::{FilePeriod, Purpose, UnitUsage, check_ambiguities};
 use container::{DocumentName, visit_documents};
@@ -110,6 +111,10 @@ pub(crate) fn read_files(
     if let Some(dates) = rows.swap_evidence.find_swapped_date_across_sheets() {
         swapped_dates::report_swapped_date(&rows.origins.describe_files(), dates, &mut rows.report);
     }
+    // With steps of over a day, the same day of each month is an ordinary log.
+    if settings.task.step_seconds <= 86_400.0 {
+        rows.year_evidence.check_period(&mut rows.report);
+    }
     rows.join_live_series(settings);
     rows.summarize_problems();
     check_ambiguities(&mut rows, settings, purpose);
@@ -166,6 +171,7 @@ fn read_source(
         batch.and_then(|batch| reader.read_batch(&batch, rows)).inspect_err(|_| rows.truncate_rows(start_row))?;
     }
     reader.check_swapped_dates(source.is_sheet, start_row, rows);
+    reader.record_year_evidence(start_row, rows);
     reader.resolve_daylight_saving(start_row, rows);
     reader.note_lacking_columns(rows);
     reader.note_setpoint_names(rows);

@@ -10,6 +10,7 @@ use super::lost_updates::LostUpdate;
 use super::source::{FileLabel, SkipCause};
 use super::swapped_dates::SwapEvidence;
 use super::tag_spellings::TagSpellings;
+use super::year_order::YearEvidence;
 use crate::report::join_messages;
 use crate::schema::Slot;
 use crate::settings::Settings;
@@ -96,6 +97,7 @@ pub(crate) struct RawRows {
     pub lost_updates: Vec<LostUpdate>,
     /// That of the sheets which show no swap by themselves.
     pub(super) swap_evidence: SwapEvidence,
+    pub(super) year_evidence: YearEvidence,
     /// For each field, whether any file has its column or tag.
     pub(super) is_present: Vec<bool>,
     /// For each field, the files or headers that lack it.
@@ -130,6 +132,7 @@ impl RawRows {
             policy_times: Vec::new(),
             lost_updates: Vec::new(),
             swap_evidence: SwapEvidence::default(),
+            year_evidence: YearEvidence::default(),
             is_present: vec![false; settings.fields.len()],
             lacking_locations: vec![Vec::new(); settings.fields.len()],
             unit_usages: vec![UnitUsage::default(); settings.tags.len()],

@@ -7,11 +7,12 @@ pub(super) enum Statistic {
     Maximum,
 }
 
-/// The starts of each statistic's words, in the languages of Europe and East Asia.
+/// The starts of each statistic's words, in the languages of Europe and East Asia. A stem of two ASCII letters must be
+/// the whole word.
 const STEMS: [(Statistic, &str); 3] = [
     (
         Statistic::Minimum,
-        "min mín low lägst lavest lægst pienin alin niedrig tiefst kleinst laagst najniż najmn nejniž nejmen najniž \
+        "min mín lo low lägst lavest lægst pienin alin niedrig tiefst kleinst laagst najniż najmn nejniž nejmen najniž \
          legkisebb vähim mažiaus мин мін наим ελάχ 最小 最低 최소 최저",
     ),
     (
@@ -21,7 +22,7 @@ const STEMS: [(Statistic, &str); 3] = [
     ),
     (
         Statistic::Maximum,
-        "max máx maks massim high peak högst højest høyest størst störst suurin ylin höchst größt hoogst najwyż najwię \
+        "max máx maks massim hi high peak högst højest høyest størst störst suurin ylin höchst größt hoogst najwyż najwię \
          nejvy nejvě najvy legnagyobb suurim didžiaus макс наиб μέγ 最大 最高 최대 최고",
     ),
 ];
@@ -39,7 +40,8 @@ impl Statistic {
             word => word.starts_with("minu") || word.starts_with("мину"),
         };
         words.iter().enumerate().filter(|&(index, _)| !is_interval(index)).find_map(|(_, word)| {
-            let has_stem = |(_, stems): &(Self, &str)| stems.split(' ').any(|stem| word.starts_with(stem));
+            let is_match = |stem: &str| if stem.len() > 2 { word.starts_with(stem) } else { *word == stem };
+            let has_stem = |(_, stems): &(Self, &str)| stems.split(' ').any(is_match);
             Some(STEMS.into_iter().find(has_stem)?.0)
         })
     }

@@ -17,8 +17,8 @@ pub(super) struct SwapEvidence {
     text_dates: BTreeSet<Date>,
     /// A date is of the kind that such a conversion would not give it.
     is_refuted: bool,
-    /// The log also has rows that are not in a sheet.
-    pub has_other_rows: bool,
+    /// The first and the last date of each file that is no sheet.
+    pub other_dates: BTreeSet<Date>,
 }
 
 fn swap_day_and_month(date: &Date) -> Date {
@@ -51,16 +51,19 @@ impl SwapEvidence {
     /// For the merged evidence of several sheets. They may differ in format, so the swapped reading must also fill most
     /// days of its period.
     pub fn find_swapped_date_across_sheets(&self) -> Option<[Date; 2]> {
-        // Without text dates, the sheets could be monthly additions to another export.
-        let dates = if self.text_dates.is_empty() && !self.has_other_rows {
-            self.find_asymmetric_date()?
+        let swapped_dates: BTreeSet<_> = self.converted_dates.iter().map(swap_day_and_month).collect();
+        let (dates, spanned_dates, min_converted_count) = if self.text_dates.is_empty() {
+            // The sheets could be monthly additions to another export, unless the swapped reading has its period.
+            if self.count_spanned_days(&self.other_dates).is_some_and(|count| count < swapped_dates.len()) {
+                return None;
+            }
+            (self.find_asymmetric_date()?, &swapped_dates | &self.other_dates, 2)
         } else {
-            self.find_swapped_date(false)?
+            (self.find_swapped_date(false)?, swapped_dates, 3)
         };
-        let spanned_day_count =
-            self.count_spanned_days(&self.converted_dates.iter().map(swap_day_and_month).collect())?;
         let date_count = self.converted_dates.len() + self.text_dates.len();
-        (self.converted_dates.len() > 2 && 4 * date_count > 3 * spanned_day_count).then_some(dates)
+        let is_filled = 4 * date_count > 3 * self.count_spanned_days(&spanned_dates)?;
+        (self.converted_dates.len() >= min_converted_count && is_filled).then_some(dates)
     }
 
     /// Returns the last date that a swap would change, and its swapped reading.

@@ -1,11 +1,11 @@
 //! Timestamps as text, as numbers and as Arrow types.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::TimestampMicrosecondType;
-use jiff::civil::{DateTime, Time};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::fmt::temporal::{Pieces, PiecesOffset};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
@@ -83,6 +83,8 @@ pub(crate) struct TimestampParser {
     failed_search_counts: HashMap<usize, usize>,
     date_joiner: DateJoiner,
     pub(super) swap_evidence: SwapEvidence,
+    /// The dates that were read as day, month and a two-digit year.
+    pub(super) two_digit_year_dates: BTreeSet<Date>,
     pub has_seen_offset: bool,
     pub has_seen_local_time: bool,
 }
@@ -104,6 +106,14 @@ impl TimestampParser {
 
     pub fn has_two_digit_year(&self) -> bool {
         self.pattern.contains("/%y") || self.pattern.contains(".%y")
+    }
+
+    /// `date` was read with `self.pattern`.
+    fn record_pattern_date(&mut self, date: Date) {
+        self.swap_evidence.record_date(date, false);
+        if self.pattern.starts_with("%d/%m/%y") || self.pattern.starts_with("%d.%m.%y") {
+            self.two_digit_year_dates.insert(date);
+        }
     }
 
     /// Returns true if the site's zone is on daylight saving at `microseconds`, and `offset` is its standard offset.
@@ -206,7 +216,7 @@ impl TimestampParser {
             };
         }
         if let Some((date_time, _)) = self.is_pattern_exact.then(|| parse_pattern(&self.pattern, cell)).flatten() {
-            self.swap_evidence.record_date(date_time.date(), false);
+            self.record_pattern_date(date_time.date());
             return self.convert_date_time(date_time, None);
         }
         if let Some(number) = parse_numeric_timestamp(cell) {
@@ -235,7 +245,7 @@ impl TimestampParser {
             Some((date_time, _)) => date_time,
             None => self.search_patterns(&text, cell)?,
         };
-        self.swap_evidence.record_date(date_time.date(), false);
+        self.record_pattern_date(date_time.date());
         if is_end_of_day {
             date_time = date_time.tomorrow().map_err(|_| TimestampError::Unrecognized)?;
         }

@@ -271,6 +271,33 @@ fn leading_two_digit_year_is_refused_until_the_format_is_given() {
 }
 
 #[test]
+fn leading_two_digit_year_is_refused_if_other_days_show_it() {
+    let create_day = |date: &str| create_indexed_csv(["12:00", "12:05"].map(|time| format!("{date} {time}")));
+    let import_days = |dates: &[&str]| {
+        import_files(TASK, &dates.iter().map(|date| create_day(date)).collect::<Vec<_>>(), "").map(|(log, _)| log)
+    };
+    for dates in [
+        &["24/03/14", "24/03/15"][..],
+        &["24.03.14", "24.04.02", "24.05.20"],
+        &["2024-03-13", "24/03/14"],
+        &["22/03/24", "2022-03-20", "2022-03-30"],
+    ] {
+        let message = import_days(dates).expect_err(dates[0]).to_string();
+        assert!(message.contains("the year probably comes first"), "{message}");
+    }
+    for dates in [
+        &["14/03/24", "15/03/24"][..],
+        &["2024-03-24", "25.03.24", "2024-03-26"],
+        &["25.12.24", "2025-01-01", "2025-12-31"],
+        &["25.01.24", "2025-01-01", "2026-12-31"],
+        &["01.01.22", "01.01.23", "01.01.24", "2024-03-01"],
+        &["24.03.22", "25.03.23", "26.03.24"],
+    ] {
+        assert_eq!(import_days(dates).unwrap().count_transitions(), dates.len(), "{dates:?}");
+    }
+}
+
+#[test]
 fn standard_offset_in_a_header_is_ambiguous_in_summer() {
     let import_log = |name: &str, tag: &str, month: &str| {
         let csv = create_indexed_csv(["00", "05"].map(|minute| format!("2024-{month}-01 12:{minute}")));
@@ -468,6 +495,7 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
 fn name_over_several_statistics_gives_no_minimum_in_any_language() {
     for labels in [
         "Min,Avg,Max",
+        "Lo,Norm,Hi",
         "Lägsta,Medel,Högsta",
         "Pienin,Keskiarvo,Suurin",
         "Мин.,Сред.,Макс.",
@@ -487,6 +515,8 @@ fn name_over_several_statistics_gives_no_minimum_in_any_language() {
         "Medel,Lägsta,Högsta",
         "Wert,Minimum,Maximum",
         "Ist,Soll,Grenze",
+        "Load,Hi,Lo",
+        "Historian,Lo,Hi",
         "Wert [l/min],Max,Status",
         "Minute average,Max,Min",
         "Minutenmittel,Max,Min",
@@ -527,9 +557,9 @@ fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
 
 /// Open: see `journal/bug-merged-header-reads-minimum.md`.
 #[test]
-#[should_panic(expected = "the minimum was read under Lo,Norm,Hi")]
+#[should_panic(expected = "the minimum was read under Bottom,Center,Top")]
 fn name_over_statistics_with_unknown_labels_gives_no_minimum() {
-    for labels in ["Low,Mean,High", "Lo,Norm,Hi"] {
+    for labels in ["Low,Mean,High", "Lo,Norm,Hi", "Bottom,Center,Top"] {
         let header = format!("timestamp,reward,setpoint,outdoor_temperature,load,,\n,,,,{labels}");
         let csv = create_csv(&header, 5, |index| format!("{},-1,80,3,800,900,1000", format_time(300 * index)));
         let has_minimum = import_file(csv, "").is_ok_and(|(log, _)| list_loads(&log).contains(&800.0));
