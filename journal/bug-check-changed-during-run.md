@@ -1,4 +1,4 @@
-# The gate compared scores of two different checks (partly open)
+# The gate compared scores of two different checks
 
 Cases: `check-edited-during-run`, `check-replaced-during-run`. **Found by** two testers of release 0.2.0.
 
@@ -13,7 +13,7 @@ names, their neighbors and the task directory's top level, so imported modules a
 | Option | Verdict |
 |---|---|
 | Run the command in a private copy | Not built. It breaks relative paths out of the directory, and `local` has all logs there. |
-| Score the parent again in every round | Not built. It doubles the check's time, and a noisy check would always look changed. |
+| Score the parent again in every round | Built later, for [inputs that are not watched](bug-check-input-change-unnoticed.md). |
 | Recognize scratch files by calling the command twice | Built, then dropped: a node's own log in the directory would discard every step for good. |
 | **Stop watching a file after its third change** | Chosen. For a named file, only changes in consecutive calls count. |
 
@@ -33,6 +33,3 @@ appears during a call counts as the command's output. Rotating traces have [thei
 is this bug, so that file moved into a subdirectory.
 
 **Cost.** A command's ID differs from that under 0.2.0. A command with a scratch file that already exists repeats up to three steps in each run.
-
-**Still open.** After an edit of a module in such a subdirectory, the gate compares scores of two checks. The expected failure is
-`edit_of_a_module_in_a_subdirectory_outdates_the_check`.

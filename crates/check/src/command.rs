@@ -74,6 +74,12 @@ impl ExternalCommand {
         self.lock_inputs().list_digests(&self.task_directory)
     }
 
+    pub fn record_unwatched_change(&self) -> Result<()> {
+        self.lock_inputs().record_unwatched_change()?;
+        self.is_outdated.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         // A copy, so that `compute_id` does not wait for the call.

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Result, ensure};
+
 /// A file that changes this often is a scratch file or a log. Watching it would discard every score.
 const MAX_CHANGE_COUNT: u32 = 3;
 /// The limit for one argument whose changes are not consecutive, and for each count in [`InputFiles`].
@@ -23,6 +25,8 @@ pub(crate) struct InputFiles {
     creation_count: u32,
     /// The number of calls during which a neighbor changed. Only between calls is the command ruled out as the writer.
     overwrite_count: u32,
+    /// The number of changes that only the scores have shown.
+    unwatched_change_count: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -94,6 +98,18 @@ impl InputFiles {
             let path = path.strip_prefix(task_directory).unwrap_or(Path::new(""));
             hasher.update(blake3::hash(path.as_os_str().as_encoded_bytes()).as_bytes()).update(digest.as_bytes());
         }
+        if self.unwatched_change_count > 0 {
+            hasher.update(&self.unwatched_change_count.to_le_bytes());
+        }
+    }
+
+    pub fn record_unwatched_change(&mut self) -> Result<()> {
+        ensure!(
+            self.unwatched_change_count < MAX_TOTAL_CHANGE_COUNT,
+            "its scores have changed over {MAX_TOTAL_CHANGE_COUNT} times in this run; give it a fixed random seed"
+        );
+        self.unwatched_change_count += 1;
+        Ok(())
     }
 
     /// Returns the digest of each readable file, by its path in `task_directory`. Other files belong to the machine.

@@ -79,6 +79,19 @@ impl ReferenceCheck {
         matches!(self.scorer, Scorer::Fleet)
     }
 
+    pub fn is_command(&self) -> bool {
+        matches!(self.scorer, Scorer::Command(_))
+    }
+
+    /// Outdates a command whose score of one policy has changed although no watched file has.
+    /// Fails once that has happened so often that the command must be noisy.
+    pub fn record_unwatched_change(&self) -> Result<()> {
+        match &self.scorer {
+            Scorer::Command(command) => command.record_unwatched_change(),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether a call has found the command's files changed. Its scores then belong to no single check.
     pub fn is_outdated(&self) -> bool {
         matches!(&self.scorer, Scorer::Command(command) if command.is_outdated.load(Ordering::Relaxed))

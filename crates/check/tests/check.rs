@@ -269,19 +269,3 @@ fn simulator_does_not_survive_a_killed_caller() {
     assert_eq!(output.status.code(), None);
     assert_eq!(reader.join().unwrap(), "");
 }
-
-/// See `journal/bug-check-changed-during-run.md`.
-#[test]
-#[should_panic(expected = "the edit of library/score.sh was not noticed")]
-fn edit_of_a_module_in_a_subdirectory_outdates_the_check() {
-    for module_path in ["score.sh", "library/score.sh"] {
-        let directory = tempfile::tempdir().unwrap();
-        fs::create_dir(directory.path().join("library")).unwrap();
-        fs::write(directory.path().join(module_path), "echo 1").unwrap();
-        let check = create_script_check(directory.path(), &format!(". ./{module_path}"), None);
-        assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
-        fs::write(directory.path().join(module_path), "echo 22").unwrap();
-        assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 22.0);
-        assert!(check.is_outdated(), "the edit of {module_path} was not noticed");
-    }
-}

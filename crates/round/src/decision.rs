@@ -156,6 +156,16 @@ impl Decision {
         }
     }
 
+    pub fn get_score(&self) -> Option<f64> {
+        Some(self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().ok()?.candidate)
+    }
+
+    pub fn set_check_error(&mut self, error: &anyhow::Error) {
+        if let Ok(merged) = &mut self.merged {
+            merged.scores = Some(Err(format!("{error:#}")));
+        }
+    }
+
     pub fn get_check_error(&self) -> Option<&String> {
         self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().err()
     }

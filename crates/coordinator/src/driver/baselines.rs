@@ -137,7 +137,7 @@ impl Driver {
             .map(|_| release.version))
     }
 
-    async fn score_version(&self, check: &Arc<ReferenceCheck>, version: u64) -> Result<f64> {
+    pub(super) async fn score_version(&self, check: &Arc<ReferenceCheck>, version: u64) -> Result<f64> {
         let model_hash = self.coordinator.get_version(version)?.manifest.model_hash;
         score_with_retries(check, self.coordinator.load_version_blob(model_hash).await?).await
     }

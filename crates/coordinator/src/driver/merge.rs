@@ -34,10 +34,10 @@ impl Driver {
 
         self.set_phase(DriverPhase::Merging);
         let round_scores = Arc::clone(&collector.round_scores);
-        let is_external_check = !check.is_fleet();
+        let (merge_check, baselines) = (check.clone(), sealed.run.baselines.clone());
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
-            use_check(&check, |check| {
+            use_check(&merge_check, |check| {
                 let input = RoundInput {
                     sealed: &sealed,
                     probes: &round_scores.evaluation_states,
@@ -61,9 +61,14 @@ impl Driver {
             (start, try_join_all(files.into_iter().map(|bytes| coordinator.store_version_blob(bytes))).await)
         };
         let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
+        let mut decision = decision?;
+        if let Some((score, baselines)) = decision.get_score().zip(baselines)
+            && let Err(error) = self.confirm_baselines(&check, &baselines, score).await
+        {
+            decision.set_check_error(&error);
+        }
         coordinator.metrics.record_phase("checking", start);
-        let decision = decision?;
-        if let Some(cause) = decision.get_check_error().filter(|_| is_external_check) {
+        if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
             let model_hash = Some(Hash::digest_bytes(&decision.list_blobs()[0]));
             self.try_leadership_transfer(HealthCheckRequest { run, model_hash }, cause).await?;
         }

@@ -4,6 +4,7 @@
 //! therefore continues in any phase, and a deposed one can only propose commands that are valid or refused.
 
 mod baselines;
+mod confirmation;
 mod installed_check;
 mod leadership_transfer;
 mod merge;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pessimist_ledger::RefusalReason;
+use pessimist_ledger::{RefusalReason, Round};
 
 use crate::harness::{Cluster, TASK_TEXT, wait_until};
 
@@ -153,11 +153,54 @@ async fn input_that_is_renamed_or_added_during_a_call_scores_the_parent_again() 
     assert_parent_is_scored_again("cp winter.disabled winter").await;
 }
 
-/// See `journal/bug-check-input-change-unnoticed.md`.
 #[tokio::test]
-#[should_panic(expected = "the gate compared two checks")]
 async fn input_in_a_subdirectory_scores_the_parent_again() {
     assert_parent_is_scored_again("cp winter.disabled state/winter").await;
+}
+
+/// Gives the candidate `candidate_script` and its parent `parent_script`, after the parent has scored 100.
+async fn complete_round_after_edit(candidate_script: &str, parent_script: &str) -> Round {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    cluster.set_check_behavior("echo 100");
+    cluster.start_run(1).await;
+    cluster.wait_until_opened(1).await;
+    cluster
+        .set_check_behavior(&format!("if grep -q coverage \"$1\"; then {candidate_script}; else {parent_script}; fi"));
+    cluster.complete_round(1).await
+}
+
+#[tokio::test]
+async fn candidate_that_passes_the_parents_earlier_and_current_score_is_published() {
+    assert_eq!(complete_round_after_edit("echo 148", "echo 150").await.version, Some(1));
+}
+
+#[tokio::test]
+async fn candidate_is_refused_if_its_parent_cannot_be_scored_again() {
+    let round = complete_round_after_edit("echo 100", "exit 1").await;
+    assert_eq!(round.reason, Some(RefusalReason::CheckFailed));
+    assert!(round.detail.unwrap().contains("cannot score version 0 again"));
+}
+
+#[tokio::test]
+async fn command_whose_scores_keep_changing_refuses_the_round_instead_of_repeating_it() {
+    let count_calls = "echo >> state/calls; echo $((100 << $(wc -l < state/calls)))";
+    let round = complete_round_after_edit("echo $((100 << $(cat state/calls | wc -l)))", count_calls).await;
+    assert_eq!(round.reason, Some(RefusalReason::CheckFailed));
+    assert!(round.detail.unwrap().contains("give it a fixed random seed"));
+}
+
+#[tokio::test]
+async fn unwatched_edit_scores_the_best_version_again() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    cluster.set_check_behavior("echo 100");
+    cluster.start_run(2).await;
+    cluster.wait_until_opened(1).await;
+    cluster.set_check_behavior("echo 99");
+    assert_eq!(cluster.complete_round(1).await.version, Some(1));
+    // Version 0 stays the best, and the candidate scores as its parent.
+    cluster.set_check_behavior("grep -q coverage \"$1\" && echo 140 || echo 150");
+    let run = cluster.complete_round(2).await.run;
+    assert_eq!(cluster.operator.get_run(run).await.unwrap().baselines.unwrap().best_score, 150.0);
 }
 
 #[tokio::test]
