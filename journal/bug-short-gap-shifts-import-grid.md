@@ -23,7 +23,8 @@ first row. It moves only within a regular export with several rows per step, and
 **Rejected.** Restoring the phase after jitter too cut a one-minute log that is stamped 4 to 12 s late from 4,521 to 2,199 transitions. Starting every off-grid log
 at the first row after a multiple would shift a gapless log whose controller started at another minute.
 
-**Tests.** `a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap`, `a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap`. The controls are
+**Tests.** `a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap`, `a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap`, and the property test
+`every_row_is_used_or_counted`. The controls are
 `a_logger_with_latency_or_a_new_phase_keeps_its_rows`, `rows_of_another_source_on_the_multiples_do_not_displace_an_export`,
 `a_fine_log_with_latency_keeps_the_rows_before_the_first_punctual_one` and `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions`.
 
@@ -36,5 +37,5 @@ at the first row after a multiple would shift a gapless log whose controller sta
 | Stamped 4 to 12 s late | 4,521 | 4,510 |
 | Stamped 0 to 59 s late, tolerance 30 s | 4,637 | 4,139 |
 
-**Still open.** Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
+**Still open.** A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
 `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.

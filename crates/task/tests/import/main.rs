@@ -13,6 +13,7 @@ mod parquet_files;
 mod periods;
 mod plants;
 mod recorded_rows;
+mod row_accounting;
 mod row_agreement;
 mod rows;
 mod soft_sensors;

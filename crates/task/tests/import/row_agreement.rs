@@ -1,4 +1,4 @@
-//! The same readings give the same rows in import, a replay and a live feed.
+//! The same readings give the same rows in import, a replay, a live feed and the values that `control` pushes.
 
 use std::collections::BTreeMap;
 
@@ -177,6 +177,20 @@ impl Feed {
         text
     }
 
+    /// Pushes the readings of each step's start, with the previous step's setpoint and reward, as `control` does.
+    fn push_rows(&self) -> Vec<Row> {
+        let (.., mut reader) = self.create_reader();
+        let push_row = |step: i64| {
+            let elapsed = step * self.step_seconds;
+            let [cells, previous_cells] = [elapsed, elapsed - self.step_seconds].map(|time| self.list_cells(time));
+            let values =
+                cells[..2].iter().chain(&previous_cells[2..]).map(|cell| cell.parse().unwrap_or(f64::INFINITY));
+            let timestamp = jiff::Timestamp::from_second(self.start_seconds + elapsed).unwrap();
+            reader.push_values(timestamp, "", &TAGS.into_iter().zip(values).collect::<Vec<_>>())
+        };
+        (0..STEP_COUNT).filter(|step| !self.gap.contains(step)).map(push_row).collect()
+    }
+
     /// Returns the first step that the restarted feed sends. No line could tell that it starts in the second 02:00.
     fn find_history_start(&self) -> i64 {
         let is_ambiguous =
@@ -247,6 +261,12 @@ proptest! {
 
         let live_rows = read_live_rows(&reader, &feed.format_text(0..STEP_COUNT, true));
         assert_rows_equal(&feed.describe_rows(&live_rows, 0), &feed.describe_rows(&replayed_rows, 0));
+
+        // `control` aggregates its polls to one row per step itself, and holds no value.
+        if feed.interval_seconds == feed.step_seconds && feed.hold == Hold::Nothing {
+            let pushed_rows = feed.push_rows();
+            assert_rows_equal(&feed.describe_rows(&pushed_rows, 0), &feed.describe_rows(&replayed_rows, 0));
+        }
 
         read_live_rows(&reader, &feed.format_text(0..feed.restart_step, true));
         let stored_history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
