@@ -18,6 +18,13 @@ of the adjacent lines. A gap in the required columns gives one for every field, 
 **Cost.** After a long outage, or a line that is cut before its tag, rows are dropped until the setpoint is stored again, even if it did not change.
 The step of a damaged row is no longer filled from the row before. Live feeds hold as before.
 
-**Open.** An update is still missed in a shorter gap, and in a lost file of only held tags, which leaves no gap and whose period is unknown. No fix was tried.
-A missing file of setpoints is not noticed either if one sensor file spans it. The expected failures are `a_corrupt_file_of_only_a_held_tag_ends_its_hold`,
-`a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it`.
+**A missing file of a regular export** passed if it was shorter than an hour, or held only setpoints beside one sensor file. `list_missing_periods` now finds the interval at
+which a field's files start, and a skipped one ends the hold. Tests: `a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it`,
+`a_corrupt_file_of_a_daily_export_ends_a_hold_for_its_day`, `a_missing_file_of_a_half_hourly_export_ends_a_hold`. The control is
+`an_export_that_is_complete_without_a_file_for_each_day_ends_no_hold`.
+
+An export of only changes may write no file for a day without one. So without periodic values, the hold ends only if the next file restores it, and such a day is dropped and
+counted. A file with only a header may stand for any period, so the rule does not apply to a log that has one.
+
+**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost file of only held tags is unknown. The expected failures are
+`a_corrupt_file_of_only_a_held_tag_ends_its_hold` and `a_missing_export_of_under_an_hour_ends_a_hold`.

@@ -61,6 +61,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         lacking_locations,
         mut policy_times,
         lost_updates,
+        has_empty_file,
         local_period,
         zoned_period,
         two_digit_year_file,
@@ -108,7 +109,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         invalidate_incomplete_sums(&mut table, &all_series, settings);
     }
     if settings.holds_values() {
-        table = hold_values(&table, &mut all_series, &file_coverages, &lost_updates, settings)
+        table = hold_values(&table, &mut all_series, &file_coverages, &lost_updates, has_empty_file, settings)
             .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();

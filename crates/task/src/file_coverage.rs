@@ -1,8 +1,10 @@
 //! The period and the fields that each file contributes to a series, which tell a sensor outage from a lost export.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use crate::reward_rows::find_regular_interval;
+use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -51,4 +53,37 @@ pub(crate) fn list_interrupted_fields(
             || !files.iter().filter(spans_gap).any(|file| file.has_field[index] || has_gap_field(file))
     };
     (0..settings.fields.len()).filter(is_interrupted).collect()
+}
+
+/// Returns, in order, the periods for which the regular export of the field `field_index` lacks a file.
+pub(crate) fn list_missing_periods(files: &[FileCoverage], field_index: usize, settings: &Settings) -> Vec<(i64, i64)> {
+    let list_fields = |file: &FileCoverage| {
+        let fields = settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal);
+        fields.map(|(index, _)| index).filter(|&index| file.has_field[index]).collect::<Vec<_>>()
+    };
+    // A file of the export lacks the field if its value did not change.
+    let export_fields: HashSet<_> =
+        files.iter().filter(|file| file.has_field[field_index]).flat_map(list_fields).collect();
+    let mut files: Vec<_> =
+        files.iter().filter(|file| export_fields.iter().any(|&index| file.has_field[index])).collect();
+    files.sort_by_key(|file| (file.first_microseconds, file.last_microseconds));
+    let starts = files.windows(2).map(|pair| pair[1].first_microseconds - pair[0].first_microseconds);
+    let intervals: Vec<_> = starts.filter(|&interval| interval > settings.step_microseconds).collect();
+    let Some(interval) = find_regular_interval(&intervals) else { return Vec::new() };
+    let (mut periods, mut last_microseconds) = (Vec::new(), i64::MIN);
+    for pair in files.windows(2) {
+        let (file, next_file) = (pair[0], pair[1]);
+        last_microseconds = last_microseconds.max(file.last_microseconds);
+        let start = file.first_microseconds + interval;
+        // An export of only changes may omit an empty file, which must not cost the weeks until a rare change.
+        let is_periodic = |index: usize| settings.fields[index].hold_microseconds < interval;
+        let is_evident = next_file.has_field[field_index] || list_fields(file).into_iter().any(is_periodic);
+        let is_usual_file = 4 * (last_microseconds - start) <= interval;
+        if is_evident && is_usual_file && 4 * (next_file.first_microseconds - start) >= 3 * interval {
+            // The missing file may start up to a step earlier than the others suggest.
+            let earliest_start = start - settings.step_microseconds - settings.tolerance_microseconds;
+            periods.push((earliest_start.max(last_microseconds), next_file.first_microseconds));
+        }
+    }
+    periods
 }

@@ -5,7 +5,7 @@ use std::iter::StepBy;
 use std::ops::{Range, RangeInclusive};
 
 use crate::align::{aggregate_rewards, find_grid_time};
-use crate::file_coverage::{FileCoverage, list_interrupted_fields};
+use crate::file_coverage::{FileCoverage, list_interrupted_fields, list_missing_periods};
 use crate::format::RewardAggregation;
 use crate::read::{LostUpdate, MAX_ROW_COUNT};
 use crate::report::convert_timestamp;
@@ -71,11 +71,13 @@ impl HeldValues {
 }
 
 /// Returns a dense table, or why it would be too large. `file_coverages` has an entry for each of `all_series`.
+/// `has_empty_file` is that of [`crate::read::RawRows`].
 pub(crate) fn hold_values(
     table: &Table,
     all_series: &mut [SeriesRows],
     file_coverages: &[Vec<FileCoverage>],
     lost_updates: &[LostUpdate],
+    has_empty_file: bool,
     settings: &Settings,
 ) -> Result<Table, String> {
     let row_count: usize = all_series.iter().map(|series| count_held_rows(table, series.rows.clone(), settings)).sum();
@@ -88,7 +90,11 @@ pub(crate) fn hold_values(
     reservation.map_err(|_| format!("the memory is full, because {cause}"))?;
     for (series, files) in all_series.iter_mut().zip(file_coverages) {
         let start = held_table.count_rows();
-        let lost_updates = list_lost_updates(table, series, files, lost_updates, settings);
+        let mut lost_updates = list_lost_updates(table, series, files, lost_updates, settings);
+        if !has_empty_file {
+            lost_updates.extend(list_missing_file_updates(files, settings));
+        }
+        lost_updates.sort_unstable_by_key(|update| Reverse(update.microseconds));
         if settings.find_shortest_hold_microseconds() == 0 {
             append_logged_rows(table, series.rows.clone(), lost_updates, &mut held_table, settings);
         } else {
@@ -99,7 +105,7 @@ pub(crate) fn hold_values(
     Ok(held_table)
 }
 
-/// Returns, from the latest, the series' part of `skipped_updates` and an update of each field that a long gap interrupts.
+/// Returns the series' part of `skipped_updates` and an update of each field that a long gap interrupts.
 fn list_lost_updates(
     table: &Table,
     series: &SeriesRows,
@@ -116,14 +122,9 @@ fn list_lost_updates(
         settings.fields[index].hold_microseconds == hold && !field.is_optional && field.slot != Slot::Terminal
     });
     let (gap_fields, slots): (Vec<_>, Vec<_>) = fields.map(|(index, field)| (index, field.slot)).unzip();
-    // Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
-    let measure_repeated_time = |start, end| {
-        let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds()) * 1_000_000;
-        2 * (get_offset(start) - get_offset(end)).max(0)
-    };
     let is_long_gap = |start: i64, end: i64| {
         let excess = end - start - max_gap - tolerance;
-        excess > 0 && excess > measure_repeated_time(start, end)
+        excess > 0 && excess > measure_repeated_time(start, end, settings)
     };
     // The export before a gap extends until its next row is due.
     let gap_delay = (hold + tolerance).max(settings.step_microseconds - 1);
@@ -135,7 +136,27 @@ fn list_lost_updates(
         updates
             .extend(list_interrupted_fields(files, &gap_fields, (start, end), settings).into_iter().map(create_update));
     }
-    updates.sort_unstable_by_key(|update| Reverse(update.microseconds));
+    updates
+}
+
+/// Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
+fn measure_repeated_time(start: i64, end: i64, settings: &Settings) -> i64 {
+    let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds()) * 1_000_000;
+    2 * (get_offset(start) - get_offset(end)).max(0)
+}
+
+/// Returns an update of each held field for each file that its regular export lacks. The rows need not show a long gap
+/// there, if the files are short or the sensors have their own.
+fn list_missing_file_updates(files: &[FileCoverage], settings: &Settings) -> Vec<LostUpdate> {
+    let mut updates = Vec::new();
+    for field_index in (0..settings.fields.len()).filter(|&index| settings.fields[index].hold_microseconds > 0) {
+        let periods = list_missing_periods(files, field_index, settings);
+        let is_lost = |&&(start, end): &&(i64, i64)| {
+            end - start > 2 * measure_repeated_time(start, end, settings) && !is_scheduled_gap((start, end), &periods)
+        };
+        let create_update = |&(microseconds, _): &(i64, i64)| LostUpdate { series: None, field_index, microseconds };
+        updates.extend(periods.iter().filter(is_lost).map(create_update));
+    }
     updates
 }
 

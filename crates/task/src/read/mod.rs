@@ -170,6 +170,7 @@ fn read_source(
     for batch in source.batches {
         batch.and_then(|batch| reader.read_batch(&batch, rows)).inspect_err(|_| rows.truncate_rows(start_row))?;
     }
+    rows.has_empty_file |= rows.table.count_rows() == start_row;
     reader.check_swapped_dates(source.is_sheet, start_row, rows);
     reader.record_year_evidence(start_row, rows);
     reader.resolve_daylight_saving(start_row, rows);

@@ -95,6 +95,8 @@ pub(crate) struct RawRows {
     /// The series index and timestamp of each row in which `control` recorded that the policy acted.
     pub policy_times: Vec<(usize, i64)>,
     pub lost_updates: Vec<LostUpdate>,
+    /// Whether a readable file has a header but no row. It may stand for any period without a change.
+    pub has_empty_file: bool,
     /// That of the sheets which show no swap by themselves.
     pub(super) swap_evidence: SwapEvidence,
     pub(super) year_evidence: YearEvidence,
@@ -131,6 +133,7 @@ impl RawRows {
             origins: Origins::default(),
             policy_times: Vec::new(),
             lost_updates: Vec::new(),
+            has_empty_file: false,
             swap_evidence: SwapEvidence::default(),
             year_evidence: YearEvidence::default(),
             is_present: vec![false; settings.fields.len()],

@@ -96,9 +96,55 @@ fn a_corrupt_file_of_only_a_held_tag_ends_its_hold() {
     assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives its corrupt file");
 }
 
-/// Open: see `journal/bug-held-value-survives-damage.md`.
+/// Imports `day_count` days of sensors, whose load is the day, beside `files`.
+fn list_loads_beside_sensors(day_count: i64, files: impl Iterator<Item = Vec<u8>>) -> Vec<f32> {
+    let format_step = |step| format!("{},3,{},-1\n", get_seconds(step), step / 288);
+    let lines: String = (0..day_count * 288).map(format_step).collect();
+    let files: Vec<_> = files.chain([format!("timestamp,outdoor_temperature,load,reward\n{lines}").into()]).collect();
+    let format = format!("{}\nkeep_suspect_values = true", FORMATS[0]);
+    list_loads(&import_files(TASK, &files, &format).unwrap().0)
+}
+
+fn create_setpoint_file(day: i64) -> Vec<u8> {
+    format!("timestamp,setpoint\n{},{}\n", get_seconds(288 * day), 70 + day).into()
+}
+
 #[test]
-#[should_panic(expected = "the setpoint outlives its missing file")]
+fn a_corrupt_file_of_a_daily_export_ends_a_hold_for_its_day() {
+    let files = (0..6).map(|day| if day == 3 { b"\x1f\x8b\x08".into() } else { create_setpoint_file(day) });
+    let loads = list_loads_beside_sensors(6, files);
+    assert_eq!(loads.len(), 5 * 288);
+}
+
+#[test]
+fn an_export_that_is_complete_without_a_file_for_each_day_ends_no_hold() {
+    let create_empty_file = || b"timestamp,setpoint\n".to_vec();
+    let with_empty_file = (0..6).map(|day| if day == 3 { create_empty_file() } else { create_setpoint_file(day) });
+    assert_eq!(list_loads_beside_sensors(6, with_empty_file).len(), 6 * 288);
+    let weekdays = (0..22).filter(|day| day % 7 < 5).map(create_setpoint_file);
+    assert_eq!(list_loads_beside_sensors(22, weekdays).len(), 22 * 288);
+    let irregular_days = [0, 1, 4, 6, 11].into_iter().map(create_setpoint_file);
+    assert_eq!(list_loads_beside_sensors(12, irregular_days).len(), 12 * 288);
+    // One file holds the days 2 to 4, or repeats the whole period.
+    for (days, long_file_days) in [(&[0, 1, 5, 6, 7][..], [2, 4]), (&[0, 1, 2, 4, 5, 6, 7], [0, 7])] {
+        let files = days.iter().copied().map(create_setpoint_file);
+        let long_file = long_file_days.map(create_setpoint_file).concat();
+        assert_eq!(list_loads_beside_sensors(8, files.chain([long_file])).len(), 8 * 288, "{long_file_days:?}");
+    }
+}
+
+#[test]
+fn a_missing_file_of_a_half_hourly_export_ends_a_hold() {
+    for format in FORMATS {
+        for missing_index in [None, Some(5)] {
+            let indexes = (0..17).filter(|&index| Some(index) != missing_index);
+            let files: Vec<_> = indexes.map(|index| create_long_csv(6 * index..6 * index + 6, "")).collect();
+            assert_eq!(is_setpoint_held(&files, format), missing_index.is_none());
+        }
+    }
+}
+
+#[test]
 fn a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it() {
     let lines: String = (0..5 * 288).map(|step| format!("{},3,{},-1\n", get_seconds(step), step / 288)).collect();
     let sensors = format!("timestamp,outdoor_temperature,load,reward\n{lines}");
