@@ -16,7 +16,7 @@ hourly sensor row, outlived the next day's missing export in 191 transitions.
 `a_missing_export_ends_a_hold_that_began_after_the_last_sensor_row`.
 
 **Cost.** An update is missed if the exports of the same weekday are lost in three consecutive weeks, or if it was not logged during a scheduled stop.
-The expected failure is `missing_exports_of_the_same_weekday_end_a_hold`.
+Those files equal the files of a plant that stops on that weekday. The expected failure is `missing_exports_of_the_same_weekday_end_a_hold`.
 
 **An irregular sensor outage** still ended the holds if the setpoints had their own, complete file, because the table did not say which file held which tag.
 `FileCoverage` does. A tag whose files hold none of the interrupted columns keeps its value, unless both exports are divided at the gap, as when a period is missing from both.

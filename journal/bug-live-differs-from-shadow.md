@@ -18,4 +18,6 @@ terms for stored energy. So an operator's large change can cost an hour of advic
 observes `lag(setpoint, 1)`, and on 0.2.0 it fails because `advise --live` declines the row after the operator's setpoint.
 `live_setpoints_belong_to_the_previous_step` and the property test in `row_agreement.rs` cover the lag.
 
+A second developer changed only the case's mode to `advice`, and deleted the supervisor's state between the two commands. It then passes with 0 of 200 differences, and fails on 0.2.0 with 2.
+
 **Cost.** None.

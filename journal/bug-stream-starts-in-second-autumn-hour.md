@@ -16,4 +16,6 @@
 is not in the future (`a_feed_that_starts_in_the_second_hour_is_corrected_once_it_runs_in_real_time`). The lines before it stay early, since history from the first hour
 looks the same. A feed with a delay of one to two hours that starts in the first hour is dated an hour late until that hour ends.
 
+A first line that is 15 minutes late equals the first line of 75 minutes of history, and arrives at the same time. It is answered before the next is read, so only a UTC offset can settle it.
+
 **Expected failure.** `a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it`.

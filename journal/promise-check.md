@@ -52,3 +52,9 @@ Adapted copies of eight of the nine set-up failures pass on 6e441f1, with and wi
 | `trial-ignores-violation-while-disabled`, `trial-unmonitored-with-minute-feed` | No printing of the old state file; the verdict is unchanged |
 
 `trial-moves-unfollowed-advice` was not adapted: its verdict reads offsets that the state file no longer has.
+
+## The 20 earlier cases of workbooks, protocols and a duplicate identity
+
+All give their expected results. The five workbooks with a unit in their number format are converted with a warning, instead of refused.
+The 15 cases of `control` needed a newly trained policy: theirs has no calibration, so `control` declines it and writes no setpoint. Most of these cases print a
+transcript and no verdict, so a model judged the output.
