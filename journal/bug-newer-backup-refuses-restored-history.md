@@ -1,20 +1,23 @@
-# A newer backup refuses a restored cluster's history (newer-backup-refuses-restored-history, open)
+# A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 
 Found by a tester of the unreleased 0.3.0.
 
-**Symptom.** After backup A, a revocation, backup B, a restore from A and a run, a restore from B refuses the sites' versions and does not end.
-By the code, it also ignores their revocations and withdrawals.
+**Symptom.** After backup A, a revocation, backup B, a restore from A and a run, a restore from B refused the sites' versions and did not end.
+It also ignored their revocations and withdrawals.
 
-**Cause.** B requires [its newest signing key](bug-signing-key-not-rotated.md), which the cluster restored from A never had.
+**Cause.** B requires [its newest signing key](bug-signing-key-not-rotated.md), which the cluster restored from A never had. No signature can
+tell that cluster from a revoked node that has restored its own copy of A.
 
-**Why it is open.** B's ledger receives the same bytes from a site in these histories, since A holds all that the restored cluster knows:
+**Fix.** The sites can: they refuse a revoked node, so only a site under its control returns its documents. A document that lacks a key, and is
+of a later epoch than that key, now counts as its site's attestation of that epoch. Once over half of the enrolled sites have attested it, the
+epoch's documents need only the earlier keys. The ledger keeps the lists until then, and the sites send their manifests again.
 
-1. The operator restores A, and that cluster publishes a version, which the site verifies.
-2. The revoked node restores its copy of A, and publishes a version, which a site that it controls returns.
+The epoch of the key itself is never confirmed, since honest sites often hold a list from just before a rotation. After the new epoch's first
+round, only a site that the restore still awaited can attest.
 
-`backup_after_a_rotation_refuses_what_the_earlier_keys_signed` requires a refusal of the second. Only the operator, or a majority of the
-sites that return the same document, could tell them apart. Neither was built. Undoing the rotation would let a removed node forge versions again. docs/recovery.md says which backup to use.
+**Rejected on paper.** A majority for each document: the last version or withdrawal is often at fewer sites.
 
-**Test.** `newer_backup_accepts_the_history_of_a_cluster_restored_from_an_older_one`, which is expected to panic.
+**Tests.** `crates/ledger/tests/ledger/second_restore.rs`, `test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation`.
 
-**Cost.** None.
+**Cost.** A new command and table. Within a confirmed epoch, the second restore accepts a forgery with A's keys, as the first did.
+An epoch that at most half of the sites have seen is still refused. It has completed no round, but can hold a withdrawal or revocation.

@@ -17,7 +17,10 @@ A backup from before the rotation still accepts a thief's documents. The thief h
 **Tests.** `crates/ledger/tests/ledger/signing.rs`, `test_revocation_and_rotation_each_add_a_signing_key`.
 
 **Cost.** A new command and table, and about 81 bytes per key in each manifest. A new or upgraded cluster adds one key at once.
-After a restore from a backup that predates a key, a backup of the lost cluster with that key refuses the restored one's versions.
 
 **Still open.** A backup from before the rotation adopts a thief's version, even after a site has returned the revocation. The expected failure is
 `backup_before_a_rotation_refuses_what_the_earlier_key_signed_after_it`.
+
+[Attestations](bug-newer-backup-refuses-restored-history.md) do not close this. A forged child of the last version looks like a real one that only one
+site has seen, and requiring a majority would lose the real one. The list would have to carry a public key of each rotation, and a restore would
+have to adopt nothing until a majority has returned that list. That was not built.

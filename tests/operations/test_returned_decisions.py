@@ -1,10 +1,20 @@
 """Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
 
 import json
+import shutil
 import time
 
 import pytest
-from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_recovery import (
+    CONFIG,
+    REPLICAS,
+    complete_run_at_all_sites,
+    create_backup,
+    destroy_replicas,
+    get_restore,
+    list_version_hashes,
+    restore_cluster,
+)
 
 from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
@@ -216,3 +226,31 @@ def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_
     wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"]["version"] == 3, "the release")
     if not has_policy(cluster, "north"):
         pytest.fail("north has removed version 1, which no rollback undid")
+
+
+def test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation(fleet):
+    fleet.complete_run()
+    create_backup(fleet)
+    fleet.run_command("keys", "revoke", "monitor", "monitor")
+    wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
+    fleet.run_command("backup", fleet.root / "newer", *CONFIG, machine="b")
+    destroy_replicas(fleet, REPLICAS)
+    epoch = restore_cluster(fleet)["epoch"]
+    wait_until(lambda: get_restore(fleet) is None, "the end of the first restore")
+    hashes = complete_run_at_all_sites(fleet)
+    fleet.stop_process("south")
+    fleet.run_command("sites", "revoke", "south")
+    fleet.run_command("releases", "withdraw")
+    for name in ("north", "west"):
+        fleet.wait_for_health(name, "release", lambda release: release == 2)
+
+    destroy_replicas(fleet, REPLICAS)
+    shutil.rmtree(fleet.root / "backup")
+    (fleet.root / "newer").rename(fleet.root / "backup")
+    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the second restore")
+    assert list_version_hashes(fleet) == hashes
+    assert fleet.get_site("south")["status"] == "revoked"
+    assert fleet.run_command("status")["release"] is None
+    assert fleet.complete_run()["published_count"] == 3

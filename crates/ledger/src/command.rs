@@ -249,6 +249,12 @@ pub enum Command {
         site: SiteId,
         list: String,
     },
+    /// Records that `site` holds `document`, a manifest or a signed list, if `Queries::needs_attestation` holds. Once a
+    /// majority of the sites has attested its epoch, that epoch's documents need only the signatures that they have.
+    AttestSigner {
+        site: SiteId,
+        document: String,
+    },
 }
 
 impl Command {
@@ -272,7 +278,7 @@ impl Command {
                 3
             }
             Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
-            Self::AdoptLateDecisions { .. } => 3,
+            Self::AdoptLateDecisions { .. } | Self::AttestSigner { .. } => 3,
             Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
             _ => 1,
         }

@@ -10,7 +10,7 @@ use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, ChangeKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
     Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId, SiteStatus,
-    StoreError, StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
+    StoreError, StoreResult, Subject, Upload, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -317,6 +317,11 @@ pub trait Queries: ReadStore {
         Keyring::load_keys(self)?.map_or(Ok(false), |keys| verify_lost_decisions(self, &keys, text))
     }
 
+    /// Tells whether `document` is of a cluster that lacked a signing key, and `site` can attest that cluster.
+    fn needs_attestation(&self, site: &SiteId, document: &str) -> StoreResult<bool> {
+        Ok(find_attested_signer(self, site, document)?.is_some())
+    }
+
     /// Tells whether the last restore ended without `site`, which has returned no list since.
     fn is_site_unreported(&self, site: &SiteId) -> StoreResult<bool> {
         let (_, sites) = tables::UNREPORTED_SITES.get_record(self, &())?.unwrap_or_default();
@@ -390,6 +395,27 @@ pub(crate) fn verify_lost_decisions(
     let known = tables::REVOCATIONS.get_record(store, &())?.unwrap_or_default().revocations;
     Ok(list.revocations.iter().any(|entry| !known.contains(entry))
         || !list_unknown_reversals(store, list.releases)?.is_empty())
+}
+
+/// Returns the epoch of `document` and the number of its valid signatures, if `Queries::needs_attestation` holds.
+pub(crate) fn find_attested_signer(
+    store: &(impl ReadStore + ?Sized),
+    site: &SiteId,
+    document: &str,
+) -> StoreResult<Option<(u64, usize)>> {
+    let state = store.get_state()?;
+    let epoch = serde_json::from_str::<serde_json::Value>(document).ok().and_then(|value| value["epoch"].as_u64());
+    let (Some(epoch), Some(keys)) = (epoch, Keyring::load_keys(store)?) else { return Ok(None) };
+    let key_count = keys.count_valid_signatures(document.as_bytes());
+    // Within the epoch of the first missing key, a document without it is older than this ledger or forged.
+    let key_epochs = tables::ROTATED_KEYS.get_record(store, &())?.unwrap_or_default().epochs;
+    let key_epoch = key_count.checked_sub(1).and_then(|index| key_epochs.get(index));
+    let is_foreign = key_epoch.is_some_and(|key_epoch| (key_epoch + 1..state.epoch).contains(&epoch));
+    // Connected sites return their lists before the epoch's first round. Later, only a forger would return another.
+    let precedes_rounds =
+        |Version { manifest, .. }| manifest.epoch < state.epoch || manifest.kind == VersionKind::Restored;
+    let is_expected = store.get_latest_version()?.is_none_or(precedes_rounds) || store.is_site_unreported(site)?;
+    Ok((is_foreign && is_expected).then_some((epoch, key_count)))
 }
 
 /// Returns the withdrawals and rollbacks among the `returned` releases that are neither recorded nor listed as lost.

@@ -6,10 +6,12 @@
 //! A rotation adds a key, whose hash precedes the others in that member. So an older backup still verifies newer
 //! documents, while a newer backup refuses what a holder of the older keys has signed.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{ROTATED_KEYS, SIGNING_KEY};
-use crate::{Hash, ReadStore, StoreResult};
+use crate::{Hash, ReadStore, SiteId, StoreResult};
 
 /// A secret. No query or export returns it.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -37,6 +39,19 @@ pub(crate) struct RotatedKeys {
     /// See `Command::RotateSigningKey`.
     pub(crate) access_hash: Option<Hash>,
     pub(crate) keys: Vec<SigningKey>,
+    /// The epoch in which each of `keys` was added.
+    pub(crate) epochs: Vec<u64>,
+}
+
+/// What the sites have returned of one epoch whose cluster lacked some of the keys.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Attestations {
+    /// The number of valid signatures on each site's document.
+    pub(crate) key_counts: BTreeMap<SiteId, usize>,
+    /// The signed lists that wait for `confirmed_key_count`.
+    pub(crate) pending_lists: BTreeMap<SiteId, String>,
+    /// The value of `key_counts` that a majority of the sites had.
+    pub(crate) confirmed_key_count: Option<usize>,
 }
 
 /// All keys, oldest first.

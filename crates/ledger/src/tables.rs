@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::signing::RotatedKeys;
+use crate::signing::{Attestations, RotatedKeys};
 use crate::{
     Blob, BlobKind, Change, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Response, Restore,
     RevocationList, Round, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteId, Store, StoreError,
@@ -67,6 +67,8 @@ pub const RESTORE_WITHDRAWAL: Table<(), u64> = Table::new(34);
 pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
 /// The number of signing keys at the end of the last restore, and the awaited sites that have returned no list since.
 pub const UNREPORTED_SITES: Table<(), (usize, BTreeSet<SiteId>)> = Table::new(36);
+/// Keyed by the attested epoch.
+pub const ATTESTATIONS: Table<u64, Attestations> = Table::new(37);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

@@ -36,6 +36,13 @@ impl Coordinator {
         }
         Ok(())
     }
+
+    async fn attest_signer(&self, site: &SiteId, document: &str) -> Result<()> {
+        if self.read_ledger(|ledger| ledger.needs_attestation(site, document))? {
+            self.propose_command(Command::AttestSigner { site: site.clone(), document: document.into() }).await?;
+        }
+        Ok(())
+    }
 }
 
 fn require_restore(coordinator: &Coordinator) -> Result<()> {
@@ -69,6 +76,7 @@ async fn restore_revocations(
     caller: SiteCaller,
     Json(RevocationsRequest { revocations: list }): Json<RevocationsRequest>,
 ) -> Result<StatusCode> {
+    coordinator.attest_signer(&caller.id, &list).await?;
     let command = if coordinator.read_ledger(|ledger| ledger.is_site_unreported(&caller.id))? {
         Command::AdoptLateDecisions { site: caller.id, list }
     } else {
@@ -86,14 +94,18 @@ async fn restore_revocations(
 #[utoipa::path(post, path = "/v1/restore/manifests", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
 async fn restore_manifests(
     State(coordinator): CoordinatorState,
-    _: SiteCaller,
+    caller: SiteCaller,
     Json(request): Json<ManifestList>,
 ) -> Result<StatusCode> {
+    let mut attested_epoch = None;
     for text in request.manifests {
         let version = Version::parse_manifest(text.as_bytes()).map_err(Error::from_invalid_input)?;
         let known = coordinator.read_ledger(|ledger| ledger.get_version(version.manifest.version))?;
         if known.is_none_or(|known| known.hash != version.hash) {
             require_restore(&coordinator)?;
+            if attested_epoch.replace(version.manifest.epoch) != Some(version.manifest.epoch) {
+                coordinator.attest_signer(&caller.id, &text).await?;
+            }
             coordinator.propose_command(Command::AdoptVersion { manifest: text.into_bytes(), model: None }).await?;
         }
     }

@@ -3,6 +3,7 @@
 //! Each handler finishes its checks before its first write, which is why a refused command changes nothing. Only
 //! the refusal of an `OperatorRequest` is recorded.
 
+mod attestations;
 mod candidates;
 mod changes;
 mod interrupted_uploads;
@@ -165,6 +166,7 @@ impl Ledger<'_> {
             Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
             Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
             Command::AdoptLateDecisions { site, list } => self.adopt_late_decisions(&site, &list)?,
+            Command::AttestSigner { site, document } => self.attest_signer(site, document)?,
             Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
             Command::OperatorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}

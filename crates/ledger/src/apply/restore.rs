@@ -65,6 +65,7 @@ impl Ledger<'_> {
             awaited_sites: sites.into_iter().map(|site| site.id).collect(),
             version_bound: self.state.next_version + lost_round_bound,
             round_bound: self.state.last_round + lost_round_bound,
+            confirmed_epochs: Vec::new(),
         });
         Ok(())
     }
@@ -109,7 +110,7 @@ impl Ledger<'_> {
         if let Some(existing) = &existing {
             require!(existing.hash == version.hash, InvalidArgument, "version {} has another hash", manifest.version);
         } else {
-            let is_signed = Keyring::load_keys(self.store)?.is_none_or(|keys| keys.verify_json(&bytes));
+            let is_signed = self.load_required_keys(manifest.epoch)?.is_none_or(|keys| keys.verify_json(&bytes));
             require!(is_signed, InvalidArgument, "the manifest of version {} has no valid signature", manifest.version);
             abandoned_versions = self.list_abandoned_versions(manifest)?;
             let parent = match manifest.parent_version {

@@ -60,7 +60,7 @@ impl Ledger<'_> {
     }
 
     /// The caller has verified the signatures of `text`.
-    fn adopt_decisions(&mut self, text: &str) -> Outcome<()> {
+    pub(super) fn adopt_decisions(&mut self, text: &str) -> Outcome<()> {
         let list: SignedDecisions = serde_json::from_str(text)
             .map_err(|_| CommandError::InvalidArgument("the text is not a revocation list".into()))?;
         // A list of 0.2.0 has neither `epoch` nor `enrolled_sites`, so any site in it may have enrolled again.

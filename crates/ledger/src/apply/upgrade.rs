@@ -44,6 +44,7 @@ impl Ledger<'_> {
         if self.store.is_key_rotation_due(access_hash)? {
             let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
             rotated.keys.push(key);
+            rotated.epochs.push(self.state.epoch);
             rotated.access_hash = Some(access_hash);
             ROTATED_KEYS.put_record(self.store, &(), &rotated)?;
         }

@@ -4,20 +4,101 @@ use pessimist_ledger::*;
 
 use crate::harness::*;
 
-#[test]
-#[should_panic(expected = "the newer backup refused the restored cluster's version")]
-fn newer_backup_accepts_the_history_of_a_cluster_restored_from_an_older_one() {
-    let mut older = Harness::with_sites(2);
+const SITE_COUNT: usize = 4;
+
+/// Returns a backup from before a rotation of the signing key, and the restore of one from after it.
+fn create_backups() -> (Harness, Harness) {
+    let mut older = Harness::with_sites(SITE_COUNT);
     older.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
-    older.start_run("task", 3);
-    older.open_round();
-    older.complete_round(0..2, 101.0);
+    complete_run(&mut older, 101.0);
     let mut newer = older.clone();
     newer.apply_valid(Command::RotateSigningKey { key: SigningKey([1; 32]), access_hash: Hash([1; 32]) });
-    // A cluster restored from `older` signs with that backup's keys.
-    older.complete_round(0..2, 102.0);
-    let manifest = older.store.get_manifest_bytes(2).unwrap().unwrap();
-    newer.apply_valid(Command::StartEpoch { epoch: 7, now_ms: newer.now_ms });
-    let result = newer.apply_command(Command::AdoptVersion { manifest, model: None });
-    assert!(result.is_ok(), "the newer backup refused the restored cluster's version");
+    newer.apply_valid(Command::StartEpoch { epoch: 9, now_ms: newer.now_ms });
+    (older, newer)
+}
+
+fn complete_run(ledger: &mut Harness, score: f64) {
+    ledger.start_run("task", 1);
+    ledger.open_round();
+    ledger.complete_round(0..SITE_COUNT, score);
+}
+
+fn finish_restore(ledger: &mut Harness, site_count: usize) {
+    for site in (0..site_count).map(get_site_id) {
+        ledger.apply_valid(Command::ReportHistory { site, history: SiteHistory::default() });
+    }
+    ledger.apply_valid(Command::FinishRestore { force: site_count < SITE_COUNT, now_ms: ledger.now_ms });
+}
+
+/// Restores `backup` as `epoch` unless that is 0. Returns the manifest of version 2, and a list that revokes `identity`.
+fn create_documents(backup: &Harness, epoch: u64, identity: &str) -> [String; 2] {
+    let mut ledger = backup.clone();
+    if epoch > 0 {
+        ledger.apply_valid(Command::StartEpoch { epoch, now_ms: ledger.now_ms });
+        finish_restore(&mut ledger, SITE_COUNT);
+    }
+    complete_run(&mut ledger, 102.0);
+    ledger.apply_valid(Command::RevokeIdentity { identity: identity.into() });
+    let manifest = String::from_utf8(ledger.store.get_manifest_bytes(2).unwrap().unwrap()).unwrap();
+    [manifest, ledger.store.get_signed_revocations().unwrap().unwrap()]
+}
+
+fn attest_signer(ledger: &mut Harness, sites: impl IntoIterator<Item = usize>, document: &str) {
+    for site in sites.into_iter().map(get_site_id) {
+        ledger.apply_valid(Command::AttestSigner { site, document: document.into() });
+    }
+}
+
+fn adopt_version(ledger: &mut Harness, manifest: &str) -> bool {
+    ledger.apply_command(Command::AdoptVersion { manifest: manifest.into(), model: None }).is_ok()
+}
+
+fn list_revoked_identities(ledger: &Harness) -> Vec<String> {
+    ledger.store.list_revoked_identities().unwrap()
+}
+
+#[test]
+fn newer_backup_accepts_the_history_of_a_cluster_restored_from_an_older_one() {
+    let (older, mut newer) = create_backups();
+    let [manifest, list] = create_documents(&older, 7, "operator first");
+    attest_signer(&mut newer, [0, 0], &list);
+    attest_signer(&mut newer, [0, 1], &manifest);
+    assert!(!adopt_version(&mut newer, &manifest) && list_revoked_identities(&newer).is_empty());
+    attest_signer(&mut newer, [2], &manifest);
+    assert!(adopt_version(&mut newer, &manifest));
+    assert_eq!(list_revoked_identities(&newer), ["operator first"]);
+    assert_eq!(newer.get_state().restore.unwrap().confirmed_epochs, [7]);
+}
+
+#[test]
+fn attestations_confirm_neither_another_epoch_nor_that_of_the_rotation() {
+    let (older, mut newer) = create_backups();
+    // Sites that were offline since the rotation hold a list without its signature.
+    for epoch in [0, 7] {
+        attest_signer(&mut newer, 0..SITE_COUNT, &create_documents(&older, epoch, "operator first")[1]);
+    }
+    for epoch in [0, 8] {
+        let [manifest, list] = create_documents(&older, epoch, "operator victim");
+        attest_signer(&mut newer, [0], &list);
+        assert!(!adopt_version(&mut newer, &manifest));
+    }
+    let [manifest, list] = create_documents(&older, 7, "operator other").map(|text| text.replacen('{', "{ ", 1));
+    attest_signer(&mut newer, 0..SITE_COUNT, &list);
+    assert!(!adopt_version(&mut newer, &manifest));
+    assert_eq!(list_revoked_identities(&newer), ["operator first"]);
+}
+
+#[test]
+fn only_an_unreported_site_attests_after_the_first_round() {
+    let (older, mut newer) = create_backups();
+    let [_, list] = create_documents(&older, 7, "operator first");
+    attest_signer(&mut newer, [0], &list);
+    finish_restore(&mut newer, 3);
+    attest_signer(&mut newer, [1], &list);
+    complete_run(&mut newer, 102.0);
+    attest_signer(&mut newer, [2], &list);
+    assert!(list_revoked_identities(&newer).is_empty());
+    attest_signer(&mut newer, [3], &list);
+    attest_signer(&mut newer, [0], &create_documents(&older, 7, "operator victim")[1]);
+    assert_eq!(list_revoked_identities(&newer), ["operator first"]);
 }

@@ -96,7 +96,8 @@ pub struct SiteView {
 impl SiteView {
     /// Changes only when a site has something to do, so that the other sites' uploads do not end its long poll.
     pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
-        let restored_version = state.restore.as_ref().map(|_| state.latest_version);
+        // A site repeats the return of a refused history if either has changed.
+        let restored_version = state.restore.as_ref().map(|restore| (state.latest_version, &restore.confirmed_epochs));
         let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
         // Only after a restore can the end of a hold change `is_release_withheld`.
         let hold = if state.epoch > 0 && state.release_held { "held" } else { "" };
