@@ -138,6 +138,8 @@ def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
     view = send_request(fleet.addresses["a"], fleet.root / "north/credentials", "POST", "/v1/poll", {}).parse_json()
     assert (view["is_restoring"], view["latest_version"], view["latest_hash"]) == (True, None, None)
     assert "a restore is in progress" in fleet.run_process("audit").stderr
+    resumption = fleet.run_process("releases", "resume")
+    assert resumption.returncode == 1 and "a restore is in progress" in resumption.stderr
 
     fleet.run_command("finish-restore", "--force")
     listed = [version["manifest"] for version in fleet.run_command("versions", "list", "--limit", 3)]

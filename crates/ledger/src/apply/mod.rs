@@ -133,6 +133,10 @@ impl Ledger<'_> {
             }
             Command::SetReleaseHold { held } => {
                 if !held {
+                    // The end of the restore would start a new hold.
+                    if self.state.restore.is_some() && self.has_version_3_rules() {
+                        return Err(CommandError::Restoring.into());
+                    }
                     tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
                 }
                 self.set_release_hold(held.then_some(HoldReason::Operator))
