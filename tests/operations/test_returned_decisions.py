@@ -67,6 +67,8 @@ def test_status_names_a_plant_exactly_while_it_runs_an_undone_release(cluster):
     assert not is_reported()
     cluster.run_command("releases", "withdraw")
     assert is_reported()
+    cluster.run_command("audit", "--config", "site.toml", machine="north")
+    assert is_reported()
     cluster.run_command("releases", "create", 2)
     assert is_reported()
 

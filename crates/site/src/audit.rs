@@ -111,7 +111,8 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         Ok(())
     })?;
     let recorded_uploads = list_site_uploads(client, &site).await?;
-    let SiteView { epoch, is_restoring, .. } = client.poll_cluster(&PollRequest::default()).await?;
+    let request = PollRequest { is_from_command: true, ..PollRequest::default() };
+    let SiteView { epoch, is_restoring, .. } = client.poll_cluster(&request).await?;
     ensure!(!is_restoring, RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, epoch).await?;
     let boundary = RestoreBoundary::new(epoch, audit.versions.values().chain(&own_versions));

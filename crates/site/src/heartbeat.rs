@@ -90,6 +90,7 @@ pub(crate) async fn run_heartbeat(
                 health: report.create_health(),
                 instance_id,
                 revocations_epoch: None,
+                is_from_command: false,
             }
         };
         let view = match client.poll_cluster(&request).await {

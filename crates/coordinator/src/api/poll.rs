@@ -61,11 +61,21 @@ async fn poll_cluster(
     caller: SiteCaller,
     Json(request): Json<PollRequest>,
 ) -> Result<Json<SiteView>> {
-    let PollRequest { revision, wait_ms, highest_seen, progress, health, instance_id, revocations_epoch } = request;
+    let PollRequest {
+        revision,
+        wait_ms,
+        highest_seen,
+        progress,
+        health,
+        instance_id,
+        revocations_epoch,
+        is_from_command,
+    } = request;
     let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
-    coordinator
-        .heartbeats
-        .record_heartbeat(Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id }, true);
+    if !is_from_command {
+        let heartbeat = Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id };
+        coordinator.heartbeats.record_heartbeat(heartbeat, true);
+    }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
     let seen_epoch = highest_seen.map_or(0, |seen| seen.epoch);

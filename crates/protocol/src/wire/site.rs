@@ -28,6 +28,8 @@ pub struct PollRequest {
     /// The epoch of the site's stored `revocations`, sent only after an enrolment. If it is earlier than the cluster's,
     /// the restore begins again for this site.
     pub revocations_epoch: Option<u64>,
+    /// The sender is a command and not the site's agent, so the poll is no heartbeat.
+    pub is_from_command: bool,
 }
 
 /// A position in the history. Positions are ordered by epoch, then by version.

@@ -24,7 +24,8 @@ pub async fn announce_history(config: &SiteConfig) -> anyhow::Result<()> {
     read_history(&config.data_directory, client.get_credentials(), |record| Ok(state.apply_record(&record)?))?;
     let revocations = Storage::open_directory(&config.data_directory)?.read_slot(Slot::Revocations)?;
     let (highest_seen, revocations_epoch) = (state.get_highest_seen(), revocations.map(|(epoch, _)| epoch));
-    client.poll_cluster(&PollRequest { highest_seen, revocations_epoch, ..PollRequest::default() }).await?;
+    let request = PollRequest { highest_seen, revocations_epoch, is_from_command: true, ..PollRequest::default() };
+    client.poll_cluster(&request).await?;
     Ok(())
 }
 
