@@ -49,4 +49,14 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     cluster.operator.withdraw_release().await.unwrap();
     cluster.operator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
+
+    for version in [1, 2] {
+        cluster.operator.release_version(version).await.unwrap();
+    }
+    for _ in 0..2 {
+        cluster.operator.roll_back_release().await.unwrap();
+    }
+    // An agent that stored release 9 but not 10 would take rollback 11 for the end of release 9 only.
+    assert_eq!(poll_while_held(Some(8)).await, [None, Some(11)]);
+    assert_eq!(poll_with(2, Some(8)).await, [Some(11), None]);
 }
