@@ -29,7 +29,8 @@ Accepting such lists from every site was rejected: any site could then revoke op
 
 The withdrawal's number could be taken, so it was dropped, and a plant that held its policy kept it. The ledger now stores
 it apart from the records. Polls list it in `lost_reversals`, and a site ends each policy with an earlier
-time that it undoes. `releases rollback` skips those releases.
+time that it undoes. `releases rollback` skips those releases. The signed list holds it too. At first it did not, and a second restore
+from the same backup lost it, since the late site had replaced its own list by then.
 
 Skipping release numbers in every forced restore would also work, but the fault test requires them to have no gap there.
 

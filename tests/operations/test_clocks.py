@@ -4,6 +4,7 @@ import time
 
 import pytest
 from deployment import DROP_CAPABILITIES, SITES
+from test_recovery import REPLICAS, create_backup, destroy_replicas, restore_cluster
 
 from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import wait_until
@@ -107,3 +108,34 @@ def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certifi
     while (result := cluster.run_process("releases", "hold")).returncode != 0:
         if time.monotonic() > deadline:
             pytest.fail(f"a and b commit nothing: {result.stderr}")
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_late_site_follows_a_restored_cluster_whose_clock_is_behind_the_lost_one(cluster, is_held):
+    def read_policy():
+        return cluster.run_command("policy", "show", machine="north")
+
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    for name in REPLICAS:
+        cluster.stop_process(name)
+        set_clock_offset(cluster, name, "+2h")
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    for version in (2, 3, 1):
+        cluster.run_command("releases", "create", version)
+    cluster.wait_for_policy("north", 1)
+    if is_held:
+        cluster.run_command("policy", "hold", machine="north")
+        cluster.run_command("releases", "create", 3)
+        wait_until(lambda: read_policy()["latest"]["version"] == 3, "the last lost release")
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    cluster.environments.clear()
+    restore_cluster(cluster)
+    for arguments in (["finish-restore", "--force"], ["releases", "withdraw"], ["releases", "create", 2]):
+        cluster.run_command(*arguments)
+    cluster.start_agent("north")
+    wait_until(lambda: read_policy()["latest"]["version"] == 2, "the restored cluster's release")
+    assert read_policy()["has_policy"] != is_held

@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from deployment import SITES
 from test_recovery import (
     CONFIG,
     REPLICAS,
@@ -209,8 +210,8 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     wait_until(lambda: not path.exists(), "the removal of the returned list")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rollback's target is compared by its number")
-def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_target(cluster):
+@pytest.mark.parametrize("undone_version", [3, 1])
+def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_target(cluster, undone_version):
     cluster.add_site("north")
     cluster.complete_run()
     create_backup(cluster)
@@ -222,12 +223,39 @@ def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     cluster.run_command("finish-restore", "--force")
-    for arguments in (["create", 2], ["create", 3], ["rollback"], ["create", 3]):
+    for arguments in (["create", 2], ["create", undone_version], ["rollback"], ["create", 3]):
         cluster.run_command("releases", *arguments)
     cluster.start_agent("north")
     wait_until(lambda: cluster.run_command("policy", "show", machine="north")["latest"]["version"] == 3, "the release")
-    if not has_policy(cluster, "north"):
-        pytest.fail("north has removed version 1, which no rollback undid")
+    assert has_policy(cluster, "north") == (undone_version != 1)
+
+
+def test_held_release_ends_after_a_withdrawal_between_two_forced_restores(fleet):
+    fleet.complete_run()
+    create_backup(fleet)
+    fleet.run_command("releases", "create", 1)
+    fleet.wait_for_policy("west", 1)
+    fleet.run_command("policy", "hold", machine="west")
+    for name in SITES:
+        fleet.stop_process(name)
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("releases", "withdraw")
+    withdrawn_at = time.time()
+    fleet.start_agent("north")
+    path = fleet.root / "north/data/revocations.bin"
+    wait_until(lambda: b'"is_withdrawal":true' in path.read_bytes(), "the stored withdrawal")
+
+    destroy_replicas(fleet, REPLICAS)
+    wait_until(lambda: time.time() >= withdrawn_at + 1, "an epoch number after the withdrawal")
+    restore_cluster(fleet)
+    wait_until(lambda: "north" not in get_restore(fleet)["awaited_sites"], "the report of north")
+    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("releases", "create", 2)
+    fleet.start_agent("west")
+    wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
+    assert not has_policy(fleet, "west")
 
 
 def test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation(fleet):

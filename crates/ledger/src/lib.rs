@@ -35,7 +35,7 @@ pub use manifest::{ManifestError, decompress_upload_list};
 pub use planner::*;
 pub use queries::{Queries, SealedRound};
 pub use records::*;
-pub use release_history::{list_restored_reversals, list_undone_releases, trace_rollback_targets};
+pub use release_history::{list_undone_releases, trace_rollback_targets};
 pub use rules::*;
 pub use schedule::ScheduledStart;
 pub use signing::SigningKey;

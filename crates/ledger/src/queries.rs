@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 
 use crate::release_history::{
-    count_version_1_releases, follows_restored_release, has_later_reversal, trace_rollback_targets,
+    count_version_1_releases, follows_restored_release, has_later_reversal, list_effective_reversals,
+    summarize_restored_releases, trace_rollback_targets,
 };
 use crate::signing::Keyring;
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, ChangeKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
-    Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId, SiteStatus,
-    StoreError, StoreResult, Subject, Upload, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
+    RestoredReleases, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId,
+    SiteStatus, StoreError, StoreResult, Subject, Upload, Version, VersionKind, decompress_upload_list, is_fleet_check,
+    is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -333,6 +335,24 @@ pub trait Queries: ReadStore {
         Ok(tables::LOST_REVERSALS.get_record(self, &())?.unwrap_or_default())
     }
 
+    /// Summarizes `releases`, newest first, for each restore that one of them follows.
+    fn list_restored_releases(&self, releases: &[Release]) -> StoreResult<Vec<RestoredReleases>> {
+        let first_releases = tables::FIRST_RELEASES.get_record(self, &())?.unwrap_or_default().into_iter();
+        Ok(first_releases.filter_map(|(epoch, first)| summarize_restored_releases(releases, epoch, first)).collect())
+    }
+
+    /// Lists the reversals that a site must compare by time: the lost ones, and those among `releases` that precede
+    /// the first known restore. These may be of a restored cluster that was lost in turn.
+    fn list_unordered_reversals(&self, releases: &[Release]) -> StoreResult<Vec<Release>> {
+        let mut reversals = self.list_lost_reversals()?;
+        if self.get_state()?.epoch > 0 {
+            let first_release = tables::FIRST_RELEASES.get_record(self, &())?.and_then(|map| map.into_values().next());
+            let index = releases.partition_point(|release| first_release.is_some_and(|first| release.release >= first));
+            reversals.extend(list_effective_reversals(&releases[index..]));
+        }
+        Ok(reversals)
+    }
+
     /// Returns the text that sites keep for `Command::AdoptRevocations`.
     fn get_signed_revocations(&self) -> StoreResult<Option<String>> {
         let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
@@ -350,7 +370,8 @@ pub trait Queries: ReadStore {
                 enrolled_sites.insert(id.clone());
             }
         }
-        let decisions = SignedDecisions { revocations, epoch: self.get_state()?.epoch, releases, enrolled_sites };
+        let (epoch, lost_reversals) = (self.get_state()?.epoch, self.list_lost_reversals()?);
+        let decisions = SignedDecisions { revocations, epoch, releases, enrolled_sites, lost_reversals };
         let bytes = serde_json::to_vec(&decisions).expect("the decisions have no maps");
         let signed = Keyring::load_keys(self)?.map(|keys| keys.sign_json(bytes));
         Ok(signed.map(|bytes| String::from_utf8(bytes).expect("JSON is UTF-8")))
@@ -394,7 +415,7 @@ pub(crate) fn verify_lost_decisions(
     };
     let known = tables::REVOCATIONS.get_record(store, &())?.unwrap_or_default().revocations;
     Ok(list.revocations.iter().any(|entry| !known.contains(entry))
-        || !list_unknown_reversals(store, list.releases)?.is_empty())
+        || !list_unknown_reversals(store, [list.releases, list.lost_reversals].concat())?.is_empty())
 }
 
 /// Returns the epoch of `document` and the number of its valid signatures, if `Queries::needs_attestation` holds.

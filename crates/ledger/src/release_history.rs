@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Change, Release, Run};
+use crate::{Change, Release, RestoredReleases, Run};
 
 /// Returns the inclusive ranges of the release numbers that a withdrawal or rollback undid, and whose version was not
 /// released again, newest first. The ranges include the numbers whose records a restore lost.
@@ -39,14 +39,28 @@ pub fn list_undone_releases(releases: &[Release]) -> Vec<[u64; 2]> {
     ranges
 }
 
-/// Returns the withdrawals and rollbacks of the restored `epoch`, back to its last withdrawal, which undoes the most.
-/// A site can have a lost release with a higher number, which only its time shows to be earlier.
-pub fn list_restored_reversals(releases: &[Release], epoch: u64) -> Vec<Release> {
-    // An epoch is the Unix time of its restore.
-    let is_in_epoch = |release: &&Release| epoch > 0 && release.released_at_ms / 1000 >= epoch;
-    let mut reversals = Vec::from_iter(releases.iter().take_while(is_in_epoch).copied().filter(Release::is_reversal));
+/// Returns the withdrawals and rollbacks back to the last withdrawal, which undoes the most.
+pub(crate) fn list_effective_reversals(releases: &[Release]) -> Vec<Release> {
+    let mut reversals = Vec::from_iter(releases.iter().copied().filter(Release::is_reversal));
     reversals.truncate(reversals.iter().position(|release| release.is_withdrawal).map_or(usize::MAX, |last| last + 1));
     reversals
+}
+
+/// Returns `None` if there is no release from `first_release` on.
+pub(crate) fn summarize_restored_releases(
+    releases: &[Release],
+    epoch: u64,
+    first_release: u64,
+) -> Option<RestoredReleases> {
+    let releases = &releases[..releases.partition_point(|release| release.release >= first_release)];
+    let (mut reversals, ranges) = (list_effective_reversals(releases), list_undone_releases(releases));
+    reversals.retain(|reversal| reversal.is_withdrawal || reversal.get_origin() < first_release);
+    // The last withdrawal undoes every lost release, so the versions before it would only lengthen the list.
+    let has_withdrawal = reversals.iter().any(|reversal| reversal.is_withdrawal);
+    let is_undone = |release: &&Release| ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release));
+    let undone = releases.iter().filter(|_| !has_withdrawal).filter(is_undone);
+    let undone_versions = undone.map(|release| release.version).collect();
+    (!releases.is_empty()).then_some(RestoredReleases { epoch, first_release, reversals, undone_versions })
 }
 
 /// Tells whether `release`, which a site returned, follows `last`, the last release of the restored ledger.

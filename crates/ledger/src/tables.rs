@@ -1,6 +1,6 @@
 //! The key layout: one prefix byte per table, then a key whose bytes sort in the table's order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use serde::Serialize;
@@ -69,6 +69,8 @@ pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
 pub const UNREPORTED_SITES: Table<(), (usize, BTreeSet<SiteId>)> = Table::new(36);
 /// Keyed by the attested epoch.
 pub const ATTESTATIONS: Table<u64, Attestations> = Table::new(37);
+/// The first release number after each restore that has ended, by its epoch.
+pub const FIRST_RELEASES: Table<(), BTreeMap<u64, u64>> = Table::new(38);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

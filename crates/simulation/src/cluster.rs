@@ -285,6 +285,7 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         undone_releases: Vec::new(),
         returned_release: None,
         lost_reversals: Vec::new(),
+        restored_releases: Vec::new(),
         revision: SiteView::compute_revision(&state, site_status),
         epoch: state.epoch,
         is_restoring: state.restore.is_some(),

@@ -284,8 +284,12 @@ impl PolicyStore {
     /// From now on, no release that `reported` undoes is stored. Returns whether the state has changed. It writes
     /// nothing and takes no file lock.
     pub(crate) fn update_release_state(&self, reported: ReleaseState) -> bool {
+        let list_stored_releases = || {
+            let records = [&self.released_directory, &self.latest_directory].map(PolicyDirectory::read_valid_record);
+            records.into_iter().flatten().map(|record| record.release).collect()
+        };
         let state = match self.get_release_state() {
-            Some(known) => known.merge_state(reported),
+            Some(known) => known.merge_state(reported, list_stored_releases),
             None => Some(reported),
         };
         state.map(|state| self.release_state.lock().expect("lock is not poisoned").replace(state)).is_some()
@@ -410,8 +414,8 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: undone_releases.into(),
-            lost_reversals: Vec::new(),
             received_at_ms: get_now_ms(),
+            ..ReleaseState::default()
         });
         store.remove_undone_policies().unwrap();
     }
@@ -555,8 +559,8 @@ mod tests {
                 epoch: 0,
                 current,
                 undone_releases: vec![[2, 2]],
-                lost_reversals: Vec::new(),
                 received_at_ms: get_now_ms() - age_ms,
+                ..ReleaseState::default()
             };
             assert!(store.update_release_state(state.clone()));
             assert!(!store.update_release_state(ReleaseState { received_at_ms: get_now_ms(), ..state }));
@@ -576,8 +580,8 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: vec![[2, 2]],
-            lost_reversals: Vec::new(),
             received_at_ms: get_now_ms(),
+            ..ReleaseState::default()
         });
         store.remove_undone_policies().unwrap_err();
         store_policy(&store, &create_record(2, 20));
@@ -703,8 +707,8 @@ mod tests {
             epoch: 0,
             current,
             undone_releases: vec![[1, 1]],
-            lost_reversals: Vec::new(),
             received_at_ms: 0,
+            ..ReleaseState::default()
         });
         store.remove_undone_policies().unwrap_err();
         std::fs::remove_dir_all(&directory).unwrap();

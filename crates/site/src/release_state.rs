@@ -1,6 +1,6 @@
 //! The alliance's newest decision that the site has heard of, which determines the releases that may run.
 
-use pessimist_ledger::Release;
+use pessimist_ledger::{Release, RestoredReleases};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteView;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,11 @@ pub(crate) struct ReleaseState {
     /// See `SiteView::lost_reversals`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) lost_reversals: Vec<Release>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) restored_releases: Vec<RestoredReleases>,
+    /// The releases that the site had when it learned of a restore, each with its epoch before that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) earlier_releases: Vec<(u64, Release)>,
     /// When the site first heard of `current`, by its own clock.
     pub(crate) received_at_ms: u64,
 }
@@ -35,14 +40,30 @@ impl ReleaseState {
             current,
             undone_releases: view.undone_releases.clone(),
             lost_reversals: view.lost_reversals.clone(),
+            restored_releases: view.restored_releases.clone(),
+            earlier_releases: Vec::new(),
             received_at_ms: get_now_ms(),
         })
     }
 
     /// Returns the state after `reported`, if that adds to this one. A node of an earlier build reports no
     /// `undone_releases`, and a restored cluster may report an earlier release.
-    pub(crate) fn merge_state(&self, reported: Self) -> Option<Self> {
-        if is_later_release((&reported.current, reported.epoch), (&self.current, self.epoch)) {
+    pub(crate) fn merge_state(
+        &self,
+        mut reported: Self,
+        list_stored_releases: impl FnOnce() -> Vec<Release>,
+    ) -> Option<Self> {
+        reported.earlier_releases = self.earlier_releases.clone();
+        if reported.epoch > self.epoch {
+            let releases = list_stored_releases().into_iter().chain([self.current]);
+            let earlier = releases.filter(|release| *release != reported.current);
+            reported.earlier_releases.extend(earlier.map(|release| (self.epoch, release)));
+        }
+        if is_later_release(
+            (&reported.current, reported.epoch),
+            (&self.current, self.epoch),
+            &reported.restored_releases,
+        ) {
             return Some(reported);
         }
         let adds_ranges = self.undone_releases.is_empty() && !reported.undone_releases.is_empty();
@@ -63,16 +84,28 @@ impl ReleaseState {
         self.undone_releases.iter().filter(|[first, _]| *first < origin).map(|[_, last]| (origin - 1).min(*last)).max()
     }
 
+    /// Returns the restore that lost `release` and has used its number or a lower one again.
+    pub(crate) fn find_losing_restore(&self, release: &Release) -> Option<&RestoredReleases> {
+        // An epoch is the Unix time of its restore. That orders a release which `earlier_releases` lacks.
+        let epochs = self.earlier_releases.iter().filter(|(_, earlier)| earlier == release).map(|(epoch, _)| *epoch);
+        let epoch = epochs.fold(release.released_at_ms / 1000, u64::min);
+        self.restored_releases.iter().find(|restore| epoch < restore.epoch && release.release >= restore.first_release)
+    }
+
     /// Tells whether the policy of `release` must not run.
     pub(crate) fn is_release_undone(&self, release: &Release) -> bool {
         let current = &self.current;
-        // A restore that never heard from this site may have used the number of `release` again.
-        let is_earlier = release.release < current.release || release.released_at_ms < current.released_at_ms;
-        let is_listed = self.undone_releases.iter().any(|&[first, last]| (first..=last).contains(&release.release))
-            || self.lost_reversals.iter().any(|reversal| reversal.undoes_earlier_release(release));
-        is_earlier
-            && !release.is_withdrawal
-            && (current.undoes_release(release) || (is_listed && release.hash != current.hash))
+        let (is_undone_by_current, is_listed) = match self.find_losing_restore(release) {
+            Some(restore) => (current.is_withdrawal, restore.undoes_lost_release(release)),
+            // Earlier builds report no `restored_releases`, and a restore may have lost the record of an earlier one.
+            None if release.release < current.release || release.released_at_ms < current.released_at_ms => (
+                current.undoes_release(release),
+                self.undone_releases.iter().any(|&[first, last]| (first..=last).contains(&release.release)),
+            ),
+            None => return false,
+        };
+        let is_listed = is_listed || self.lost_reversals.iter().any(|later| later.undoes_earlier_release(release));
+        !release.is_withdrawal && (is_undone_by_current || (is_listed && release.hash != current.hash))
     }
 }
 
@@ -89,6 +122,6 @@ mod tests {
             SiteView { epoch: 8, release: Some(release), ..SiteView::default() },
         ]
         .map(|view| ReleaseState::from_view(&view).unwrap());
-        assert!(!restoring.merge_state(finished).unwrap().is_release_undone(&release));
+        assert!(!restoring.merge_state(finished, Vec::new).unwrap().is_release_undone(&release));
     }
 }

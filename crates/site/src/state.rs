@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use pessimist_ledger::{
-    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, is_stale,
-    should_train,
+    ManifestError, Receipt, Release, RestoredReleases, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version,
+    is_stale, should_train,
 };
 use pessimist_protocol::wire::{SiteView, VersionMark};
 use serde::{Deserialize, Serialize};
@@ -51,9 +51,18 @@ pub fn get_current_release(view: &SiteView) -> Option<Release> {
 }
 
 /// Compares two releases, each with the epoch in which the site learned of it. A restore that never heard from this
-/// site may have used the known release's number again.
-pub(crate) fn is_later_release((release, epoch): (&Release, u64), (known, known_epoch): (&Release, u64)) -> bool {
-    release.release > known.release || (epoch > known_epoch && release.released_at_ms > known.released_at_ms)
+/// site may have used the known release's number again. `restores` is from the view that has `release`.
+pub(crate) fn is_later_release(
+    (release, epoch): (&Release, u64),
+    (known, known_epoch): (&Release, u64),
+    restores: &[RestoredReleases],
+) -> bool {
+    let is_between = |restore: &RestoredReleases| {
+        (known_epoch + 1..=epoch).contains(&restore.epoch) && release.release >= restore.first_release
+    };
+    release.release > known.release
+        || restores.iter().any(is_between)
+        || (epoch > known_epoch && release.released_at_ms > known.released_at_ms)
 }
 
 /// True if the run of `round` has ended, or if its base version is stale.
@@ -147,7 +156,7 @@ impl AgentState {
         let mut unfollowed_rounds = self.pending_rounds.range(self.attempts.followed_round + 1..).copied();
         let due_release = get_current_release(view)
             .filter(|release| !view.is_release_withheld || self.get_release() == Some(*release))
-            .filter(|release| self.is_release_due(release, view.epoch));
+            .filter(|release| self.is_release_due(release, view));
 
         if view.is_restoring {
             let is_done = self.history_return_epoch == view.epoch || self.attempts.has_tried_history_return;
@@ -303,10 +312,11 @@ impl AgentState {
         }
     }
 
-    fn is_release_due(&self, release: &Release, epoch: u64) -> bool {
+    fn is_release_due(&self, release: &Release, view: &SiteView) -> bool {
         !self.attempts.has_tried_release
             && self.release.is_none_or(|(installed, installed_epoch)| {
-                self.is_release_lost || is_later_release((release, epoch), (&installed, installed_epoch))
+                self.is_release_lost
+                    || is_later_release((release, view.epoch), (&installed, installed_epoch), &view.restored_releases)
             })
     }
 }

@@ -7,9 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
-use pessimist_ledger::{
-    NodeRole, Queries, ReadStore, Release, Site, SiteStatus, StoreResult, list_restored_reversals, list_undone_releases,
-};
+use pessimist_ledger::{NodeRole, Queries, ReadStore, Release, Site, SiteStatus, StoreResult, list_undone_releases};
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
@@ -199,7 +197,8 @@ fn read_site_view(
             withdrawal,
             returned_release: releases.first().copied().filter(|&last| Some(last) != release.or(withdrawal)),
             undone_releases: list_undone_releases(&releases),
-            lost_reversals: [ledger.list_lost_reversals()?, list_restored_reversals(&releases, state.epoch)].concat(),
+            lost_reversals: ledger.list_unordered_reversals(&releases)?,
+            restored_releases: ledger.list_restored_releases(&releases)?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,

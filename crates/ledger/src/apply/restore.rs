@@ -270,6 +270,9 @@ impl Ledger<'_> {
             if must_hold {
                 WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
             }
+            if !is_repeated {
+                self.record_first_release()?;
+            }
             let key_count = Keyring::load_keys(self.store)?.map_or(0, |keys| keys.count_keys());
             let unreported_sites = restore.awaited_sites.iter().cloned().collect();
             UNREPORTED_SITES.put_record(self.store, &(), &(key_count, unreported_sites))?;

@@ -3,7 +3,9 @@
 use super::{Ledger, Outcome};
 use crate::queries::list_unknown_reversals;
 use crate::release_history::{follows_restored_release, has_later_reversal};
-use crate::tables::{LOST_REVERSALS, RELEASES, RESTORE_WITHDRAWAL, RETURNED_RELEASES, WITHHELD_RELEASE};
+use crate::tables::{
+    FIRST_RELEASES, LOST_REVERSALS, RELEASES, RESTORE_WITHDRAWAL, RETURNED_RELEASES, WITHHELD_RELEASE,
+};
 use crate::{HoldReason, Queries, Release};
 
 impl Ledger<'_> {
@@ -37,12 +39,23 @@ impl Ledger<'_> {
             self.set_release_hold(Some(HoldReason::Restore));
             WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?;
         }
+        self.add_lost_reversals(releases)
+    }
+
+    pub(super) fn add_lost_reversals(&mut self, releases: Vec<Release>) -> Outcome<()> {
         let unknown_reversals = list_unknown_reversals(self.store, releases)?;
         if !unknown_reversals.is_empty() {
             let reversals = [self.store.list_lost_reversals()?, unknown_reversals].concat();
             LOST_REVERSALS.put_record(self.store, &(), &reversals)?;
         }
         Ok(())
+    }
+
+    /// Records that the releases so far precede the current epoch's own.
+    pub(super) fn record_first_release(&mut self) -> Outcome<()> {
+        let mut first_releases = FIRST_RELEASES.get_record(self.store, &())?.unwrap_or_default();
+        first_releases.insert(self.state.epoch, self.state.last_release + 1);
+        Ok(FIRST_RELEASES.put_record(self.store, &(), &first_releases)?)
     }
 
     /// Records the returned releases that follow the ledger's last one, unless their models are lost. A withdrawal or
@@ -74,6 +87,9 @@ impl Ledger<'_> {
             }
             RELEASES.put_record(self.store, &release.release, &release)?;
             has_current_release = true;
+        }
+        if has_current_release {
+            self.record_first_release()?;
         }
         Ok(())
     }

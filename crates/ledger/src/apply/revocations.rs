@@ -99,7 +99,7 @@ impl Ledger<'_> {
         } else if self.has_version_3_rules() {
             self.store_returned_releases(list.epoch, list.releases)?;
         }
-        Ok(())
+        self.add_lost_reversals(list.lost_reversals)
     }
 
     /// Returns the entries that were new.

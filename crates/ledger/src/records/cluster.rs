@@ -110,6 +110,9 @@ pub(crate) struct SignedDecisions {
     /// The sites in `revocations` that have enrolled again.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub enrolled_sites: BTreeSet<SiteId>,
+    /// See `Queries::list_lost_reversals`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_reversals: Vec<Release>,
 }
 
 /// The highest numbers that a site has seen.

@@ -748,6 +748,17 @@ fn rollback_skips_a_release_whose_withdrawal_returned_after_a_later_release() {
     assert_eq!(list_targets(&ledger), [2, 1]);
     return_decisions(&mut ledger, &lost);
     assert_eq!(list_targets(&ledger), [2]);
+
+    // The late site now holds only the restored cluster's list.
+    for has_ended in [false, true] {
+        let mut second = backup.clone();
+        second.apply_valid(Command::StartEpoch { epoch: 8, now_ms: second.now_ms });
+        if has_ended {
+            finish_restore(&mut second, true);
+        }
+        return_decisions(&mut second, &ledger);
+        assert_eq!(second.store.list_lost_reversals().unwrap(), [lost.store.get_withdrawal().unwrap().unwrap()]);
+    }
 }
 
 #[test]

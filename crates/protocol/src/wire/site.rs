@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_ledger::{Hash, LedgerState, Release, Round, RunSpec, SiteProgress, SiteStatus, Upload, UploadHeader};
+use pessimist_ledger::{
+    Hash, LedgerState, Release, RestoredReleases, Round, RunSpec, SiteProgress, SiteStatus, Upload, UploadHeader,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -74,9 +76,12 @@ pub struct SiteView {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returned_release: Option<Release>,
     /// Withdrawals and rollbacks that end the policies released at an earlier time, since a restore may have used their
-    /// numbers twice: the restored cluster's, and those of a lost history that returned after a later release.
+    /// numbers twice: those from before a restore, also if they returned after a later release.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_reversals: Vec<Release>,
+    /// One entry for each restore that a release has followed, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restored_releases: Vec<RestoredReleases>,
     /// The learner version whose uploads the cluster accepts.
     #[serde(default)]
     pub learner_version: Option<u32>,

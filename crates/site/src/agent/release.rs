@@ -98,11 +98,15 @@ impl<'a> Agent<'a> {
             let storage = self.storage.clone();
             run_blocking(move || storage.write_release(release.version, &model, &task_text)).await?;
         }
-        // A download can outlast the withdrawal of its release. A lower number with a later time follows a restore.
+        // A download can outlast the withdrawal of its release. A lower number can also follow a restore.
+        let state = self.store.get_release_state();
         let is_redundant = self.releases.borrow().as_ref().is_some_and(|published| {
             let later = &published.release;
+            let is_lost = state
+                .as_ref()
+                .is_some_and(|state| state.current != *later && state.find_losing_restore(later).is_some());
             *published == contents
-                || (later.release > release.release && later.released_at_ms >= release.released_at_ms)
+                || (later.release > release.release && later.released_at_ms >= release.released_at_ms && !is_lost)
         });
         if !is_redundant {
             self.releases.send_replace(Some(contents));
