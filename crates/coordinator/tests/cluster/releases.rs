@@ -50,7 +50,7 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     cluster.operator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
 
-    for version in [1, 2] {
+    for version in [2, 3] {
         cluster.operator.release_version(version).await.unwrap();
     }
     for _ in 0..2 {
