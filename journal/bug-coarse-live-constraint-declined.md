@@ -7,6 +7,7 @@ Found by the tester of the sensor fixes. Release 0.2.0 did not have it.
 **Cause.** The limit on equal readings, at most 239 steps unless the log has longer runs, assumes independent repeats. A steady process keeps a coarse reading constant for longer.
 
 **Failed attempt.** fc78363 had no limit for a feed that repeats half of its readings. [A slowly updated sensor that froze](bug-slow-sensor-freeze-undetected.md) then gave unsafe
-setpoints, which is worse than lost advice. Not tried: estimating the live resolution to tell the two apart.
+setpoints, which is worse than lost advice. A limit from the log rounded to the live resolution
+removed most wrong declines, but [a freeze then took 42 hours to detect instead of 4](frozen-sensor-table.md).
 
 **Test.** `a_constraint_that_is_much_coarser_live_than_in_the_log_has_no_fault`, an expected failure.

@@ -14,7 +14,8 @@ toward neither the frozen nor the stuck limit.
 **Test.** `a_constraint_may_stay_at_a_recurring_extreme_of_its_log`.
 
 **Open (constraint-rests-off-extreme).** The tester of this fix saw a constraint that rests daily between its logged extremes, such as a standby power, lose 1,778
-of 4,032 steps. That is new with the fix, which takes each long run for a past fault. It stays, since the earlier bug gave unsafe setpoints. Letting any value with several
-long runs rest has not been tried. The row reader also declined a signed input that rests at 0 for 120 to 324 steps, which 0.2.0 did not; no test shows that.
+of 4,032 steps. That is new with the fix, which takes each long run for a past fault. It stays, since the earlier bug gave unsafe setpoints. The row reader also declines a signed input
+that rests at 0, which 0.2.0 did not. Letting any value with ten long runs rest, and a signed power at 0, ends both. But [a freeze at that value then passes](frozen-sensor-table.md).
 
-**Expected failure.** `a_constraint_may_stay_at_a_recurring_value_between_its_extremes`.
+**Expected failures.** `a_constraint_may_stay_at_a_recurring_value_between_its_extremes`, `a_signed_input_may_rest_at_zero` and
+`equipment_that_was_never_off_in_the_log_may_be_off`.

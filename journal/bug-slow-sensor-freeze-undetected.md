@@ -16,10 +16,14 @@ The second condition alone (b6adba1) missed a sensor with two decimals or with i
 
 **Cost.** [A constraint that is much coarser live than in the log can be declined.](bug-coarse-live-constraint-declined.md)
 
-**Open.** A constraint that is slowly updated in the log is not checked for being stuck with noise, since its noise is unknown. One that meets neither condition,
-as with over 12 steps between its logged updates, is not checked for freezing either.
+**Second fix.** Periodic updates may have any interval, and the check for being stuck with noise runs on a slow sensor's updates. With an update every third step it takes
+about 720 steps, and with one every 24 steps a freeze takes 480. [No other measured case got worse.](frozen-sensor-table.md) A readback that is rewritten periodically, and then
+keeps one value for 20 periods, now counts as frozen at any period.
+
+**Open.** A constraint that changes in under a tenth of the steps is not checked if it is coarse, or if its updates are irregular and over 12 steps apart. It looks like a steady
+process or an operator's setting. One that is coarse, or irregularly updated, is not checked for being stuck. The rows `1 K` and `random updates` of the table record both.
 
 **Tests.** In `crates/advice/src/sensors.rs`: `a_slowly_updated_sensor_that_freezes_is_detected`, `a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing`,
-`a_slowly_updated_constraint_with_few_decimals_is_checked_for_freezing`, `an_irregularly_updated_constraint_is_checked_for_freezing` and
-`a_past_freeze_of_a_slowly_updated_constraint_does_not_raise_its_limit`. Expected failures: `a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise` and
-`a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing`.
+`a_slowly_updated_constraint_with_few_decimals_is_checked_for_freezing`, `an_irregularly_updated_constraint_is_checked_for_freezing`,
+`a_past_freeze_of_a_slowly_updated_constraint_does_not_raise_its_limit`, `a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise` and
+`a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing`. Expected failure: `a_coarse_constraint_that_freezes_is_detected`.

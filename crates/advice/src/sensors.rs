@@ -1,4 +1,10 @@
 //! Detects a sensor that has stopped following the plant, although it may still be noisy.
+//!
+//! A reading is a fault only once it has stayed equal (frozen), or within its noise (stuck), for much longer than the
+//! log shows for the working sensor. Only an update shows noise, and a resting value shows nothing.
+
+#[cfg(test)]
+mod table_tests;
 
 use pessimist_task::statistics::{compute_mean, compute_quantile};
 use serde::{Deserialize, Serialize};
@@ -8,6 +14,8 @@ const BAND_STANDARD_ERRORS: f64 = 6.0;
 const MIN_STEADY_HOURS: f64 = 6.0;
 /// A value that is steady for more than this fraction of the log is regulated, and may stay so.
 const MAX_STEADY_FRACTION: f64 = 0.4;
+/// Updates that are far apart overstate the noise, so a calm week stays within it for longer.
+const SLOW_STEADY_FACTOR: f64 = 3.0;
 /// A sensor is also stuck after this many changes of the dither that should have moved it out of the band.
 const MAX_MISSED_RESPONSE_COUNT: usize = 4;
 /// A noisy sensor is frozen once its repeated readings would be this improbable.
@@ -40,49 +48,76 @@ pub(crate) struct SensorProfile {
     /// The readings that a constraint may keep for any duration, such as the power of a boiler that is off.
     #[serde(default)]
     resting_values: Vec<f32>,
+    /// The usual steps between two updates, if the log repeats a fine sensor's readings in between.
+    #[serde(default)]
+    update_step_count: Option<usize>,
 }
 
 impl SensorProfile {
     /// Returns `None` for a constant, a schedule, a coarse disturbance or a constraint that rarely changes.
     pub fn from_values(values: &[f64], is_disturbance: bool, steps_per_hour: f64) -> Option<Self> {
         let repeat_rate = compute_mean(values.windows(2).map(|pair| f64::from(pair[0] == pair[1])));
-        let curvatures = values.windows(3).map(|triple| (triple[0] - 2.0 * triple[1] + triple[2]).abs());
-        // The median of the absolute second difference of white noise is 1.65 standard deviations.
-        let noise = compute_quantile(curvatures.filter(|value| value.is_finite()), 0.5) / 1.65;
-        let repeat_counts = values.chunk_by(|left, right| left == right).map(|run| (run.len() - 1) as f64);
-        let find_repeat_limit = |fault_count: f64| {
-            let unusual_count = compute_quantile(repeat_counts.clone().filter(|&count| count <= fault_count), 0.9999);
-            count_improbable_repeats(repeat_rate).max((2.0 * unusual_count).ceil() as usize)
-        };
-        let max_repeat_count = find_repeat_limit(f64::MAX);
-        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values) };
-        let mut profile = Self { noise, max_steady_hours: f64::MAX, max_repeat_count, is_disturbance, resting_values };
-        if !(repeat_rate < MAX_REPEAT_RATE && noise > 0.0) {
-            // Such a disturbance may be a tariff. The constraint's noise is unknown, so it can be frozen but not stuck.
-            let is_checked = !is_disturbance && (is_measurement(values) || is_slowly_updated(values));
-            // The row reader does not limit this sensor's runs, so a past fault must not raise the only limit.
-            let max_repeat_count = find_repeat_limit(PAST_FAULT_FACTOR * compute_quantile(repeat_counts.clone(), 0.99));
-            return is_checked.then_some(Self { noise: f64::MAX, max_repeat_count, ..profile });
+        let is_fine = repeat_rate < MAX_REPEAT_RATE && estimate_noise(values) > 0.0;
+        let update_step_count = if is_fine { None } else { find_update_interval(values) };
+        // A disturbance that repeats its readings may be a tariff.
+        if !is_fine && (is_disturbance || update_step_count.is_none() && !is_measurement(values)) {
+            return None;
         }
+        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values) };
+        let counts = list_runs(values).map(|run| (run.len() - 1) as f64);
+        // Import drops the past faults only of a fine sensor.
+        let fault_count = if is_fine { f64::MAX } else { PAST_FAULT_FACTOR * compute_quantile(counts.clone(), 0.99) };
+        let unusual_count = compute_quantile(counts.filter(|&count| count <= fault_count), 0.9999);
+        let max_repeat_count = count_improbable_repeats(repeat_rate).max(2 * unusual_count as usize);
+        let mut profile = Self {
+            noise: f64::MAX,
+            max_steady_hours: f64::MAX,
+            max_repeat_count,
+            is_disturbance,
+            resting_values,
+            update_step_count,
+        };
+        // A coarse sensor's noise is unknown, so it can be frozen but not stuck.
+        if is_fine {
+            profile.fit_steady_limit(values, steps_per_hour);
+        } else if update_step_count.is_some() {
+            profile.fit_steady_limit(&list_runs(values).map(|run| run[0]).collect::<Vec<_>>(), steps_per_hour);
+            profile.max_steady_hours = f64::MAX.min(SLOW_STEADY_FACTOR * profile.max_steady_hours);
+        }
+        Some(profile)
+    }
+
+    /// Each of `updates` counts as a step, so a slow sensor's limit covers as many readings as a fast one's.
+    fn fit_steady_limit(&mut self, updates: &[f64], steps_per_hour: f64) {
+        self.noise = estimate_noise(updates);
         let (mut monitor, mut durations) = (SensorMonitor::default(), Vec::new());
-        for &value in values {
+        for &value in updates {
             let steady_hours = monitor.steady_hours;
-            monitor.observe_movement(&profile, value, Some(0.0), steps_per_hour);
+            monitor.observe_movement(self, value, Some(0.0), steps_per_hour);
             durations.extend((monitor.steady_hours + 1.0 < steady_hours).then_some(steady_hours));
         }
         durations.push(monitor.steady_hours);
         // Each run counts once, so a past fault, which is one long run, does not raise a limit.
         let long_hours: f64 = durations.iter().filter(|&&hours| hours > 2.0 * MIN_STEADY_HOURS).sum();
-        if long_hours * steps_per_hour < MAX_STEADY_FRACTION * values.len() as f64 {
-            profile.max_steady_hours = MIN_STEADY_HOURS.max(2.0 * compute_quantile(durations, 0.998));
+        if long_hours * steps_per_hour < MAX_STEADY_FRACTION * updates.len() as f64 {
+            self.max_steady_hours = MIN_STEADY_HOURS.max(2.0 * compute_quantile(durations, 0.998));
         }
-        Some(profile)
     }
+}
+
+fn list_runs(values: &[f64]) -> impl Iterator<Item = &[f64]> + Clone {
+    values.chunk_by(|left, right| left == right)
+}
+
+fn estimate_noise(values: &[f64]) -> f64 {
+    let curvatures = values.windows(3).map(|triple| (triple[0] - 2.0 * triple[1] + triple[2]).abs());
+    // The median of the absolute second difference of white noise is 1.65 standard deviations.
+    compute_quantile(curvatures.filter(|value| value.is_finite()), 0.5) / 1.65
 }
 
 /// Returns those of the minimum and the maximum at which `values` stay in more than one long run.
 fn find_resting_values(values: &[f64]) -> Vec<f32> {
-    let long_runs = values.chunk_by(|left, right| left == right).filter(|run| run.len() > MAX_RUN_READING_COUNT);
+    let long_runs = list_runs(values).filter(|run| run.len() > MAX_RUN_READING_COUNT);
     let extremes = [f64::min, f64::max].map(|select| values.iter().copied().fold(f64::NAN, select));
     let is_recurring = |&extreme: &f64| long_runs.clone().filter(|run| run[0] == extreme).count() > 1;
     extremes.into_iter().filter(is_recurring).map(|extreme| extreme as f32).collect()
@@ -93,14 +128,15 @@ fn is_measurement(values: &[f64]) -> bool {
     compute_mean(changes.map(|change| f64::from(change != 0.0))) >= MIN_CHANGE_RATE
 }
 
-/// Returns true if `values` repeat because a fine sensor is updated only every few steps.
-fn is_slowly_updated(values: &[f64]) -> bool {
-    let runs = values.chunk_by(|left, right| left == right).filter(|run| run[0].is_finite());
+/// Returns the usual length of a run if `values` repeat because a fine sensor is updated only every few steps. Long
+/// runs must be periodic, since an operator's setting also changes rarely and by much.
+fn find_update_interval(values: &[f64]) -> Option<usize> {
+    let lengths = list_runs(values).filter(|run| run[0].is_finite()).map(|run| run.len() as f64);
     let changes = values.windows(2).map(|pair| (pair[1] - pair[0]).abs()).filter(|&change| change > 0.0);
-    let [min_length, max_length] =
-        [0.25, 0.75].map(|level| compute_quantile(runs.clone().map(|run| run.len() as f64), level));
+    let [min_length, max_length] = [0.25, 0.75].map(|level| compute_quantile(lengths.clone(), level) as usize);
     let [resolution, median_change] = [0.01, 0.5].map(|level| compute_quantile(changes.clone(), level));
-    min_length > 1.0 && max_length <= MAX_RUN_READING_COUNT as f64 && median_change > MIN_FINE_CHANGE_RATIO * resolution
+    let is_regular = min_length > 1 && max_length <= MAX_RUN_READING_COUNT.max(min_length + 1);
+    (is_regular && median_change > MIN_FINE_CHANGE_RATIO * resolution).then_some(max_length)
 }
 
 fn count_improbable_repeats(repeat_rate: f64) -> usize {
@@ -144,19 +180,25 @@ impl SensorMonitor {
         if !value.is_finite() {
             return;
         }
+        let run_length = self.repeat_count + 1;
         if value == self.value {
             self.repeat_count += 1;
         } else {
             self.finish_run();
         }
         self.value = value;
+        // A feed that is faster than the log averages as many more readings. No update of a slow sensor shows one
+        // step's dither.
+        let speed_ratio = (profile.update_step_count.unwrap_or(1) as f64 / run_length as f64).max(1.0);
+        let expected_change =
+            expected_change.map(|change| if profile.update_step_count.is_some() { 0.0 } else { change });
         if profile.resting_values.contains(&(value as f32)) {
             return self.observe_movement(profile, value, None, steps_per_hour);
         }
         // A coarse or slowly updated feed repeats its reading while the plant moves, so only the run's length counts.
         let is_coarse = self.repeat_rate >= MAX_REPEAT_RATE;
         if self.repeat_count == 0 || !is_coarse {
-            self.observe_movement(profile, value, expected_change, steps_per_hour);
+            self.observe_movement(profile, value, expected_change, speed_ratio * steps_per_hour);
         }
         let factor = if is_coarse && profile.is_disturbance { COARSE_DISTURBANCE_FACTOR } else { 1 };
         if self.repeat_count >= profile.max_repeat_count.max(factor * count_improbable_repeats(self.repeat_rate)) {
@@ -382,7 +424,6 @@ mod tests {
 
     /// See `journal/bug-slow-sensor-freeze-undetected.md`.
     #[test]
-    #[should_panic(expected = "the freeze is not detected")]
     fn a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing() {
         let mut live = generate_constraint(1, 0.001, 24);
         live[2000..].fill(0.123);
@@ -392,7 +433,6 @@ mod tests {
 
     /// See `journal/bug-slow-sensor-freeze-undetected.md`.
     #[test]
-    #[should_panic(expected = "the stuck sensor is not detected")]
     fn a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise() {
         let mut rng = StdRng::seed_from_u64(1);
         let noise: Vec<f64> = (0..10 * STEPS_PER_DAY).map(|_| rng.random_range(-0.026..0.026)).collect();
