@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_task::read_text_file;
+use pessimist_task::{Limits, read_text_file};
 
 use crate::SiteConfig;
 
@@ -13,15 +13,19 @@ pub struct LimitsWatcher {
     path: Option<PathBuf>,
     /// The config of the process's start, with the limits in force.
     site: SiteConfig,
-    /// The file's text at the latest check, or why it was unreadable.
-    text: Option<Result<String, String>>,
+    /// The file's text at the latest check, unless that failed. An error can end without an edit, once a task is known.
+    checked_text: Option<String>,
+    /// The latest valid text that was not just the start of an earlier one.
+    complete_text: String,
     error: Option<String>,
 }
 
 impl LimitsWatcher {
     /// `site` was loaded from `path`.
     pub fn new(path: Option<&Path>, site: &SiteConfig) -> Self {
-        Self { path: path.filter(|path| path.is_file()).map(Into::into), site: site.clone(), text: None, error: None }
+        let path = path.filter(|path| path.is_file());
+        let complete_text = path.and_then(|path| read_text_file(path).ok()).unwrap_or_default();
+        Self { path: path.map(Into::into), site: site.clone(), checked_text: None, complete_text, error: None }
     }
 
     /// If the file's limits have changed, returns what `apply_limits` gives for the initial config with those limits.
@@ -30,13 +34,18 @@ impl LimitsWatcher {
         let text = match read_text_file(&path) {
             // Some editors rename the old file before they write the new one.
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
-            result => result.map_err(|error| error.to_string()),
+            Ok(text) if self.checked_text.as_ref() == Some(&text) => return None,
+            result => result,
         };
-        if self.text.as_ref() == Some(&text) {
-            return None;
-        }
-        self.text = Some(text.clone());
-        let result = text.map_err(anyhow::Error::msg).and_then(|text| self.apply_text(&text, apply_limits));
+        self.checked_text = None;
+        let result = text.map_err(anyhow::Error::from).and_then(|text| {
+            let result = self.apply_text(&text, apply_limits)?;
+            if !self.complete_text.starts_with(&text) {
+                self.complete_text.clone_from(&text);
+            }
+            self.checked_text = Some(text);
+            Ok(result)
+        });
         let result = result.with_context(|| format!("cannot apply the limits in {}", path.display()));
         self.error = result.as_ref().err().map(|error| format!("{error:#}").lines().collect::<Vec<_>>().join(" "));
         result.ok()?
@@ -54,14 +63,82 @@ impl LimitsWatcher {
         // A write in place starts by truncating the file, and can fail there.
         ensure!(!text.is_empty(), "the file is empty");
         ensure!(format == self.site.format, "[format], which gives their units, has changed too; restart this process");
-        let site = SiteConfig { limits, ..self.site.clone() };
-        let result = apply_limits(&site)?;
+        let is_truncated = text.len() < self.complete_text.len() && self.complete_text.starts_with(text);
+        let site = SiteConfig { limits: merge_limits(&self.site.limits, &limits, is_truncated), ..self.site.clone() };
+        let result = (site.limits != self.site.limits).then(|| apply_limits(&site)).transpose()?;
+        if site.limits != limits {
+            tracing::warn!(
+                "the config no longer has all of its [limits]; they stay in force until this process restarts"
+            );
+        }
         self.site = site;
-        Ok(Some(result))
+        Ok(result)
     }
 
     /// Says why the limits in force may differ from the file's. No setpoint may be given meanwhile.
     pub fn get_error(&self) -> Option<String> {
         self.error.clone()
+    }
+}
+
+/// A partly written file can be valid TOML, so a bound that `edited` lacks stays. If the file `is_truncated`, its last
+/// number may lack digits too, so no bound gets wider.
+fn merge_limits(current: &Limits, edited: &Limits, is_truncated: bool) -> Limits {
+    let merge_bound = |current: Option<f64>, edited: Option<f64>, select_tighter: fn(f64, f64) -> f64| {
+        current
+            .zip(edited)
+            .filter(|_| is_truncated)
+            .map(|(left, right)| select_tighter(left, right))
+            .or(edited)
+            .or(current)
+    };
+    let mut limits = edited.clone();
+    for (name, current) in &current.0 {
+        let entry = limits.0.entry(name.clone()).or_default();
+        entry.min = merge_bound(current.min, entry.min, f64::max);
+        entry.max = merge_bound(current.max, entry.max, f64::min);
+        entry.ramp_per_hour = merge_bound(current.ramp_per_hour, entry.ramp_per_hour, f64::min);
+    }
+    limits
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str = "share_costs = true\n# Agreed.\n[limits.supply]\nramp_per_hour = 10\nmax = 105\nmin = 92\n";
+
+    fn start_watcher(path: &Path) -> LimitsWatcher {
+        std::fs::write(path, TEXT).unwrap();
+        LimitsWatcher::new(Some(path), &SiteConfig::load_partial(path).unwrap())
+    }
+
+    #[test]
+    fn no_part_of_a_file_widens_a_limit() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut watcher = start_watcher(file.path());
+        let expected = watcher.site.limits.clone();
+        for length in 0..=TEXT.len() {
+            std::fs::write(file.path(), &TEXT[..length]).unwrap();
+            watcher.reload_limits(|_| Ok(()));
+            let entry = watcher.site.limits.0.get("supply").copied().unwrap_or_default();
+            let is_kept = entry.min >= Some(92.0)
+                && entry.max.is_some_and(|max| max <= 105.0)
+                && entry.ramp_per_hour.is_some_and(|ramp| ramp <= 10.0);
+            assert!(is_kept, "{:?} gives {entry:?}", &TEXT[..length]);
+        }
+        assert_eq!((&watcher.site.limits, watcher.get_error()), (&expected, None));
+        std::fs::write(file.path(), TEXT.replace("92", "9")).unwrap();
+        assert_eq!(watcher.reload_limits(|site| Ok(site.limits.0["supply"].min)), Some(Some(9.0)));
+    }
+
+    #[test]
+    fn an_error_ends_without_another_edit_once_the_limits_are_accepted() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut watcher = start_watcher(file.path());
+        std::fs::write(file.path(), format!("{TEXT}[limits.next_task]\nmax = 1")).unwrap();
+        watcher.reload_limits::<()>(|_| anyhow::bail!("no task has next_task"));
+        assert!(watcher.get_error().unwrap().contains("no task has next_task"));
+        assert_eq!((watcher.reload_limits(|_| Ok(())), watcher.get_error()), (Some(()), None));
     }
 }
