@@ -69,11 +69,20 @@ impl Advisor {
         self.trial_state = trial_state;
     }
 
-    /// Adds a state that another process has stored for the same plant.
-    pub(crate) fn merge_state(&mut self, stored: SupervisorState) {
+    /// Adds the states that another process has stored for the same plant.
+    pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>) {
         self.swap_history_states();
-        self.state.merge_from(stored);
+        self.state.merge_from(state);
         self.swap_history_states();
+        match (&mut self.trial_state, trial_state) {
+            (Some(own), Some(stored)) if own.schedule == stored.schedule => own.merge_from(stored),
+            (own, stored @ Some(_)) => *own = stored,
+            (_, None) => {}
+        }
+    }
+
+    pub(crate) fn has_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
     /// A restarted feed may begin with rows that the stored state has accounted for. They would count twice, and the

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use jiff::Timestamp;
 use pessimist_task::{PlantConfig, Row, RowReader, Task};
 
@@ -40,8 +40,8 @@ pub struct LiveAdvisor {
     policy_version: Option<[FileVersion; 2]>,
     /// Whether the policy file must count as absent.
     is_withdrawn: Box<dyn Fn() -> bool + Send>,
-    /// Of the supervisor's state, as this process last read or wrote it.
-    state_version: FileVersion,
+    /// Of the supervisor's and the trial's state, as this process last read or wrote them.
+    state_versions: [FileVersion; 2],
     saved_event_count: usize,
     saved_step_count: usize,
     saved_at: Instant,
@@ -63,13 +63,8 @@ impl LiveAdvisor {
         policy_path: &Path,
     ) -> anyhow::Result<Self> {
         let mut advisor = Advisor::new(task, reader, trial)?;
-        let lock = lock_states(policy_path)?;
-        ensure!(
-            lock.is_some() || trial.is_none(),
-            "cannot lock {}: another process advises with this policy",
-            get_lock_path(policy_path).display()
-        );
-        let state_version = read_file_version(&SupervisorState::get_path(policy_path));
+        let lock = lock_states(policy_path, trial.is_some())?;
+        let state_versions = read_state_versions(policy_path);
         let trial_state = trial.map(|_| TrialState::load_file(policy_path)).transpose()?.flatten();
         let state = SupervisorState::load_file(policy_path)?;
         reader.set_sensor_history(state.sensor_history.clone());
@@ -83,7 +78,7 @@ impl LiveAdvisor {
             policy_path: policy_path.into(),
             policy_version: None,
             is_withdrawn: Box::new(|| false),
-            state_version,
+            state_versions,
             saved_event_count: 0,
             saved_step_count: 0,
             has_decided: false,
@@ -157,6 +152,7 @@ impl LiveAdvisor {
     }
 
     fn decide_and_save(&mut self, row: &Row, now: Timestamp, is_revocable: bool) -> Decision {
+        let merge_result = self.follow_replaced_files();
         let is_current = self.is_row_current(row, now);
         if let Some(warm_up) = self.warm_up.take_if(|_| is_current).filter(|warm_up| !warm_up.is_followed()) {
             self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
@@ -176,7 +172,7 @@ impl LiveAdvisor {
         let decision = self.advisor.decide_timed_row(row, is_current);
         self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_decision(&decision, row.timestamp, now));
         // Advice that is not on record would later count as the plant's own operation.
-        match self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none()) {
+        match merge_result.and_then(|()| self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none())) {
             Err(error) => Decision {
                 timestamp: decision.timestamp,
                 series: decision.series,
@@ -188,6 +184,8 @@ impl LiveAdvisor {
 
     /// Shows the supervisor a step in which the plant takes no advice.
     pub fn observe_row(&mut self, row: &Row) {
+        // A save and the next decision repeat it.
+        self.follow_replaced_files().ok();
         self.reload_policy();
         let now = Timestamp::now();
         self.advisor.track_history(row, now);
@@ -219,16 +217,46 @@ impl LiveAdvisor {
         self.advisor.preview_rows(std::slice::from_ref(row)).remove(0)
     }
 
+    /// The lock's holder can find other states too, as on a disk that is mounted late, or after a copy from a backup.
+    fn follow_replaced_files(&mut self) -> anyhow::Result<()> {
+        let Some(lock) = &self.lock else { return Ok(()) };
+        let locked = lock.metadata()?;
+        let current = fs::metadata(get_lock_path(&self.policy_path));
+        let is_locked = current.is_ok_and(|current| (current.dev(), current.ino()) == (locked.dev(), locked.ino()));
+        if !is_locked && self.policy_path.exists() {
+            self.lock = lock_states(&self.policy_path, self.advisor.has_trial())?;
+        }
+        self.merge_stored_states()
+    }
+
+    /// Adds the stored states that this process has not read, so that a save loses nothing.
+    fn merge_stored_states(&mut self) -> anyhow::Result<()> {
+        let versions = read_state_versions(&self.policy_path);
+        if versions == self.state_versions {
+            return Ok(());
+        }
+        let state = SupervisorState::load_file(&self.policy_path)?;
+        let trial_state = if self.advisor.has_trial() { TrialState::load_file(&self.policy_path)? } else { None };
+        let initial_advisor = self.warm_up.as_mut().map(|warm_up| &mut warm_up.initial_advisor);
+        let earlier_advisor = self.checkpoint.as_mut().map(|checkpoint| &mut checkpoint.advisor);
+        for advisor in [Some(&mut self.advisor), initial_advisor, earlier_advisor].into_iter().flatten() {
+            advisor.merge_states(state.clone(), trial_state.clone());
+        }
+        if trial_state.is_some() {
+            // Loading the policy checks the trial's schedule.
+            self.policy_version = None;
+        }
+        self.state_versions = versions;
+        Ok(())
+    }
+
     pub fn save_state(&mut self) -> anyhow::Result<()> {
+        self.follow_replaced_files()?;
         // The lock is only borrowed, so that a restart of its holder gets it back.
         let borrows_lock = self.lock.is_none() && self.has_decided;
-        let borrowed_lock = if borrows_lock { lock_states(&self.policy_path)? } else { None };
-        let state_path = SupervisorState::get_path(&self.policy_path);
-        if borrowed_lock.is_some() && read_file_version(&state_path) != self.state_version {
-            let stored = SupervisorState::load_file(&self.policy_path)?;
-            self.warm_up.iter_mut().for_each(|warm_up| warm_up.initial_advisor.merge_state(stored.clone()));
-            self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.advisor.merge_state(stored.clone()));
-            self.advisor.merge_state(stored);
+        let borrowed_lock = if borrows_lock { lock_states(&self.policy_path, false)? } else { None };
+        if borrowed_lock.is_some() {
+            self.merge_stored_states()?;
         }
         if self.lock.is_some() || borrowed_lock.is_some() {
             self.advisor.set_sensor_history(self.reader.get_sensor_history());
@@ -241,7 +269,7 @@ impl LiveAdvisor {
             }
             advisor.get_supervisor_state().save_file(&self.policy_path)?;
             advisor.get_trial_state().map(|state| state.save_file(&self.policy_path)).transpose()?;
-            self.state_version = read_file_version(&state_path);
+            self.state_versions = read_state_versions(&self.policy_path);
         }
         (self.saved_event_count, self.saved_step_count) = (self.advisor.count_events(), self.advisor.count_steps());
         self.saved_at = Instant::now();
@@ -254,18 +282,23 @@ fn read_file_version(path: &Path) -> FileVersion {
     metadata.map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
 }
 
+fn read_state_versions(policy_path: &Path) -> [FileVersion; 2] {
+    [SupervisorState::get_path(policy_path), TrialState::get_path(policy_path)].map(|path| read_file_version(&path))
+}
+
 /// Version 0.2.0 locks the same file.
 fn get_lock_path(policy_path: &Path) -> PathBuf {
     policy_path.with_extension("trial.lock")
 }
 
-/// Returns `None` if another process holds the lock.
-fn lock_states(policy_path: &Path) -> anyhow::Result<Option<File>> {
+/// Returns `None` if another process holds the lock, unless it `is_required`.
+fn lock_states(policy_path: &Path, is_required: bool) -> anyhow::Result<Option<File>> {
     let lock_path = get_lock_path(policy_path);
     let try_lock = || -> anyhow::Result<_> {
         lock_path.parent().map(fs::create_dir_all).transpose()?;
         let file = File::create(&lock_path)?;
         match file.try_lock() {
+            Err(TryLockError::WouldBlock) if is_required => bail!("another process advises with this policy"),
             Err(TryLockError::WouldBlock) => Ok(None),
             result => Ok(result.map(|()| Some(file))?),
         }

@@ -121,14 +121,15 @@ impl SeriesState {
         RowOrder::New
     }
 
-    /// Keeps the fallbacks of both states. The rest is that of the one with a spent budget, or else of the newer one.
-    fn merge_from(&mut self, mut stored: Self) {
+    /// Keeps the fallbacks of both states. The rest is that of the one with a spent budget, or else of the newer one,
+    /// unless only `stored` has given advice.
+    fn merge_from(&mut self, mut stored: Self, is_only_stored_advised: bool) {
         let get_priority = |series: &Self| (series.supervisor.get_pause_reason().is_some(), series.latest_microseconds);
         if !self.is_observed {
             *self = stored;
             return;
         }
-        if get_priority(&stored) > get_priority(self) {
+        if is_only_stored_advised || get_priority(&stored) > get_priority(self) {
             std::mem::swap(self, &mut stored);
             self.is_observed = true;
         }
@@ -180,6 +181,12 @@ impl SupervisorState {
     pub(crate) fn merge_from(&mut self, stored: Self) {
         let mut other = Self::new(self.task_hash.clone(), self.equipment_changed);
         other.restore_from(stored);
+        // A process that has given no advice has spent no budget, however recent its rows are.
+        let has_advice = |state: &Self| state.advised_periods.values().any(|periods| !periods.is_empty());
+        let is_only_stored_advised = has_advice(&other) && !has_advice(self);
+        if self.policy_origin == PolicyOrigin::default() {
+            self.policy_origin = other.policy_origin;
+        }
         for (name, mut all_periods) in other.advised_periods {
             let periods = self.advised_periods.entry(name).or_default();
             all_periods.append(periods);
@@ -196,7 +203,7 @@ impl SupervisorState {
             if self.policy_origin.rolls_back(other.policy_origin) {
                 series.supervisor.reset_region();
             }
-            self.get_series(&name).merge_from(series);
+            self.get_series(&name).merge_from(series, is_only_stored_advised);
         }
     }
 

@@ -68,6 +68,15 @@ impl TrialState {
         Self { task_hash, schedule, step_microseconds, observations, series }
     }
 
+    /// Adds the blocks of `stored`, which has the same schedule.
+    pub(crate) fn merge_from(&mut self, stored: Self) {
+        for (name, mut record) in stored.series {
+            let own = self.series.entry(name).or_default();
+            record.blocks.append(&mut own.blocks);
+            *own = SeriesRecord { fallback_count: own.fallback_count.max(record.fallback_count), ..record };
+        }
+    }
+
     /// Records the block of a live row, and returns whether it is the policy's.
     pub(crate) fn record_row(
         &mut self,

@@ -3,8 +3,8 @@ use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
 use pessimist_advice::{
-    FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialState, read_live_problem, read_pause_reason,
-    record_resumption,
+    FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialConfig, TrialState, read_live_problem,
+    read_pause_reason, record_resumption,
 };
 use pessimist_safety::VerdictKind;
 use pessimist_task::Row;
@@ -69,6 +69,77 @@ fn a_fallback_and_a_spent_budget_survive_a_crash() {
     plant.advice_cost = 1.0;
     run_process(&mut plant, 2 * STEPS_PER_DAY);
     assert_eq!(run_process(&mut plant, 1)[0].reason.as_deref(), Some("the loss budget is spent"));
+}
+
+/// Runs `use_disk`, hides its directory, and returns an advisor that started before the directory came back.
+fn open_before_mount(
+    plant: &mut Plant,
+    path: &Path,
+    trial: Option<&TrialConfig>,
+    use_disk: impl FnOnce(&mut Plant, LiveAdvisor),
+) -> LiveAdvisor {
+    let (directory, hidden_directory) = (path.parent().unwrap(), path.parent().unwrap().with_extension("hidden"));
+    let advisor = LiveAdvisor::open_files(&TASK, &plant.reader, trial, path).unwrap();
+    use_disk(plant, advisor);
+    fs::rename(directory, &hidden_directory).unwrap();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, trial, path).unwrap();
+    plant.run_steps(2, |row| advisor.decide_row(row));
+    fs::remove_dir_all(directory).unwrap();
+    fs::rename(&hidden_directory, directory).unwrap();
+    advisor
+}
+
+#[test]
+fn a_disk_that_is_mounted_late_keeps_its_trial_its_fallback_and_its_lock() {
+    let (mut plant, directory, config) = (Plant::new(""), tempfile::tempdir().unwrap(), create_trial_config());
+    let path = directory.path().join("released/policy.onnx");
+    let list_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times();
+    let mut expected = Vec::new();
+    let mut advisor = open_before_mount(&mut plant, &path, Some(&config), |plant, mut advisor| {
+        fs::write(&path, encode_minimum_policy()).unwrap();
+        plant.run_steps(3 * STEPS_PER_DAY, |row| advisor.decide_row(row));
+        while plant.run_steps(1, |row| advisor.decide_row(row))[0].status == Status::Ok {}
+        while plant.run_steps(1, |row| advisor.decide_row(row))[0].status != Status::Ok {}
+        plant.stuck_reading = Some((2, -1.0));
+        plant.run_steps(1, |row| advisor.decide_row(row));
+        plant.stuck_reading = None;
+        expected = list_blocks();
+    });
+    let decisions = plant.run_steps(FALLBACK_STEP_COUNT, |row| advisor.decide_row(row));
+    assert_eq!(list_blocks(), expected);
+    assert_eq!(count_status(&decisions, Status::Baseline), FALLBACK_STEP_COUNT - 3);
+    assert!(LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path).is_err());
+}
+
+#[test]
+fn a_disk_that_is_mounted_late_keeps_its_trust_region() {
+    let (mut plant, directory, config) = (Plant::new(""), tempfile::tempdir().unwrap(), create_trial_config());
+    let path = directory.path().join("released/policy.onnx");
+    let mut advisor = open_before_mount(&mut plant, &path, Some(&config), |plant, mut advisor| {
+        fs::write(&path, encode_minimum_policy()).unwrap();
+        plant.run_steps(15 * STEPS_PER_DAY, |row| advisor.decide_row(row));
+    });
+    let decisions = plant.run_steps(STEPS_PER_DAY, |row| advisor.decide_row(row));
+    let deviations = &plant.deviations[plant.deviations.len() - STEPS_PER_DAY..];
+    assert!(deviations.iter().sum::<f64>() / (count_status(&decisions, Status::Ok) as f64) < -6.0);
+}
+
+#[test]
+fn earlier_copies_of_the_states_take_nothing_from_a_running_trial() {
+    let (mut plant, directory, config) = (Plant::new(""), tempfile::tempdir().unwrap(), create_trial_config());
+    let path = directory.path().join("policy.onnx");
+    fs::write(&path, encode_minimum_policy()).unwrap();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path).unwrap();
+    let paths = [SupervisorState::get_path(&path), TrialState::get_path(&path)];
+    let read_files = || paths.clone().map(|path| fs::read(path).unwrap());
+    plant.run_steps(STEPS_PER_DAY, |row| advisor.decide_row(row));
+    let copies = read_files();
+    plant.run_steps(2 * STEPS_PER_DAY, |row| advisor.decide_row(row));
+    advisor.save_state().unwrap();
+    let expected = read_files();
+    paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
+    advisor.save_state().unwrap();
+    assert!(read_files() == expected);
 }
 
 #[test]
