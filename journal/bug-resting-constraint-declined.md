@@ -9,13 +9,17 @@ Found by the tester of the sensor fixes. Release 0.2.0 did not have it.
 **Fix.** A constraint's profile stores its logged minimum and maximum if the log stays there in at least two runs of over 12 steps. A reading at such a value counts
 toward neither the frozen nor the stuck limit.
 
-**Cost.** A sensor that freezes at exactly such a value is not noticed, as in 0.2.0. Equipment that was off in fewer than two logged runs is still declined while it is off.
+**Cost.** A sensor that freezes at exactly such a value is not noticed, as in 0.2.0.
 
 **Test.** `a_constraint_may_stay_at_a_recurring_extreme_of_its_log`.
 
-**Open (constraint-rests-off-extreme).** The tester of this fix saw a constraint that rests daily between its logged extremes, such as a standby power, lose 1,778
-of 4,032 steps. That is new with the fix, which takes each long run for a past fault. It stays, since the earlier bug gave unsafe setpoints. The row reader also declines a signed input
-that rests at 0, which 0.2.0 did not. Letting any value with ten long runs rest, and a signed power at 0, ends both. But [a freeze at that value then passes](frozen-sensor-table.md).
+**Second fix (constraint-rests-off-extreme).** The tester of this fix saw a constraint that rests daily between its logged extremes, such as a standby power, lose 1,778
+of 4,032 steps, since each long run passed for a past fault. The row reader also declined a signed input that rests at 0. Now any value with ten long runs rests, and so does an
+extreme of 0 with one. Import and the row reader exempt 0 for every signed sensor but temperatures and disturbances.
 
-**Expected failures.** `a_constraint_may_stay_at_a_recurring_value_between_its_extremes`, `a_signed_input_may_rest_at_zero` and
-`equipment_that_was_never_off_in_the_log_may_be_off`.
+**Its cost.** [A freeze at exactly such a value passes](frozen-sensor-table.md). So does a signed power or flow that fails to 0 and is no constraint, as an unsigned one does.
+
+**Tests.** `a_constraint_may_stay_at_a_recurring_value_between_its_extremes` and `a_signed_input_may_rest_at_zero`.
+
+**Open.** Equipment that is off is declined if the log never shows that, or only as a jump that import takes for an outage. So is a level that rests at a new value
+each time, for most of the day. The expected failure is `equipment_that_was_never_off_in_the_log_may_be_off`.

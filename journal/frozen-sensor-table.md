@@ -37,7 +37,7 @@ The invariant: a reading is a fault only once it has stayed equal, or within its
 - **Slow updates (kept).** A slowly logged sensor is judged on its updates, as a slow live feed already was, and periodic updates may have any interval. 14 of the 305 counts
   fall and none rises. Counting the hours instead of the updates declined 1,594 steps of calm weeks with hourly updates, since the estimated noise includes the signal.
   Counting updates left 3 such steps, and tripling the limit none.
-- **Resting values (not kept).** Any value with ten long runs rests, as does 0 after one, and 0 is exempt for every signed sensor but temperatures and disturbances. Five
+- **Resting values (kept, as an exception to the rule).** Any value with ten long runs rests, as does 0 after one, and 0 is exempt for every signed sensor but temperatures and disturbances. Five
   working sensors go from 1,094 to 3,902 declined steps to none. But a freeze at exactly the resting value then passes, as in 0.2.0. No check on one sensor's
   readings avoids that: the faulty feed equals the working one.
 - **Live resolution (not kept).** The limit is twice the longest run of the log rounded to the smallest live change. It removes 80% to 94% of the wrong declines, but a

@@ -35,6 +35,8 @@ const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
 const MIN_CHANGE_RATE: f64 = 0.1;
 /// A logged run of equal readings is a past fault if it is this many times longer than almost all others.
 const PAST_FAULT_FACTOR: f64 = 8.0;
+/// This many such runs at one value are normal operation, as in import.
+const MIN_REGULAR_RUN_COUNT: usize = 10;
 
 /// How a working sensor behaves in the plant's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,11 +65,11 @@ impl SensorProfile {
         if !is_fine && (is_disturbance || update_step_count.is_none() && !is_measurement(values)) {
             return None;
         }
-        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values) };
         let counts = list_runs(values).map(|run| (run.len() - 1) as f64);
+        let fault_count = PAST_FAULT_FACTOR * compute_quantile(counts.clone(), 0.99);
+        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values, fault_count) };
         // Import drops the past faults only of a fine sensor.
-        let fault_count = if is_fine { f64::MAX } else { PAST_FAULT_FACTOR * compute_quantile(counts.clone(), 0.99) };
-        let unusual_count = compute_quantile(counts.filter(|&count| count <= fault_count), 0.9999);
+        let unusual_count = compute_quantile(counts.filter(|&count| is_fine || count <= fault_count), 0.9999);
         let max_repeat_count = count_improbable_repeats(repeat_rate).max(2 * unusual_count as usize);
         let mut profile = Self {
             noise: f64::MAX,
@@ -115,12 +117,17 @@ fn estimate_noise(values: &[f64]) -> f64 {
     compute_quantile(curvatures.filter(|value| value.is_finite()), 0.5) / 1.65
 }
 
-/// Returns those of the minimum and the maximum at which `values` stay in more than one long run.
-fn find_resting_values(values: &[f64]) -> Vec<f32> {
-    let long_runs = list_runs(values).filter(|run| run.len() > MAX_RUN_READING_COUNT);
+/// Returns the values at which equipment stays. At an extreme that takes two long runs, or one at 0, since import has
+/// dropped the outages. Elsewhere it takes regular runs of over `fault_count` repeats, which a coarse sensor lacks.
+fn find_resting_values(values: &[f64], fault_count: f64) -> Vec<f32> {
+    let mut long_runs: Vec<_> = list_runs(values).filter(|run| run.len() > MAX_RUN_READING_COUNT).collect();
+    long_runs.sort_by(|left, right| left[0].total_cmp(&right[0]));
     let extremes = [f64::min, f64::max].map(|select| values.iter().copied().fold(f64::NAN, select));
-    let is_recurring = |&extreme: &f64| long_runs.clone().filter(|run| run[0] == extreme).count() > 1;
-    extremes.into_iter().filter(is_recurring).map(|extreme| extreme as f32).collect()
+    let is_resting = |runs: &&[&[f64]]| {
+        extremes.contains(&runs[0][0]) && (runs.len() > 1 || runs[0][0] == 0.0)
+            || runs.iter().filter(|run| (run.len() - 1) as f64 > fault_count).count() >= MIN_REGULAR_RUN_COUNT
+    };
+    long_runs.chunk_by(|left, right| left[0] == right[0]).filter(is_resting).map(|runs| runs[0][0] as f32).collect()
 }
 
 fn is_measurement(values: &[f64]) -> bool {
@@ -407,7 +414,6 @@ mod tests {
 
     /// See `journal/bug-resting-constraint-declined.md`.
     #[test]
-    #[should_panic(expected = "a working sensor has a fault")]
     fn a_constraint_may_stay_at_a_recurring_value_between_its_extremes() {
         let mut logged = generate_constraint(0, 0.001, 1);
         logged.chunks_mut(STEPS_PER_DAY).for_each(|day| day[..STEPS_PER_DAY / 2].fill(0.0));

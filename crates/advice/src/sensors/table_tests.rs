@@ -358,7 +358,6 @@ fn a_coarse_constraint_that_freezes_is_detected() {
 
 /// See `journal/bug-resting-constraint-declined.md`.
 #[test]
-#[should_panic(expected = "a working sensor is declined")]
 fn a_signed_input_may_rest_at_zero() {
     assert_never_declined("signed tank power");
     assert_never_declined("signed peak boiler");

@@ -53,22 +53,29 @@ impl ChangeStatistics {
         (is_weather(field, settings) && 10 * self.change_count >= FROZEN_ROW_COUNT).then_some(COARSE_FROZEN_ROW_COUNT)
     }
 
-    /// Returns true if a process can stay at the value of `row`: near a bound, at 0 unless the sensor is signed, or at
-    /// a setpoint, as a readback or a tight control loop does.
+    /// Returns true if a process can stay at the value of `row`: near a bound, at 0, or at a setpoint, as a readback or
+    /// a tight control loop does. A signed power or flow is 0 while it is off, but a temperature or a disturbance is not.
     pub fn can_rest(&self, field: &Field, table: &Table, row: usize, settings: &Settings) -> bool {
         let value = table.get_value(row, field.slot);
-        let is_signed = field.min < 0.0 && 0.0 < field.max && field.slot != Slot::Reward;
+        let crosses_zero =
+            field.min < 0.0 && 0.0 < field.max && (is_temperature(field) || is_disturbance(field, settings));
         let is_setpoint = |setpoint: &Field| (table.get_value(row, setpoint.slot) - value).abs() <= 1e-4 * value.abs();
         !is_weather(field, settings) && (value - field.min).min(field.max - value) <= 0.01 * (self.max - self.min)
-            || if value == 0.0 { !is_signed } else { settings.list_setpoint_fields().any(is_setpoint) }
+            || if value == 0.0 { !crosses_zero } else { settings.list_setpoint_fields().any(is_setpoint) }
     }
 }
 
 /// The weather is no equipment, so it neither holds a temperature nor saturates at one.
 pub(crate) fn is_weather(field: &Field, settings: &Settings) -> bool {
-    let Slot::Observation(index) = field.slot else { return false };
-    settings.task.observations[index].role == Some(Role::Disturbance)
-        && field.unit.as_deref().and_then(find_quantity) == Some("temperature")
+    is_disturbance(field, settings) && is_temperature(field)
+}
+
+fn is_disturbance(field: &Field, settings: &Settings) -> bool {
+    matches!(field.slot, Slot::Observation(index) if settings.task.observations[index].role == Some(Role::Disturbance))
+}
+
+fn is_temperature(field: &Field) -> bool {
+    field.unit.as_deref().and_then(find_quantity) == Some("temperature")
 }
 
 pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bool {
