@@ -42,6 +42,8 @@ pub struct Recorder {
     pending_path: PathBuf,
     timestamp_column: String,
     pending_row: Option<PendingRow>,
+    /// Whether `pending_row` is from an earlier process, which may have appended it before it ended.
+    is_restored: bool,
 }
 
 fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
@@ -64,6 +66,7 @@ impl Recorder {
             pending_path,
             timestamp_column: timestamp_column.into(),
             pending_row,
+            is_restored: true,
         })
     }
 
@@ -83,6 +86,7 @@ impl Recorder {
             row.cells.extend(outcome);
             self.append_row(&row).with_context(|| format!("cannot append to {}", self.log_directory.display()))?;
         }
+        self.is_restored = false;
         save_state(&self.pending_path, self.pending_row.insert(next_row))
     }
 
@@ -100,9 +104,11 @@ impl Recorder {
                 PRIVATE_MODE,
             )?);
         };
-        // A power loss can leave part of a line, and a restart or a clock that was set back can repeat a timestamp.
+        // A power loss can leave part of a line.
         let complete_length = contents.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
-        if contents[..complete_length].split(|&byte| byte == b'\n').any(|line| line.starts_with(timestamp.as_bytes())) {
+        // Any other line with this timestamp is another step, from before the clock was set back.
+        let last_line = contents[..complete_length].rsplit(|&byte| byte == b'\n').nth(1).unwrap_or_default();
+        if self.is_restored && last_line.starts_with(timestamp.as_bytes()) {
             return Ok(());
         }
         let mut file = File::options().append(true).open(&path)?;
@@ -149,5 +155,28 @@ mod tests {
             fs::read_to_string(log_path).unwrap().strip_prefix(RECORDED_LOG_PREAMBLE).unwrap(),
             "\ntime,\"flow, total\",setpoint\n1970-01-01T00:00:01Z,1,20\n1970-01-01T00:00:02Z,2,30\n"
         );
+    }
+
+    #[test]
+    fn steps_that_repeat_a_timestamp_after_a_clock_correction_are_appended() {
+        // The step at 86,400 s is in another file, so the step at 3 s follows its own timestamp.
+        for (seconds, has_restarts) in [([1, 2, 3, 1, 2, 3, 4], true), ([1, 2, 1, 3, 86_400, 3, 4], false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let log_directory = directory.path().join("recorded");
+            let open_recorder = || Recorder::open_directories(&log_directory, directory.path(), "time").unwrap();
+            let mut recorder = open_recorder();
+            for (index, second) in seconds.into_iter().enumerate() {
+                if has_restarts {
+                    recorder = open_recorder();
+                }
+                let cells = Cells::from([("index".into(), index.to_string())]);
+                let row =
+                    PendingRow { timestamp: Timestamp::from_second(second).unwrap(), cells, ..Default::default() };
+                recorder.start_row(Cells::new(), row).unwrap();
+            }
+            let paths = fs::read_dir(&log_directory).unwrap().map(|entry| entry.unwrap().path());
+            let text: String = paths.map(|path| fs::read_to_string(path).unwrap()).collect();
+            assert!((0..6).all(|index| text.matches(&format!("Z,{index}\n")).count() == 1), "{text}");
+        }
     }
 }

@@ -182,6 +182,16 @@ fn merge_duplicates(
     for series in all_series {
         let (start, mut kept_source) = (kept_count, 0);
         for row in series.rows.clone() {
+            // After its clock is set back, `control` records other steps with the same timestamps. The later one
+            // replaces the earlier as a whole, since a merged row would describe neither.
+            if row + 1 < series.rows.end
+                && table.timestamps[row + 1] == table.timestamps[row]
+                && origins.is_recorded(order[row])
+                && origins.get_file_index(order[row + 1]) == origins.get_file_index(order[row])
+            {
+                report.skipped_rows.duplicate += 1;
+                continue;
+            }
             let kept_row = kept_count.saturating_sub(1);
             let distance =
                 if kept_count > start { table.timestamps[row] - table.timestamps[kept_row] } else { i64::MAX };

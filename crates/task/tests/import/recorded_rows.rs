@@ -176,3 +176,16 @@ fn the_series_of_live_rows_does_not_depend_on_a_file_name() {
     let reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &plant).unwrap();
     assert_eq!(reader.follow_stream(CLEAN_CSV.as_bytes()).unwrap().next().unwrap().unwrap().series, "");
 }
+
+#[test]
+fn a_step_that_was_recorded_after_a_clock_correction_replaces_the_misdated_one() {
+    let format_line = |step: i64, cells: &str| format!("{},{cells}\n", START_SECONDS + 300 * step);
+    let mut text = create_recording(0..10, ["", ""]);
+    text.extend((5..15).map(|step| format_line(step, if step == 7 { "1,50,unavailable,-2" } else { "1,50,70,-2" })));
+    let (log, report) = import_texts(TASK, &[text], "");
+    assert_eq!((report.row_count, report.skipped_rows.duplicate, report.transition_count), (20, 5, 13));
+    for row in log.segments.iter().flat_map(|segment| segment.get_transition_rows()) {
+        let is_corrected = log.timestamps[row] >= 1_000_000 * (START_SECONDS + 300 * 5);
+        assert_eq!((log.get_action(row)[0], log.rewards[row]), if is_corrected { (70.0, -2.0) } else { (80.0, -1.0) });
+    }
+}
