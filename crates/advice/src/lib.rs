@@ -33,7 +33,7 @@ pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;
 pub use resumption::record_resumption;
 pub use savings::{
-    MeasuredSavings, MonthlySavings, RECENT_DAY_COUNT, SavingsEstimator, TrialAssignments, TrialSource,
+    MeasuredSavings, MonthlySavings, RECENT_DAY_COUNT, RecentPeriod, SavingsEstimator, TrialAssignments, TrialSource,
     ViolationChange, ViolationRates, is_violation_rise,
 };
 pub use state::{SupervisorState, read_live_problem, read_pause_reason};

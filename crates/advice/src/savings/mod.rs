@@ -21,7 +21,7 @@ use jiff::{Timestamp, ToSpan};
 use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
 use serde::{Deserialize, Serialize};
-pub use violations::{RECENT_DAY_COUNT, ViolationRates, is_violation_rise};
+pub use violations::{RECENT_DAY_COUNT, RecentPeriod, ViolationRates, is_violation_rise};
 
 use crate::{Interval, TrialState};
 

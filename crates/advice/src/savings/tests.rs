@@ -197,6 +197,26 @@ fn violations_under_the_policy_do_not_count_against_the_own_controller() {
     assert_eq!(cases.map(|(baseline, recent)| is_violation_rise(baseline, recent)), [true, false, false, true]);
 }
 
+#[test]
+fn rows_that_are_dated_in_the_future_hide_no_rise_of_violations() {
+    let (step_count, future_seconds) = (60 * STEPS_PER_DAY, Timestamp::now().as_second() + 365 * 86_400);
+    // The clock was ahead for a moment, is ahead since the violations began, and was always ahead.
+    for future_steps in [100..103, step_count - 200..step_count, 0..step_count] {
+        let get_seconds = |step| step * STEP_SECONDS + i64::from(future_steps.contains(&step)) * future_seconds;
+        let timestamps: Vec<_> = (0..step_count).map(get_seconds).collect();
+        let mut rng = StdRng::seed_from_u64(0);
+        let noise: Vec<_> = timestamps.iter().map(|_| rng.random_range(1.0..2.0)).collect();
+        let get_temperature = |(step, noise)| noise + if step >= step_count - 200 { 70.0 } else { 80.0 };
+        let temperatures: Vec<_> = (0..).zip(&noise).map(get_temperature).collect();
+        let mut columns = ["load", "wind", "supply", "reward"].map(|name| (name, &noise[..])).to_vec();
+        columns.push(("temperature", &temperatures));
+        let (log, _) = import_columns(&TASK, &Default::default(), &timestamps, &[], &columns).unwrap();
+        let rates = ViolationRates::measure_constraints(&log, None).remove(0);
+        let is_reported = |rise: pessimist_protocol::wire::ViolationRise| rise.recent_percent > 15.0;
+        assert!(rates.find_rise().is_some_and(is_reported), "{future_steps:?}: {rates:?}");
+    }
+}
+
 /// Returns the savings of 30 days in which the plant is stopped at a temperature of 0. `get_temperature` takes the index
 /// of a step, and returns `None` for an absent row.
 fn measure_temperatures(get_temperature: impl Fn(i64) -> Option<f64>) -> (MeasuredSavings, ViolationRates) {

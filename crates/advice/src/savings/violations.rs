@@ -1,5 +1,8 @@
 //! How often a log violates its constraints. A plant's page and its heartbeat share the rule for a rise.
 
+use std::ops::Range;
+
+use jiff::Timestamp;
 use pessimist_protocol::wire::ViolationRise;
 use pessimist_task::{Log, LoggedConstraint};
 
@@ -8,6 +11,25 @@ use super::{MICROSECONDS_PER_DAY, TrialAssignments, WeightedSum};
 pub const RECENT_DAY_COUNT: u32 = 14;
 /// A rate has risen if it has doubled, but it needs at least the first of these increases and at most the second.
 const RISE_POINTS: [f64; 2] = [0.2, 1.0];
+
+/// The last [`RECENT_DAY_COUNT`] days of a log, and of its part before the system time. They differ only if a fast
+/// clock has dated rows in the future, and then either may hold the newest rows.
+pub struct RecentPeriod([Range<i64>; 2]);
+
+impl RecentPeriod {
+    pub fn from_log(log: &Log) -> Self {
+        let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
+        let duration = (f64::from(RECENT_DAY_COUNT) * MICROSECONDS_PER_DAY) as i64;
+        Self([i64::MAX, Timestamp::now().as_microsecond()].map(|end| {
+            let last_time = rows.clone().map(|row| log.timestamps[row]).filter(|&time| time < end).max();
+            last_time.map_or(end, |time| time - duration + 1)..end
+        }))
+    }
+
+    pub fn contains_time(&self, microseconds: i64) -> bool {
+        self.0.iter().any(|period| period.contains(&microseconds))
+    }
+}
 
 /// Percentages of the steps in which one constraint's value is known. Each is absent if there are none.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,7 +40,7 @@ pub struct ViolationRates {
     pub baseline_percent: Option<f64>,
     /// In the policy's blocks.
     pub policy_percent: Option<f64>,
-    /// In the log's last [`RECENT_DAY_COUNT`] days.
+    /// In the log's [`RecentPeriod`].
     pub recent_percent: Option<f64>,
 }
 
@@ -28,10 +50,10 @@ impl ViolationRates {
         let rows = log.segments.iter().flat_map(|segment| {
             segment.get_transition_rows().map(|row| (row, segment.series_index, log.timestamps[row]))
         });
-        let end_time = rows.clone().map(|(.., time)| time).max().unwrap_or(0);
+        let recent_period = RecentPeriod::from_log(log);
         let mut sums = vec![[WeightedSum::default(); 3]; log.constraints.len()];
         let mut add_step = |series_index, time: i64, find_violation: &dyn Fn(usize) -> Option<bool>| {
-            let is_recent = ((end_time - time) as f64) < f64::from(RECENT_DAY_COUNT) * MICROSECONDS_PER_DAY;
+            let is_recent = recent_period.contains_time(time);
             let is_baseline = assignments.map_or(!is_recent, |trial| trial.is_settled(series_index, time));
             let assignment = assignments.and_then(|trial| trial.find_assignment(series_index, time));
             let weights = [is_baseline, assignment.is_some_and(|block| block.is_policy), is_recent].map(f64::from);

@@ -9,13 +9,12 @@ mod sharing;
 
 use anyhow::{Context, Result};
 use maud::{Markup, html};
-use pessimist_advice::{RECENT_DAY_COUNT, ViolationRates, read_live_problem, read_pause_reason};
+use pessimist_advice::{RecentPeriod, ViolationRates, read_live_problem, read_pause_reason};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
 use pessimist_task::{ImportReport, Log, Task, import_log};
 
-use crate::chart::SECONDS_PER_DAY;
 use crate::format::{format_quantity, get_reward_unit};
 use crate::page::{Severity, render_answer, render_date, render_page, render_section, render_sentence};
 
@@ -26,7 +25,7 @@ struct Plant<'a> {
     config: &'a SiteConfig,
     task: &'a Task,
     log: &'a Log,
-    /// The transitions of the log's last `RECENT_DAY_COUNT` days.
+    /// The transitions of the log's [`RecentPeriod`].
     recent_rows: Vec<usize>,
     /// Absent if the trial's files are unreadable.
     trial: Option<TrialLog<'a>>,
@@ -36,14 +35,12 @@ struct Plant<'a> {
 impl<'a> Plant<'a> {
     fn new(config: &'a SiteConfig, task: &'a Task, log: &'a Log, trial: Option<TrialLog<'a>>) -> Self {
         let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
-        let rows = rows.map(|row| (row, log.timestamps[row] as f64 / 1e6));
-        let end_seconds = rows.clone().map(|(_, seconds)| seconds).fold(f64::MIN, f64::max);
-        let start_seconds = end_seconds - f64::from(RECENT_DAY_COUNT) * SECONDS_PER_DAY;
+        let recent_period = RecentPeriod::from_log(log);
         Self {
             config,
             task,
             log,
-            recent_rows: rows.filter(|&(_, seconds)| seconds > start_seconds).map(|(row, _)| row).collect(),
+            recent_rows: rows.filter(|&row| recent_period.contains_time(log.timestamps[row])).collect(),
             violation_rates: match &trial {
                 Some(trial) => trial.measure_violations(),
                 None => ViolationRates::measure_constraints(log, None),

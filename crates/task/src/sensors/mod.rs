@@ -79,11 +79,16 @@ fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
 /// Returns true if a series that reaches the end of the log has no usable value of `field` after `fault`.
 fn is_current(rows: &AlignedRows, field: &Field, fault: &Fault) -> bool {
     const MAX_SERIES_DELAY_MICROSECONDS: i64 = 86_400_000_000;
-    let end_time = rows.table.timestamps.iter().copied().max().unwrap_or(0);
-    fault.rows.iter().any(|fault_rows| {
-        let end_row = rows.find_series_rows(fault_rows.start).end;
-        end_time - rows.table.timestamps[end_row - 1] <= MAX_SERIES_DELAY_MICROSECONDS
-            && !(fault_rows.end..end_row).any(|row| rows.table.get_value(row, field.slot).is_finite())
+    let timestamps = &rows.table.timestamps;
+    // A fast clock may have dated earlier rows in the future, so the log may also end at the system time.
+    [i64::MAX, jiff::Timestamp::now().as_microsecond()].into_iter().any(|max_time| {
+        let end_time = timestamps.iter().copied().filter(|&time| time <= max_time).max().unwrap_or(0);
+        fault.rows.iter().filter(|fault_rows| timestamps[fault_rows.start] <= max_time).any(|fault_rows| {
+            let later_times = &timestamps[fault_rows.start..rows.find_series_rows(fault_rows.start).end];
+            let end_row = fault_rows.start + later_times.iter().take_while(|&&time| time <= max_time).count();
+            end_time - timestamps[end_row - 1] <= MAX_SERIES_DELAY_MICROSECONDS
+                && !(fault_rows.end..end_row).any(|row| rows.table.get_value(row, field.slot).is_finite())
+        })
     })
 }
 

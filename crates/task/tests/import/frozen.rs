@@ -64,6 +64,16 @@ fn a_stuck_meter_is_named_after_four_of_its_usual_intervals() {
 }
 
 #[test]
+fn rows_that_are_dated_in_the_future_do_not_hide_a_frozen_meter() {
+    let future_step = (jiff::Timestamp::now().as_second() / 300) as u32 + 100_000;
+    let texts = [
+        format_log(0..900, |step, values| values[METER] = step.min(200.0)),
+        format_log(future_step..future_step + 3, |step, values| values[METER] = 100.0 + step - f64::from(future_step)),
+    ];
+    assert_eq!(import_files(METER_TASK, &texts, "").unwrap().1.frozen_columns, ["meter"]);
+}
+
+#[test]
 fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(|step, values| values[PRICE] = if step < 200.0 { 40.0 } else { 90.0 }), None);
     let shut_down = |step: f64, values: &mut [f64; 5]| {
