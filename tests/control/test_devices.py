@@ -63,6 +63,19 @@ async def test_a_gateway_that_drops_early_requests_gets_delays(modbus_site, is_c
     assert (len(server.client_writers) == 1) == is_configured
 
 
+async def test_a_request_delay_that_makes_each_heartbeat_late_is_reset(modbus_site):
+    site, server = modbus_site, modbus_site.server
+
+    async def drop_second_request(frame, forward_frame):
+        is_dropped = "request_delay_seconds = 0.128" not in site.read_output() and frame[1] == 1
+        return b"" if is_dropped else await forward_frame(frame)
+
+    # A poll's 9 reads take 1.15 s, and 1.41 s with the heartbeat's write and read-back.
+    server.handle_frame = drop_second_request
+    site.start_control(timeout_seconds=1.3)
+    await site.wait_until((site.directory / "data/control/pending-row.json").exists, "a recorded step")
+
+
 async def test_a_point_can_have_its_own_unit_id(modbus_site):
     site, server = modbus_site, modbus_site.server
 

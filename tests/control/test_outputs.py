@@ -198,3 +198,30 @@ async def test_steps_whose_write_failed_do_not_count_as_advised(modbus_site):
     state = json.loads((site.directory / "data/released/policy.supervisor.json").read_text())
     if any(state["advised_periods"].values()):
         pytest.fail(f"the plant never got a setpoint, but advised_periods is {state['advised_periods']}")
+
+
+@pytest.mark.parametrize("is_active_written", [False, True])
+async def test_an_unanswered_write_counts_as_advised_only_if_active_may_be_set(modbus_site, is_active_written):
+    site, server, close_count = modbus_site, modbus_site.server, 0
+
+    async def close_after_write(frame, forward_frame):
+        nonlocal close_count
+        write_count = len(site.setpoint_writes)
+        response = await forward_frame(frame)
+        if site.outputs.get("write_active") if is_active_written else len(site.setpoint_writes) > write_count:
+            close_count += 1
+            site.outputs["write_active"] = server.values["write_active"] = False
+            raise ConnectionError
+        return response
+
+    server.handle_frame = close_after_write
+    site.set_clock_offset(round(site.plant.clock - time.time()))
+    site.start_control()
+    await site.wait_for_poll()
+    await site.advance_until(lambda: close_count)
+    row = await site.finish_step()
+    await site.stop_control()
+    expected = ("1", "fallback") if is_active_written else ("0", "inactive")
+    assert (row["pessimist_active"], row["pessimist_reason"].split(":")[0]) == expected
+    state = json.loads((site.directory / "data/released/policy.supervisor.json").read_text())
+    assert any(state["advised_periods"].values()) == is_active_written

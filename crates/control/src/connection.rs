@@ -59,6 +59,9 @@ pub trait Connection: Sized {
     /// Changes the `settings` of the next connection, after a request on this one timed out.
     fn adapt_to_timeout(&self, _settings: &mut Self::Settings) {}
 
+    /// Ends the automatic pauses between requests, on this connection and in the `settings` of the next.
+    fn reset_delays(&mut self, _settings: &mut Self::Settings) {}
+
     async fn close_connection(self) {}
 }
 

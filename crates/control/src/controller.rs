@@ -269,6 +269,10 @@ impl Controller {
         Ok(setpoints)
     }
 
+    pub fn is_write_pending(&self) -> bool {
+        self.record.is_write_pending()
+    }
+
     /// Records whether the plant has the step's setpoints, after an update was written.
     pub fn record_state(&mut self, state: &Result<(), String>) -> anyhow::Result<()> {
         match state {

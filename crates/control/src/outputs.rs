@@ -60,6 +60,11 @@ impl<'a, C: Connection> OutputWriter<'a, C> {
         })
     }
 
+    /// Returns whether this process has sent `active` = 1 since it last confirmed a 0.
+    pub fn may_be_active(&self) -> bool {
+        self.active_setpoints.is_some()
+    }
+
     /// Returns whether the heartbeat has a new value.
     fn update_heartbeat(&mut self, reading: Reading) -> bool {
         reading.is_ok_and(|value| self.heartbeat.replace(value) != Some(value))

@@ -117,7 +117,7 @@ fn compute_poll_delay(
 
 impl<'a, C: Connection> Service<'a, C> {
     async fn serve_connection(&mut self, mut connection: C, settings: &mut C::Settings) -> Exit {
-        let Err(exit) = self.run_polls(&mut connection).await;
+        let Err(exit) = self.run_polls(&mut connection, settings).await;
         if matches!(&exit, Exit::Connection(error) if error.is::<Elapsed>()) {
             connection.adapt_to_timeout(settings);
         }
@@ -136,7 +136,7 @@ impl<'a, C: Connection> Service<'a, C> {
         self.shutdown.run_until_cancelled(sleep(delay)).await.ok_or(Exit::Shutdown)
     }
 
-    async fn run_polls(&mut self, connection: &mut C) -> Result<Infallible, Exit> {
+    async fn run_polls(&mut self, connection: &mut C, settings: &mut C::Settings) -> Result<Infallible, Exit> {
         let limit = self.config.get_timeout();
         if let Some(writer) = &mut self.writer
             && apply_timeout(limit, writer.read_initial_heartbeat(connection)).await?
@@ -163,9 +163,17 @@ impl<'a, C: Connection> Service<'a, C> {
                 .as_ref()
                 .ok()
                 .map(|&now| poll_time + self.controller.compute_time_to_next_step(now) + MIN_POLL_DELAY);
+            // The pauses may delay every heartbeat although no read or write exceeds the timeout.
+            if self.check_delay().is_err() {
+                connection.reset_delays(settings);
+            }
             let update = self.decide_update(poll, output_fault).map_err(Exit::Storage)?;
             self.write_time = Instant::now();
-            if let Some(state) = apply_timeout(limit, self.write_outputs(connection, update)).await? {
+            let result = apply_timeout(limit, self.write_outputs(connection, update)).await;
+            if let Err(Exit::Connection(error)) = &result {
+                self.revoke_unapplied_decision(&format!("{error:#}")).map_err(Exit::Storage)?;
+            }
+            if let Some(state) = result? {
                 self.controller.record_state(&state).map_err(Exit::Storage)?;
             }
             poll_duration = poll_time.elapsed();
@@ -192,7 +200,19 @@ impl<'a, C: Connection> Service<'a, C> {
             }
             Err(cause) => Err(cause),
         };
-        update.or_else(|cause| self.controller.record_interruption(&cause).map(|()| Update::Replace(Err(cause))))
+        update.or_else(|cause| {
+            self.revoke_unapplied_decision(&cause)?;
+            self.controller.record_interruption(&cause)?;
+            Ok(Update::Replace(Err(cause)))
+        })
+    }
+
+    /// An unconfirmed write may have reached the plant, but it has no effect while `active` is known to be 0.
+    fn revoke_unapplied_decision(&mut self, cause: &str) -> anyhow::Result<()> {
+        if self.controller.is_write_pending() && self.writer.as_ref().is_some_and(|writer| !writer.may_be_active()) {
+            self.controller.record_state(&Err(cause.into()))?;
+        }
+        Ok(())
     }
 
     /// During a pause of this process, the plant's watchdog may have switched to its own setpoints.

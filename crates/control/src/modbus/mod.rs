@@ -185,4 +185,9 @@ impl Connection for ModbusConnection {
             _ => settings.request_delay.reset_duration(),
         }
     }
+
+    fn reset_delays(&mut self, settings: &mut Settings) {
+        settings.request_delay.reset_duration();
+        self.settings.request_delay = settings.request_delay;
+    }
 }
