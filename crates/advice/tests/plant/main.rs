@@ -6,6 +6,7 @@ mod faults;
 mod feeds;
 mod files;
 mod margins;
+mod meters;
 mod monitoring;
 mod supervisor;
 mod support;

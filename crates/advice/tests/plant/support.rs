@@ -41,9 +41,11 @@ pub fn fit_constant_policy(task: &Task, log: &Log, action: f32) -> anyhow::Resul
 }
 
 pub fn create_constant_policy(task: &Task, action: f32) -> Policy {
-    let count = task.observations.len();
-    let network = Mlp::from_parameters(Architecture::new(count, &[], 1), vec![0.0; count + 1]).unwrap();
-    let mut policy = Policy::new(network, vec![0.0; count], vec![1.0; count], vec![action], vec![action]).unwrap();
+    let (count, mut actions) = (task.observations.len(), vec![action]);
+    actions.extend(task.actions[1..].iter().map(|other| other.get_placeholder()));
+    let architecture = Architecture::new(count, &[], actions.len());
+    let network = Mlp::from_parameters(architecture, vec![0.0; (count + 1) * actions.len()]).unwrap();
+    let mut policy = Policy::new(network, vec![0.0; count], vec![1.0; count], actions.clone(), actions).unwrap();
     policy.metadata.insert("task_hash".into(), task.compute_hash());
     policy
 }
