@@ -40,10 +40,26 @@ const BIAS_MEMORY_HOURS: f64 = 10.0;
 const LASTING_BIAS_HOURS: f64 = 48.0;
 /// A change of the bias corrects the loss of about this many earlier hours.
 const EXPOSURE_MEMORY_HOURS: f64 = 72.0;
+/// The costs of this many hours show whether the live reward has a new reference's higher price too.
+const PRICE_CHECK_HOURS: f64 = 6.0;
 
 pub(super) enum LossEvent {
     SuddenLoss,
     BudgetSpent,
+}
+
+/// A new reference has raised the expected cost. If the live reward lacks that price, as when only the agent has been
+/// restarted with it, the apparent gain would hide any smaller loss.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct PriceCheck {
+    /// The bias that keeps the earlier expected cost, and its negative difference from the bias in use.
+    earlier_price_bias: f64,
+    bias_change: f64,
+    /// The relative loss, at most 0, that the advice explains.
+    usual_loss: f64,
+    /// Sums over the steps since the change: of `bias_weight`, and of the loss beyond `usual_loss`.
+    hours: f64,
+    loss_hours: f64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,6 +78,8 @@ pub(super) struct LossBudget {
     /// The part of `bias` that new references have added, and that no measurement has replaced yet.
     #[serde(default)]
     unmeasured_bias_increase: f64,
+    #[serde(default)]
+    price_check: Option<PriceCheck>,
     /// The cost that was charged at the current bias, and the gain that the full bucket discarded meanwhile.
     exposure: f64,
     overflow: f64,
@@ -115,6 +133,7 @@ impl LossBudget {
             // A bias that rose with a few costly hours would hide losses for days.
             self.update_bias(settings, self.hourly_loss.clamp(-alarm_loss, warning_loss));
         }
+        self.check_price(step_hours, loss, bias_weight, warning_loss);
         self.yearly_debt = (self.yearly_debt - step_hours * YEARLY_REFILL_RATE).max(-YEARLY_CAPACITY);
         self.debt -= step_hours * REFILL_RATE;
         self.overflow -= self.debt.min(0.0);
@@ -126,6 +145,25 @@ impl LossBudget {
             return Some(LossEvent::BudgetSpent);
         }
         (is_charged && self.hourly_loss > alarm_loss).then_some(LossEvent::SuddenLoss)
+    }
+
+    /// Restores the earlier expected cost if the cost has stayed nearer to it. A change within `warning_loss` cannot be
+    /// told from noise.
+    fn check_price(&mut self, step_hours: f64, loss: f64, bias_weight: f64, warning_loss: f64) {
+        if let Some(check) = &mut self.price_check {
+            check.hours += step_hours * bias_weight;
+            check.loss_hours += step_hours * (loss - check.usual_loss);
+        }
+        if let Some(check) = self.price_check.take_if(|check| check.hours >= PRICE_CHECK_HOURS)
+            && check.bias_change < -warning_loss
+            && check.loss_hours < 0.5 * check.bias_change * check.hours
+        {
+            self.bias = self.bias.map(|bias| bias.min(check.earlier_price_bias));
+            self.lasting_bias = self.lasting_bias.min(check.earlier_price_bias);
+            // The averages must not keep the apparent gain.
+            (self.hourly_loss, self.daily_loss) = (check.usual_loss, check.usual_loss);
+            self.recent_loss -= check.bias_change * check.hours / EXPOSURE_MEMORY_HOURS;
+        }
     }
 
     /// An expected loss is charged beside the measured one, which an error of the reference may hide.
@@ -178,6 +216,19 @@ impl LossBudget {
         let change = (target_bias - bias).max(explained_change.min(0.0)).min(explained_change.max(0.0));
         self.unmeasured_bias_increase = (self.unmeasured_bias_increase + change).max(0.0);
         (self.bias, self.lasting_bias) = (Some(bias + change), self.lasting_bias + change);
+        let bias_change = explained_change - change;
+        if explained_change.abs() > MIN_WARNING_LOSS {
+            let (earlier_price_bias, usual_loss) =
+                (bias + explained_change, self.daily_loss.min(-self.expected_gain).min(0.0));
+            // No price explains a bias of -1, which is a cost of 0.
+            self.price_check = (bias_change < 0.0 && earlier_price_bias > -1.0).then_some(PriceCheck {
+                earlier_price_bias,
+                bias_change,
+                usual_loss,
+                hours: 0.0,
+                loss_hours: 0.0,
+            });
+        }
     }
 
     /// Returns true if the step's cost is too far below its prediction to be believed of a suspect reading.

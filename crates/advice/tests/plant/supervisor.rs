@@ -287,7 +287,6 @@ fn advice_resumes_after_a_price_that_decreased_returns_with_its_reference() {
 
 /// See `journal/bug-stale-bias-hides-loss.md`.
 #[test]
-#[should_panic(expected = "the loss exceeds 4% with reference_price 1.4")]
 fn a_loss_is_detected_while_only_the_reference_has_a_higher_price() {
     for reference_price in [1.0, 1.4] {
         let mut plant = Plant::new("");
@@ -297,4 +296,44 @@ fn a_loss_is_detected_while_only_the_reference_has_a_higher_price() {
         let loss = measure_fortnight_loss(&mut plant, &mut advisor);
         assert!(loss < 0.04, "the loss exceeds 4% with reference_price {reference_price}: {loss}");
     }
+}
+
+#[test]
+fn advice_continues_while_only_the_reference_has_a_higher_price_and_after_the_live_reward_gets_it() {
+    for (delay_step_count, max_pause_day_count) in [(0, 0), (24, 0), (3 * STEPS_PER_DAY, 8)] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
+        plant.run_days(2, &mut advisor);
+        set_policy(&mut advisor, &encode_policy_with_price(1.4));
+        let decisions = plant.run_steps(delay_step_count, |row| advisor.decide_row(row));
+        assert_eq!(count_status(&decisions, Status::Ok), delay_step_count);
+        plant.price = 1.4;
+        plant.run_days(max_pause_day_count, &mut advisor);
+        assert_eq!(count_status(&plant.run_days(4, &mut advisor), Status::Ok), 4 * STEPS_PER_DAY, "{delay_step_count}");
+    }
+}
+
+#[test]
+fn a_loss_is_detected_after_the_policy_file_of_a_higher_price_is_copied_back() {
+    for price in [0.5, 0.7, 0.85] {
+        let mut plant = Plant::new("");
+        plant.price = price;
+        let mut advisor = plant.create_advisor(&encode_policy_with_price(price), None);
+        plant.run_days(2, &mut advisor);
+        set_policy(&mut advisor, &encode_policy_with_price(1.0));
+        assert_eq!(count_status(&plant.run_days(2, &mut advisor), Status::Ok), 2 * STEPS_PER_DAY, "{price}");
+        // The budgets are fractions of the reference's cost.
+        let loss = price * measure_fortnight_loss(&mut plant, &mut advisor);
+        assert!(loss < 0.03, "the loss is {loss} with price {price}");
+    }
+}
+
+/// See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 4%")]
+fn a_loss_is_detected_while_the_first_reference_has_a_higher_price() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_policy_with_price(1.4), None);
+    let loss = measure_fortnight_loss(&mut plant, &mut advisor);
+    assert!(loss < 0.04, "the loss exceeds 4%: {loss}");
 }
