@@ -18,8 +18,8 @@ const USUAL_CONSUMPTION_FRACTION: f64 = 0.98;
 const TIMEOUT_FACTOR: usize = 4;
 const MIN_TIMEOUT_HOURS: usize = 2;
 /// A reading is up to a step old when it appears, so only updates in the same phase of the meter's period are
-/// comparable. For up to this long, an update in another phase does not end an interval.
-const MAX_MERGED_HOURS: usize = 4;
+/// comparable. An update in another phase ends an interval only after this many periods, or hours if those are shorter.
+const MAX_MERGED_PERIOD_COUNT: usize = 8;
 
 /// Describes [`Log::main_meter`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ impl MeterProfile {
             is_continuous,
             has_rests,
             period_step_count,
-            max_merged_step_count: MAX_MERGED_HOURS * hour_step_count,
+            max_merged_step_count: MAX_MERGED_PERIOD_COUNT * period_step_count.min(hour_step_count),
             timeout_step_count: match has_rests {
                 // A multiple of the period keeps the phase through a rest.
                 true => 2 * usual_step_count.next_multiple_of(period_step_count),
@@ -98,8 +98,8 @@ impl MeterProfile {
 }
 
 pub(crate) enum IntervalState {
-    /// The next increase may include the consumption of unknown steps.
-    Unknown,
+    /// The next increase may include the consumption of unknown steps. The value counts the steps since those.
+    Unknown(usize),
     Pending,
     /// The step ends an interval with this many steps.
     Complete(usize),
@@ -128,7 +128,7 @@ impl MeterInterval {
             false => Self { step_count, unchanged_step_count, has_known_start },
         };
         match (has_known_start, is_complete) {
-            (false, _) => IntervalState::Unknown,
+            (false, _) => IntervalState::Unknown(step_count),
             (true, false) => IntervalState::Pending,
             (true, true) => IntervalState::Complete(step_count),
         }

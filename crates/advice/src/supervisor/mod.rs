@@ -361,7 +361,12 @@ impl Supervisor {
         let meter = reference.meter.as_ref();
         let is_updated = meter.is_none_or(|meter| !row.unchanged_meters.contains(&meter.name));
         let interval = match meter.map(|meter| self.pending_steps.interval.advance_step(meter, is_updated)) {
-            Some(IntervalState::Unknown) => return self.loss.record_unmetered_steps(settings, 1),
+            // One blank reading must not pause a trial, which would then last until a whole interval has ended.
+            Some(IntervalState::Unknown(step_count)) => {
+                return self
+                    .loss
+                    .record_unmetered_steps(settings, usize::from(step_count as f64 > settings.steps_per_hour));
+            }
             Some(IntervalState::Pending) => return self.pending_steps.steps.push(step),
             Some(IntervalState::Complete(_)) | None => self.pending_steps.complete_interval(step),
         };

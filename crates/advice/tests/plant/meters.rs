@@ -49,6 +49,8 @@ enum Meter {
     Unreliable(f64),
     /// Is read with this period in steps, and is blank in 1% of the rows.
     Blank(usize),
+    /// Is read hourly, and is blank in one row of each hour.
+    OftenBlank,
     /// Is read with this period in steps. The boiler rests for 5 of every 17 hours, in which a free source has the load.
     Resting(usize),
     /// Has this resolution in MWh.
@@ -116,13 +118,18 @@ impl MeteredPlant {
             _ => self.step_index,
         };
         self.reading = self.read_meter(step_fuel, noise[8]).unwrap_or(self.reading);
+        let is_blank = match self.meter {
+            Blank(_) => noise[8] > 0.98,
+            OftenBlank => self.step_index % 12 == 5,
+            _ => false,
+        };
         self.values = [
             3.0 + 2.0 * (self.step_index as f64 * TAU / STEPS_PER_DAY as f64).sin() + self.weather[0] + 0.03 * noise[3],
             load + 0.03 * noise[4],
             self.supply + 0.15 * noise[5],
             44.0 + 0.05 * (88.0 - self.supply) + 0.15 * noise[6],
             860.0 * load / (self.supply - 44.0) + noise[7],
-            if matches!(self.meter, Blank(_)) && noise[8] > 0.98 { f64::NAN } else { self.reading },
+            if is_blank { f64::NAN } else { self.reading },
             900.0 + 0.005 / 12.0 * pump_step_count as f64,
             setpoint,
         ];
@@ -138,6 +145,7 @@ impl MeteredPlant {
             Periodic(period) | Blank(period) | Resting(period) => {
                 step_index.is_multiple_of(period).then_some(self.fuel)
             }
+            OftenBlank => step_index.is_multiple_of(12).then_some(self.fuel),
             Jittered => (delay >= 0.0).then_some(self.fuel),
             Unaligned => (delay >= 0.0).then_some(self.fuel - delay * step_fuel),
             Unreliable(probability) => {
@@ -277,6 +285,13 @@ fn a_trial_continues_after_an_hourly_meter_starts_to_jitter() {
     let trial_text = Some("amplitude.supply_setpoint = 1.5");
     let [harmful, saving] = run_advice([Periodic(12), Jittered], 1, trial_text, [0.02, 0.0]);
     assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.7, "{harmful:?} {saving:?}");
+}
+
+#[test]
+fn a_trial_pauses_while_blanks_leave_no_whole_interval() {
+    let trial_text = Some("amplitude.supply_setpoint = 1.5");
+    let [outcome] = run_advice([Periodic(12), OftenBlank], 1, trial_text, [0.0]);
+    assert!(outcome.advised_fraction < 0.05, "{outcome:?}");
 }
 
 #[test]
