@@ -109,7 +109,10 @@ impl Transport {
             #[cfg(test)]
             self.faults.wait_until_request_passes(address).await;
             let mut connection = self.get_connection(address).await?;
-            connection.send_encoded(self.encode_request(request)).await?;
+            let message = self.encode_request(request);
+            #[cfg(test)]
+            self.faults.wait_until_size_passes(message.len()).await;
+            connection.send_encoded(message).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]
             self.faults.wait_until_reply_passes(address).await;

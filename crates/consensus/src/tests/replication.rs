@@ -43,6 +43,21 @@ async fn bootstrap_needs_every_peer_and_only_one_flag() {
 }
 
 #[tokio::test]
+async fn leader_that_cannot_replicate_a_large_entry_is_replaced() {
+    let cluster = TestCluster::start_voters(3).await;
+    let order = cluster.sort_by_leadership().await;
+    cluster.get_node(order[0]).node.transport.faults.max_request_bytes.send_replace(Some(1400));
+    let sites: Vec<_> = (0..300).map(|index| format!("site-{index}").parse().unwrap()).collect();
+    let follower = cluster.get_node(order[1]);
+    let register_sites = async || follower.propose_command(Command::RegisterSites { sites: sites.clone() }).await.ok();
+    cluster.wait_until("the large entry commits", register_sites).await;
+    cluster.get_node(order[0]).node.transport.faults.max_request_bytes.send_replace(None);
+    for index in order {
+        assert_eq!(cluster.read_sites(index).await.len(), sites.len());
+    }
+}
+
+#[tokio::test]
 async fn stopped_leader_is_replaced() {
     let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "before").await;
