@@ -39,29 +39,36 @@ fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Re
     let last_round = coordinator.read_ledger(|ledger| ledger.get_state())?.last_round;
     let mut rounds = Vec::new();
     for round in coordinator.blobs.list_upload_rounds()? {
+        let measure_usage = || skip_failure(round, coordinator.blobs.measure_round_usage(round));
         if !cache.contains_key(&round) && coordinator.read_ledger(|ledger| ledger.is_round_settled(round))? {
-            cache.insert(round, (coordinator.blobs.measure_round_usage(round)?, Instant::now()));
+            let Some(usage) = measure_usage() else { continue };
+            cache.insert(round, (usage, Instant::now()));
         }
         if let Some((usage, measured_at)) = cache.get(&round) {
             rounds.push((round, RoundUsage { age: usage.age + measured_at.elapsed(), ..*usage }));
         } else if round < last_round {
-            rounds.push((round, coordinator.blobs.measure_round_usage(round)?));
+            rounds.extend(measure_usage().map(|usage| (round, usage)));
         }
     }
     let kept_count = count_kept_rounds(&rounds, &coordinator.config.storage, coordinator.blobs.measure_free_bytes()?);
     for &(round, _) in &rounds[kept_count..] {
         if cache.remove(&round).is_some() {
-            coordinator.blobs.remove_round(round)?;
+            skip_failure(round, coordinator.blobs.remove_round(round));
             continue;
         }
         // While candidates are refused, no round settles, because late uploads do not go stale.
         for upload in coordinator.read_ledger(|ledger| ledger.list_round_uploads(round, None, usize::MAX))? {
             if upload.status != UploadStatus::Pending {
-                coordinator.blobs.remove_upload(round, upload.receipt.hash)?;
+                skip_failure(round, coordinator.blobs.remove_upload(round, upload.receipt.hash));
             }
         }
     }
     Ok(cache)
+}
+
+/// One unreadable or undeletable directory must not let the other rounds fill the disk.
+fn skip_failure<T>(round: u64, result: std::io::Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(round, %error, "cannot sweep the uploads of a round")).ok()
 }
 
 /// Returns how many of the closed `rounds`, which are sorted newest first, fit the limits.
@@ -110,7 +117,8 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
     run_blocking(move || {
         for hash in hashes {
             if coordinator.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {
-                coordinator.blobs.remove_marked_blob(hash)?;
+                let result = coordinator.blobs.remove_marked_blob(hash);
+                result.unwrap_or_else(|error| tracing::debug!(%hash, %error, "cannot delete a version blob"));
             }
         }
         Ok(())

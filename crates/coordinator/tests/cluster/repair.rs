@@ -143,6 +143,18 @@ async fn sweep_deletes_settled_rounds_and_keeps_pending_uploads() {
 }
 
 #[tokio::test]
+async fn sweep_skips_an_unreadable_round_directory() {
+    let cluster = Cluster::start_with(1, 0, 3, |config| config.storage.upload_retention_bytes = 0).await;
+    // Unlike a directory's mode, a link to itself also stops root.
+    symlink("0", cluster.configs[0].data_directory.join("blobs/uploads/0")).unwrap();
+    let run = cluster.start_run(1).await;
+    let resolved = cluster.send_upload(0, &cluster.wait_until_opened(1).await).await;
+    cluster.operator.cancel_run(run.run).await.unwrap();
+    wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
+        .await;
+}
+
+#[tokio::test]
 async fn sweep_deletes_the_resolved_uploads_of_a_round_that_still_takes_late_ones() {
     let cluster = Cluster::start_with(1, 0, 5, |config| config.storage.upload_retention_bytes = 0).await;
     cluster.start_run(2).await;
