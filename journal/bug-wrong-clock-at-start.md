@@ -19,3 +19,7 @@ majority, or of a replica that has the cluster's time.
 **Test.** `test_replica_that_starts_with_a_clock_outside_the_certificates_takes_part`.
 
 **Expected failure.** `test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certificates`. With equal clocks, the two commit.
+
+**The schedule (open).** A reader of the code found the same cause with clocks that differ by only over 5 s. The two replicas commit, but start no scheduled
+run until the third returns or a clock is corrected, and `status` says so. Starting when both clocks are due was not built: the run's
+finish-by time could not be applied either. Expected failure: `test_two_restarted_replicas_start_a_run_that_is_due_on_both_clocks`.

@@ -110,6 +110,22 @@ def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certifi
             pytest.fail(f"a and b commit nothing: {result.stderr}")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two clocks that disagree have no majority")
+def test_two_restarted_replicas_start_a_run_that_is_due_on_both_clocks(cluster):
+    start_time = time.strftime("%H:%M", time.gmtime(time.time() + 600))
+    cluster.run_command("schedule", "set", start_time, "--time-zone", "UTC")
+    for name in "abc":
+        cluster.stop_process(name)
+    for name, offset in {"a": "+660", "b": "+680"}.items():
+        set_clock_offset(cluster, name, offset)
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run_process("releases", "hold").returncode == 0, "a commit")
+    deadline = time.monotonic() + 10
+    while cluster.run_command("status")["run"] is None:
+        if time.monotonic() > deadline:
+            pytest.fail("the scheduled run has not started")
+
+
 @pytest.mark.parametrize("is_held", [False, True])
 def test_late_site_follows_a_restored_cluster_whose_clock_is_behind_the_lost_one(cluster, is_held):
     def read_policy():

@@ -175,6 +175,13 @@ async fn candidate_that_passes_the_parents_earlier_and_current_score_is_publishe
 }
 
 #[tokio::test]
+#[should_panic(expected = "the gate used the parent's earlier score")]
+async fn candidate_that_equals_its_parent_is_published_after_all_scores_have_fallen() {
+    let round = complete_round_after_edit("echo 90", "echo 90").await;
+    assert_eq!(round.version, Some(1), "the gate used the parent's earlier score");
+}
+
+#[tokio::test]
 async fn candidate_is_refused_if_its_parent_cannot_be_scored_again() {
     let round = complete_round_after_edit("echo 100", "exit 1").await;
     assert_eq!(round.reason, Some(RefusalReason::CheckFailed));
