@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -57,6 +58,8 @@ pub struct Coordinator {
     pub driver_phase: Mutex<Option<DriverPhase>>,
     /// The last (run, round) in which this node passed the leadership on, and how often it did.
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
+    /// How often a version blob has got too few copies since the last successful step of this term's driver.
+    pub failed_store_count: AtomicU32,
     /// See `update_wait_revision`.
     pub wait_revision: Mutex<Option<u64>>,
     pub metrics: Metrics,
@@ -107,6 +110,7 @@ impl Coordinator {
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
             leadership_transfers: Mutex::default(),
+            failed_store_count: AtomicU32::new(0),
             wait_revision: Mutex::default(),
             metrics: Metrics::default(),
         })

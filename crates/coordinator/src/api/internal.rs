@@ -64,9 +64,9 @@ async fn store_copy(
     if let Some(name) = query.relay_to {
         let peer = coordinator.list_reachable_peers().into_iter().find(|peer| peer.name == name);
         let peer = peer.ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("it cannot reach node {name}")))?;
-        let body = reqwest::Body::wrap_stream(body.into_data_stream());
+        let body = body.into_data_stream();
         return Ok(Json(CopyReply {
-            node_id: peer.send_copy(key, CopyQuery { relay_to: None, ..query }, body).await?,
+            node_id: peer.stream_copy(key, CopyQuery { relay_to: None, ..query }, body).await?,
         }));
     }
     let node_id = coordinator.get_node_id()?;

@@ -72,8 +72,9 @@ impl Driver {
     /// Returns the score of the health check, or `None` if `voter` fails it.
     pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Option<f64> {
         let peer = self.coordinator.peers.get_member_peer(voter);
+        let timeout_seconds = self.coordinator.get_run_context(request.run).await.ok()?.task.reference.timeout_seconds;
         tokio::select! {
-            result = peer.request_health_check(request) => result.ok(),
+            result = peer.request_health_check(request, timeout_seconds) => result.ok(),
             () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
         }
     }

@@ -11,6 +11,7 @@ mod merge;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -47,6 +48,7 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
     loop {
         let Ok(term) = status.wait_for(|status| status.is_leader()).await.map(|status| status.term) else { return };
         tracing::info!(term, "this node is the leader");
+        coordinator.failed_store_count.store(0, Ordering::Relaxed);
         let driver = Driver { coordinator: coordinator.clone(), collector: RecentCache::new(1) };
         tokio::select! {
             () = driver.execute_actions() => {}
@@ -85,6 +87,7 @@ impl Driver {
             }
             planner.is_clock_unconfirmed = !is_clock_confirmed();
             let Err(error) = self.execute_next_action(&mut planner).await else {
+                self.coordinator.failed_store_count.store(0, Ordering::Relaxed);
                 retry_delay = MIN_RETRY_DELAY;
                 continue;
             };

@@ -3,6 +3,7 @@
 //! Nothing here reads the ledger or waits for the driver, since a stalled disk can block both.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pessimist_consensus::Member;
@@ -17,6 +18,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const STEP_DOWN_DELAY: Duration = Duration::from_secs(3);
 /// The delay while the impairment outlasts a transfer. It limits the elections when no replica can do better.
 const REPEATED_STEP_DOWN_DELAY: Duration = Duration::from_secs(15);
+/// One failure can be a restart, and the merge that precedes the next attempt can outlast `STEP_DOWN_DELAY`.
+const MAX_FAILED_STORE_COUNT: u32 = 1;
 
 pub async fn step_down_while_impaired(coordinator: Arc<Coordinator>) {
     let (mut impaired_since, mut delay, mut attempt_count) = (None, STEP_DOWN_DELAY, 0);
@@ -62,6 +65,11 @@ impl Coordinator {
         }
         if let Some(cause) = self.find_task_directory_fault() {
             return Some(cause);
+        }
+        // Pings are small, so they can pass a link that loses every large packet.
+        let failure_count = self.failed_store_count.load(Ordering::Relaxed);
+        if failure_count > MAX_FAILED_STORE_COUNT {
+            return Some(format!("it has failed {failure_count} times to copy a model to a majority of the replicas"));
         }
         let peers = voters.iter().map(|voter| self.peers.get_member_peer(voter));
         let count = peers.filter(|peer| !self.is_own_peer(peer) && !self.is_silent(peer)).count();

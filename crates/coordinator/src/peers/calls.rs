@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use pessimist_ledger::{Hash, NodeId};
 use pessimist_protocol::wire::{ApiError, ErrorCode, NodeHealth};
+use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{ClockReading, Peer};
+use super::{ClockReading, Peer, Progress};
 use crate::blob::BlobKey;
 use crate::driver::{HealthCheckRequest, InstalledCheck};
 use crate::error::{Error, Result};
@@ -17,8 +19,13 @@ use crate::heartbeats::Heartbeat;
 use crate::scoring::{ScoreOutcome, ScoreRequest};
 
 /// Hedging bypasses a slow node much sooner. These timeouts only end a request that has no alternative.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const WORK_TIMEOUT: Duration = Duration::from_secs(600);
+/// A copy takes one permit for each byte, up to `MAX_PERMITS_PER_COPY`: 8 large uploads, or 26 of the default size.
+pub(super) const COPY_PERMIT_COUNT: usize = 2 << 20;
+const MAX_PERMITS_PER_COPY: usize = 256 << 10;
+/// The unit in which a copy shows progress.
+const CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PingQuery {
@@ -59,20 +66,49 @@ impl Peer {
     }
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.
-    pub async fn send_copy(&self, key: BlobKey, query: CopyQuery, body: Body) -> Result<NodeId> {
-        let request = self.build_request(Method::PUT, "blob", TRANSFER_TIMEOUT).query(&key).query(&query).body(body);
-        Ok(self.fetch_json::<CopyReply>(request).await?.node_id)
+    pub async fn send_copy(&self, key: BlobKey, bytes: Bytes, relay_to: Option<String>) -> Result<NodeId> {
+        // A round's publication must not wait behind the next round's uploads.
+        let _permits = if key.round.is_some() {
+            let permits = self.copy_permits.acquire_many(bytes.len().min(MAX_PERMITS_PER_COPY) as u32);
+            self.run_until_idle(&self.copy_progress, permits.map(|permits| Ok(permits.ok()))).await?
+        } else {
+            None
+        };
+        let query = CopyQuery { size_bytes: bytes.len() as u64, relay_to };
+        let starts = (0..bytes.len()).step_by(CHUNK_BYTES);
+        let chunks = starts.map(move |start| Ok(bytes.slice(start..bytes.len().min(start + CHUNK_BYTES))));
+        self.stream_copy(key, query, futures::stream::iter(chunks)).await
+    }
+
+    /// Like [`Self::send_copy`], but starts at once, since a relay's sender is already connected.
+    pub async fn stream_copy(
+        &self,
+        key: BlobKey,
+        query: CopyQuery,
+        chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send + 'static,
+    ) -> Result<NodeId> {
+        let progress = Progress::default();
+        let observers = [progress.clone(), self.copy_progress.clone()];
+        let body = Body::wrap_stream(chunks.inspect(move |_| observers.iter().for_each(Progress::record_progress)));
+        let request = self.build_untimed_request(Method::PUT, "blob").query(&key).query(&query);
+        let reply = self.fetch_json::<CopyReply>(request.header(CONTENT_LENGTH, query.size_bytes).body(body));
+        Ok(self.run_until_idle(&progress, reply).await?.node_id)
     }
 
     /// Makes the node verify its copy, or fetch one if it has none, and returns the node's current ID.
     pub async fn ensure_copy(&self, key: BlobKey) -> Result<NodeId> {
-        let request = self.build_request(Method::POST, "blob", TRANSFER_TIMEOUT).query(&key);
-        Ok(self.fetch_json::<CopyReply>(request).await?.node_id)
+        // The node's download shows no progress here, so it is awaited while the node answers pings.
+        let request = self.build_request(Method::POST, "blob", WORK_TIMEOUT).query(&key);
+        tokio::select! {
+            reply = self.fetch_json::<CopyReply>(request) => Ok(reply?.node_id),
+            () = self.wait_until_unreachable_for(TRANSFER_IDLE_TIMEOUT) => Err(self.create_idle_error()),
+        }
     }
 
     /// Returns the node's copy, which the caller must check against the hash.
     pub async fn download_blob(&self, key: BlobKey) -> Result<Bytes> {
-        Ok(self.fetch_response(self.build_request(Method::GET, "blob", TRANSFER_TIMEOUT).query(&key)).await?.1)
+        let (request, progress) = (self.build_untimed_request(Method::GET, "blob").query(&key), Progress::default());
+        Ok(self.run_until_idle(&progress, self.fetch_with_progress(request, &progress)).await?.1)
     }
 
     /// Makes the node verify and repair its version blobs, and returns those that it could not get.
@@ -98,18 +134,59 @@ impl Peer {
     }
 
     /// Returns the score that the node's own reference check gives.
-    pub async fn request_health_check(&self, request: &HealthCheckRequest) -> Result<f64> {
-        self.fetch_json(self.build_request(Method::POST, "trial", WORK_TIMEOUT).json(request)).await
+    pub async fn request_health_check(
+        &self,
+        request: &HealthCheckRequest,
+        timeout_seconds: Option<f64>,
+    ) -> Result<f64> {
+        self.fetch_json(self.build_health_check(request, timeout_seconds)).await
+    }
+
+    /// `timeout_seconds` is that of the reference command, whose calls run one at a time. Its default fits `WORK_TIMEOUT`.
+    fn build_health_check(&self, request: &HealthCheckRequest, timeout_seconds: Option<f64>) -> RequestBuilder {
+        let command_time = Duration::try_from_secs_f64(2.0 * timeout_seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX);
+        self.build_request(Method::POST, "trial", WORK_TIMEOUT.saturating_add(command_time)).json(request)
     }
 
     fn build_request(&self, method: Method, route: &str, timeout: Duration) -> RequestBuilder {
-        self.http.request(method, format!("https://{}/v1/internal/{route}", self.address)).timeout(timeout)
+        self.build_untimed_request(method, route).timeout(timeout)
+    }
+
+    fn build_untimed_request(&self, method: Method, route: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{}/v1/internal/{route}", self.address))
+    }
+
+    async fn run_until_idle<T>(&self, progress: &Progress, transfer: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = transfer => result,
+            () = progress.wait_until_idle(TRANSFER_IDLE_TIMEOUT) => Err(self.create_idle_error()),
+        }
+    }
+
+    async fn wait_until_unreachable_for(&self, duration: Duration) {
+        loop {
+            tokio::time::sleep(duration).await;
+            if self.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() >= duration) {
+                return;
+            }
+        }
+    }
+
+    fn create_idle_error(&self) -> Error {
+        self.create_error(ErrorCode::Unavailable, format!("no progress for {} s", TRANSFER_IDLE_TIMEOUT.as_secs()))
     }
 
     async fn fetch_response(&self, request: RequestBuilder) -> Result<(StatusCode, Bytes)> {
+        self.fetch_with_progress(request, &Progress::default()).await
+    }
+
+    async fn fetch_with_progress(&self, request: RequestBuilder, progress: &Progress) -> Result<(StatusCode, Bytes)> {
         let exchange = async {
             let response = request.send().await?;
-            Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+            let status = response.status();
+            let chunks = response.bytes_stream().inspect(|_| progress.record_progress());
+            Ok::<_, reqwest::Error>((status, Bytes::from(chunks.try_collect::<Vec<_>>().await?.concat())))
         };
         let (status, body) = exchange
             .await
@@ -132,5 +209,31 @@ impl Peer {
 
     pub fn create_error(&self, code: ErrorCode, cause: impl std::fmt::Display) -> Error {
         Error::new(code, format!("node {}: {cause}", self.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
+
+    use super::*;
+    use crate::peers::Peers;
+
+    #[test]
+    fn health_check_outlasts_the_timeout_of_the_reference_command() {
+        let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate_self_signed().unwrap());
+        let (identity, addresses) = (Identity::new(Role::Node, "a"), ["localhost:1".to_owned()]);
+        let credentials = authority.issue_credentials(
+            &directory.path().join("a"),
+            &identity,
+            &addresses,
+            DEFAULT_CERTIFICATE_LIFETIME,
+        );
+        let peer = Peers::new(&credentials.unwrap()).unwrap().get_peer("a", &addresses[0]);
+        for timeout_seconds in [1.0, 3600.0, 1e19] {
+            let request =
+                peer.build_health_check(&HealthCheckRequest { run: 1, model_hash: None }, Some(timeout_seconds));
+            assert!(request.build().unwrap().timeout().unwrap().as_secs_f64() > timeout_seconds, "{timeout_seconds}");
+        }
     }
 }

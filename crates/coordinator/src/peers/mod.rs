@@ -5,6 +5,7 @@ mod clock;
 mod health;
 mod monitor;
 mod placement;
+mod progress;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Once};
@@ -21,6 +22,7 @@ use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
 pub use placement::compute_hedge_delay;
+use progress::Progress;
 use tokio::sync::Semaphore;
 
 /// A connection that delivers nothing for this long is dropped. After a partition heals, a new connection works at once,
@@ -48,6 +50,10 @@ pub struct Peer {
     /// Limits the score requests that this node, as the leader, has open at the peer.
     pub scoring_slots: Semaphore,
     scoring_slots_sized: Once,
+    /// Limits the concurrent copies of uploads. Dozens of connections on a slow link starve each other and the pings.
+    copy_permits: Semaphore,
+    /// The progress of all copies to the peer.
+    copy_progress: Progress,
 }
 
 /// What a node reported about itself.
@@ -90,6 +96,8 @@ impl Peers {
             last_ping: Mutex::default(),
             scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT * PERMITS_PER_SCORING_SLOT),
             scoring_slots_sized: Once::new(),
+            copy_permits: Semaphore::new(calls::COPY_PERMIT_COUNT),
+            copy_progress: Progress::default(),
         };
         self.peers
             .lock()

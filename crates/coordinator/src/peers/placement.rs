@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_requir
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
-use super::{CopyQuery, Peer, collect_successes};
+use super::{Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
@@ -113,13 +114,11 @@ impl Coordinator {
 
     /// Sends a copy to `peer`, and also through a relay if the direct link fails its pings.
     async fn deliver_copy(&self, peer: &Peer, key: BlobKey, bytes: Bytes) -> Result<NodeId> {
-        let create_query = |relay_to| CopyQuery { size_bytes: bytes.len() as u64, relay_to };
         let relayed_copy = async {
             peer.health.wait_until_unreachable().await;
-            let query = create_query(Some(peer.name.clone()));
-            self.find_relay(peer)?.send_copy(key, query, bytes.clone().into()).await.ok()
+            self.find_relay(peer)?.send_copy(key, bytes.clone(), Some(peer.name.clone())).await.ok()
         };
-        let direct_copy = peer.send_copy(key, create_query(None), bytes.clone().into());
+        let direct_copy = peer.send_copy(key, bytes.clone(), None);
         match select(pin!(relayed_copy), pin!(direct_copy)).await {
             Either::Left((Some(node_id), _)) => Ok(node_id),
             Either::Left((None, direct_copy)) => direct_copy.await,
@@ -132,7 +131,12 @@ impl Coordinator {
     pub async fn store_version_blob(&self, bytes: Bytes) -> Result<Blob> {
         let key = BlobKey::for_version(Hash::digest_bytes(&bytes));
         self.version_blobs.get_or_load(key.hash, async { Ok::<_, Error>(bytes.clone()) }).await?;
-        self.store_copies(key, bytes.clone(), self.blobs.write_blob(key, bytes)).await
+        let result = self.store_copies(key, bytes.clone(), self.blobs.write_blob(key, bytes)).await;
+        // Full disks are no cause for another leader.
+        if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Unavailable) {
+            self.failed_store_count.fetch_add(1, Ordering::Relaxed);
+        }
+        result
     }
 
     /// Returns a model or a merge state from memory, from the disk or from another node.

@@ -4,6 +4,7 @@ mod access;
 mod changed_tasks;
 mod harness;
 mod installed_checks;
+mod links;
 mod releases;
 mod repair;
 mod rounds;
