@@ -7,13 +7,16 @@ was current again, and that site kept its policy. Revocations were lost in the s
 
 **Cause.** A site stored no signed list during a restore, since it would have replaced the lost history's.
 
-**Fix.** It stores such lists by epoch in `restore-revocations.bin`, and returns them at the end of a later restore, as a
-[late site](bug-forced-restore-ignores-late-withdrawal.md) does. The first list after a restore removes the file.
+**Fix.** It stores such lists by epoch in `restore-revocations.bin`, and returns them in a later restore. They are marked `is_restoring`, so the
+ledger applies their revocations at once, and their reversals after the lost history's releases. The first list after a restore removes the file.
 
-**Rejected on paper.** Returning them during the restore: the ledger keeps only the releases of the newest epoch's list, and
-would lose those of the lost history.
+**Failed attempt.** At first the sites returned them only after the restore, as a [late site](bug-forced-restore-ignores-late-withdrawal.md) does.
+A second tester found two remainders:
 
-**Test.** `test_repeated_restore_keeps_the_decisions_of_an_unfinished_one`.
+- `second-restore-readmits-revoked-site`: the restore accepted a site that was revoked during the first, and waited for it.
+- `forced-second-restore-loses-withdrawal`: after any change of keys, a forced end added a signing key before the lists arrived, and they were refused.
+  A late site's second list was refused too, so it now sends the marked ones first, and those do not end its exemption.
 
-**Cost.** One file during a restore. The decisions apply only once the second restore has ended. If it was forced without
-every site that holds them, and the signing key has changed since, the cluster refuses them.
+**Tests.** `test_repeated_restore_keeps_the_decisions_of_an_unfinished_one`, `test_forced_restore_with_a_new_key_keeps_the_withdrawal_of_an_unfinished_one`.
+
+**Cost.** One file during a restore. The withdrawal applies only once the second restore has ended.

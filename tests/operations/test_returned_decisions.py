@@ -197,10 +197,9 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
     fleet.start_agent("south")
-    wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["west"], "the reports of north and south")
-    fleet.run_command("finish-restore", "--force")
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore without west")
 
-    wait_until(lambda: fleet.get_site("west")["status"] == "revoked", "the return of the list")
+    assert fleet.get_site("west")["status"] == "revoked"
     if is_withdrawn:
         wait_until(lambda: not has_policy(fleet, "south"), "the removal of the policy at south")
         fleet.run_command("releases", "rollback")
@@ -208,6 +207,37 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     for name in ("north", "south"):
         fleet.wait_for_policy(name, 1)
     wait_until(lambda: not path.exists(), "the removal of the returned list")
+
+
+@pytest.mark.parametrize("is_holder_late", [False, True])
+def test_forced_restore_with_a_new_key_keeps_the_withdrawal_of_an_unfinished_one(fleet, is_holder_late):
+    def has_text(file_name, text):
+        path = fleet.root / "north/data" / file_name
+        return path.exists() and text in path.read_bytes().replace(b"\\", b"")
+
+    fleet.wait_for_policy("north", fleet.complete_run()["released_version"])
+    create_backup(fleet)
+    fleet.run_command("keys", "revoke", "monitor", "monitor")
+    wait_until(lambda: has_text("revocations.bin", b"monitor"), "the stored revocation")
+    fleet.stop_process("south")
+    fleet.stop_process("west")
+    destroy_replicas(fleet, REPLICAS)
+    epoch = restore_cluster(fleet)["epoch"]
+    fleet.run_command("releases", "withdraw")
+    wait_until(lambda: has_text("restore-revocations.bin", b'"is_withdrawal":true'), "the stored withdrawal")
+    if is_holder_late:
+        fleet.stop_process("north")
+    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    if not is_holder_late:
+        wait_until(lambda: "north" not in get_restore(fleet)["awaited_sites"], "the report of north")
+        fleet.stop_process("north")
+    fleet.run_command("finish-restore", "--force")
+    wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
+    fleet.start_agent("north")
+    wait_until(lambda: not (fleet.root / "north/data/restore-revocations.bin").exists(), "the return of the list")
+    assert fleet.run_command("status")["release"] is None
 
 
 @pytest.mark.parametrize("undone_version", [3, 1])

@@ -370,8 +370,9 @@ pub trait Queries: ReadStore {
                 enrolled_sites.insert(id.clone());
             }
         }
-        let (epoch, lost_reversals) = (self.get_state()?.epoch, self.list_lost_reversals()?);
-        let decisions = SignedDecisions { revocations, epoch, releases, enrolled_sites, lost_reversals };
+        let LedgerState { epoch, restore, .. } = self.get_state()?;
+        let (lost_reversals, is_restoring) = (self.list_lost_reversals()?, restore.is_some());
+        let decisions = SignedDecisions { revocations, epoch, releases, enrolled_sites, lost_reversals, is_restoring };
         let bytes = serde_json::to_vec(&decisions).expect("the decisions have no maps");
         let signed = Keyring::load_keys(self)?.map(|keys| keys.sign_json(bytes));
         Ok(signed.map(|bytes| String::from_utf8(bytes).expect("JSON is UTF-8")))

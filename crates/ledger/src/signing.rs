@@ -48,8 +48,8 @@ pub(crate) struct RotatedKeys {
 pub(crate) struct Attestations {
     /// The number of valid signatures on each site's document.
     pub(crate) key_counts: BTreeMap<SiteId, usize>,
-    /// The signed lists that wait for `confirmed_key_count`.
-    pub(crate) pending_lists: BTreeMap<SiteId, String>,
+    /// The signed lists that wait for `confirmed_key_count`, by site and `SignedDecisions::is_restoring`.
+    pub(crate) pending_lists: BTreeMap<(SiteId, bool), String>,
     /// The value of `key_counts` that a majority of the sites had.
     pub(crate) confirmed_key_count: Option<usize>,
 }

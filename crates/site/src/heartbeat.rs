@@ -52,7 +52,6 @@ fn select_addresses(announced: &[String], stored: Vec<String>, is_epoch_verified
 }
 
 /// Sends the stored lists that predate `epoch`. A restore that ended without this site may lack their decisions.
-/// That of an unfinished restore is sent only here: during a restore it would displace the lost history's releases.
 async fn return_earlier_revocations(client: &Client, storage: &Storage, epoch: u64) -> Result<(), ClientError> {
     let storage = storage.clone();
     let lists = run_blocking(move || anyhow::Ok(storage.list_revocations())).await.unwrap_or_default();

@@ -146,14 +146,14 @@ impl Storage {
         Ok(self.remove_slot(Slot::RestoreRevocations)?)
     }
 
-    /// Returns each stored list that is readable, with its epoch. Those of unfinished restores are last.
+    /// Returns each stored list that is readable, with its epoch. Those of unfinished restores are first.
     pub(crate) fn list_revocations(&self) -> Vec<(u64, String)> {
         let list = self.read_slot(Slot::Revocations).ok().flatten();
         let list = list.map(|(epoch, text)| (epoch, String::from_utf8_lossy(&text).into()));
-        list.into_iter().chain(self.read_restore_revocations().unwrap_or_default()).collect()
+        self.read_restore_revocations().unwrap_or_default().into_iter().chain(list).collect()
     }
 
-    fn read_restore_revocations(&self) -> anyhow::Result<BTreeMap<u64, String>> {
+    pub(crate) fn read_restore_revocations(&self) -> anyhow::Result<BTreeMap<u64, String>> {
         let Some((_, json)) = self.read_slot(Slot::RestoreRevocations)? else { return Ok(BTreeMap::new()) };
         Ok(serde_json::from_slice(&json)?)
     }

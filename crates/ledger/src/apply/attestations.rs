@@ -14,8 +14,8 @@ impl Ledger<'_> {
         let Some((epoch, key_count)) = find_attested_signer(self.store, &site, &document)? else { return Ok(()) };
         let mut attestations = ATTESTATIONS.get_record(self.store, &epoch)?.unwrap_or_default();
         attestations.key_counts.insert(site.clone(), key_count);
-        if serde_json::from_str::<SignedDecisions>(&document).is_ok() {
-            attestations.pending_lists.insert(site, document);
+        if let Ok(list) = serde_json::from_str::<SignedDecisions>(&document) {
+            attestations.pending_lists.insert((site, list.is_restoring), document);
         }
 
         let mut sites = SITES.list_all(self.store)?;

@@ -256,6 +256,7 @@ impl Ledger<'_> {
         }
         let previous_release = self.state.last_release;
         self.adopt_returned_releases()?;
+        self.adopt_deferred_reversals()?;
         // A bare number makes no release, because one site's report must not choose the policy of every plant.
         self.state.last_release = self.state.last_release.max(seen.release);
         self.state.restore = None;

@@ -4,7 +4,8 @@ use super::{Ledger, Outcome};
 use crate::queries::list_unknown_reversals;
 use crate::release_history::{follows_restored_release, has_later_reversal};
 use crate::tables::{
-    FIRST_RELEASES, LOST_REVERSALS, RELEASES, RESTORE_WITHDRAWAL, RETURNED_RELEASES, WITHHELD_RELEASE,
+    DEFERRED_REVERSALS, FIRST_RELEASES, LOST_REVERSALS, RELEASES, RESTORE_WITHDRAWAL, RETURNED_RELEASES,
+    WITHHELD_RELEASE,
 };
 use crate::{HoldReason, Queries, Release};
 
@@ -21,6 +22,21 @@ impl Ledger<'_> {
             RETURNED_RELEASES.put_record(self.store, &(), &(epoch, releases))?;
         }
         Ok(())
+    }
+
+    /// Keeps an unfinished restore's reversals until this one ends, since they follow the lost history's releases.
+    pub(super) fn defer_reversals(&mut self, mut releases: Vec<Release>) -> Outcome<()> {
+        releases.extend(DEFERRED_REVERSALS.get_record(self.store, &())?.unwrap_or_default());
+        releases.retain(Release::is_reversal);
+        releases.sort_by_key(|release| std::cmp::Reverse((release.release, release.released_at_ms)));
+        releases.dedup();
+        Ok(DEFERRED_REVERSALS.put_record(self.store, &(), &releases)?)
+    }
+
+    pub(super) fn adopt_deferred_reversals(&mut self) -> Outcome<()> {
+        let Some(reversals) = DEFERRED_REVERSALS.get_record(self.store, &())? else { return Ok(()) };
+        DEFERRED_REVERSALS.delete_record(self.store, &())?;
+        self.adopt_late_releases(reversals)
     }
 
     pub(super) fn adopt_returned_releases(&mut self) -> Outcome<()> {

@@ -46,7 +46,7 @@ impl Ledger<'_> {
     }
 
     /// Had the restore waited for `site`, it would have added no signing key, so `text` needs no later signature.
-    /// This holds for one list only, since a revoked node has the earlier keys.
+    /// A revoked node has the earlier keys, so this ends with the site's last list, which is of no unfinished restore.
     pub(super) fn adopt_late_decisions(&mut self, site: &SiteId, text: &str) -> Outcome<()> {
         require!(self.store.is_site_unreported(site)?, Outdated, "no restore has ended without the list of {site}");
         let (key_count, mut sites) = UNREPORTED_SITES.get_existing(self.store, &())?;
@@ -55,7 +55,9 @@ impl Ledger<'_> {
         {
             self.adopt_decisions(text)?;
         }
-        sites.remove(site);
+        if !serde_json::from_str::<SignedDecisions>(text).is_ok_and(|list| list.is_restoring) {
+            sites.remove(site);
+        }
         Ok(UNREPORTED_SITES.put_record(self.store, &(), &(key_count, sites))?)
     }
 
@@ -96,6 +98,8 @@ impl Ledger<'_> {
         }
         if self.state.restore.is_none() {
             self.adopt_late_releases(list.releases)?;
+        } else if list.is_restoring && self.has_version_3_rules() {
+            self.defer_reversals(list.releases)?;
         } else if self.has_version_3_rules() {
             self.store_returned_releases(list.epoch, list.releases)?;
         }

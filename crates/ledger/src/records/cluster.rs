@@ -113,6 +113,9 @@ pub(crate) struct SignedDecisions {
     /// See `Queries::list_lost_reversals`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_reversals: Vec<Release>,
+    /// It was signed during a restore, so `releases` lacks those of the lost history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restoring: bool,
 }
 
 /// The highest numbers that a site has seen.

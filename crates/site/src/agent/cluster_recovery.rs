@@ -62,6 +62,9 @@ impl Agent<'_> {
         if let Some((_, text)) = self.storage.read_slot(Slot::Revocations)? {
             results.push(self.client.restore_revocations(String::from_utf8(text.into())?).await);
         }
+        for (_, text) in self.storage.read_restore_revocations().unwrap_or_default().range(..view.epoch) {
+            results.push(self.client.restore_revocations(text.clone()).await);
+        }
         for batch in manifests.chunks(MANIFEST_BATCH_SIZE) {
             results.push(self.client.restore_manifests(batch.iter().map(|(_, text)| text.clone()).collect()).await);
         }
