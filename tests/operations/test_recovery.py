@@ -199,6 +199,7 @@ def test_override_continues_although_the_last_replica_lacks_the_latest_model(fle
     fleet.wait_for_nodes(3)
     if holder is None:
         wait_until(lambda: "has not been recovered" in fleet.run_process("finish-restore").stderr, "the lost model")
+        wait_until(lambda: "All sites have reported, but the model" in fleet.run_process("status").stdout, "the cause")
         fleet.run_command("finish-restore", "--force")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
     fleet.complete_run()

@@ -314,3 +314,17 @@ def test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_r
     assert fleet.get_site("south")["status"] == "revoked"
     assert fleet.run_command("status")["release"] is None
     assert fleet.complete_run()["published_count"] == 3
+
+
+def test_status_during_a_restore_names_the_release_that_followed_the_backups_withdrawal(fleet):
+    fleet.complete_run()
+    fleet.run_command("releases", "withdraw")
+    create_backup(fleet)
+    fleet.stop_process("south")
+    fleet.run_command("releases", "create", 2)
+    fleet.wait_for_policy("north", 2)
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["south"], "the reports of north and west")
+    text = fleet.run_process("status").stdout
+    assert "Sites report release 3" in text and "own controllers" not in text

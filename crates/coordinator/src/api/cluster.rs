@@ -10,7 +10,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
-use pessimist_ledger::{Node, NodeRequest, NodeRole, Queries, RoundTiming, export_ledger, list_undone_releases};
+use pessimist_ledger::{
+    Node, NodeRequest, NodeRole, Queries, RoundTiming, describe_restore_gap, export_ledger, list_undone_releases,
+};
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{
@@ -115,6 +117,7 @@ async fn get_status(
             release: ledger.get_release()?,
             undone_releases: Some(list_undone_releases(&ledger.list_known_releases(0)?)),
             schedule: ledger.get_schedule()?,
+            restore_gap: state.restore.as_ref().map_or(Ok(None), |restore| describe_restore_gap(ledger, restore))?,
             state,
         })
     })?;

@@ -105,15 +105,22 @@ pub fn describe_release(status: &ClusterStatus) -> String {
         let time = format_time(release.released_at_ms);
         format!("Release {} is version {}, since {time}.", release.release, release.version)
     });
+    let unrecorded_release = status.find_unrecorded_release();
+    let prefix = unrecorded_release.map_or_else(String::new, |number| {
+        format!("Sites report release {number}, which is later than the backup; `pessimist sites list` shows each plant's.\nAs far as restored: ")
+    });
     let cause = match status.state.hold_reason {
-        Some(HoldReason::Withdrawal) => " The plants were told to use their own controllers.",
+        Some(HoldReason::Withdrawal) if unrecorded_release.is_none() => {
+            " The plants were told to use their own controllers."
+        }
         Some(HoldReason::Restore) => {
             " The cluster was restored. Check that it lacks no later release, hold, suspension or revocation: \
              `pessimist sites list` shows each site's status and release."
         }
         _ => "",
     };
-    release
+    prefix
+        + &release
         + cause
         + if status.state.release_held { " Releases are held until `pessimist releases resume`." } else { "" }
 }

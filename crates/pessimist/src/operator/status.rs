@@ -71,14 +71,17 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     }
     if let Some(restore) = &status.state.restore {
         let site_count = restore.awaited_sites.len();
-        writeln!(
-            text,
-            "A restore is in progress and waits for {site_count} sites. No run starts until it is finished."
-        )?;
+        let wait = if site_count > 0 { format!(" and waits for {site_count} sites") } else { String::new() };
+        writeln!(text, "A restore is in progress{wait}. No run starts until it is finished.")?;
         if site_count > 0 {
             let names: Vec<_> = restore.awaited_sites.iter().take(10).map(|site| site.as_str()).collect();
             let suffix = if names.len() < site_count { " and others" } else { "" };
             writeln!(text, "Start {}{suffix}. Invite a site again if its agent is refused.", names.join(", "))?;
+        } else if let Some(gap) = &status.restore_gap {
+            writeln!(
+                text,
+                "All sites have reported, but {gap}. If that lasts, run `pessimist finish-restore --force`."
+            )?;
         }
     }
     writeln!(text, "\n{}", describe_release(status))?;

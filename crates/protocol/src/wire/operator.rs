@@ -68,9 +68,23 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub undone_releases: Option<Vec<[u64; 2]>>,
     pub schedule: Option<Schedule>,
+    /// Why the restore in progress cannot end by itself yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore_gap: Option<String>,
 }
 
 impl ClusterStatus {
+    /// During a restore, returns the highest release number that a site has reported, if the ledger ends before it.
+    pub fn find_unrecorded_release(&self) -> Option<u64> {
+        let number = self.state.restore.as_ref()?.highest_seen.release;
+        (number > self.state.last_release).then_some(number)
+    }
+
+    /// Returns the number of the last release that the ledger or, during a restore, a site knows.
+    pub fn get_last_release(&self) -> u64 {
+        self.find_unrecorded_release().unwrap_or(self.state.last_release)
+    }
+
     /// Tells whether the release `number` was withdrawn or rolled back.
     pub fn is_release_undone(&self, number: u64) -> bool {
         match (&self.undone_releases, self.release) {

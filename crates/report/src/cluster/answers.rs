@@ -44,12 +44,17 @@ fn render_schedule(night: &Night) -> Markup {
 pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
     let state = &night.status.state;
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let unrecorded_release = night.status.find_unrecorded_release();
+    let last_release = night.status.get_last_release();
     for report in night.iterate_plants() {
-        groups.entry(PolicyState::from_report(report, state.last_release)).or_default().push(&report.site.id);
+        groups.entry(PolicyState::from_report(report, last_release)).or_default().push(&report.site.id);
     }
     let plant_count = format_quantity(night.iterate_plants().count(), "plant");
     let adopted_count = groups.remove(&PolicyState::ADOPTED).map_or(0, |sites| sites.len());
     let answer = match night.status.release {
+        _ if unrecorded_release.is_some() => {
+            format!("{adopted_count} of {plant_count} adopted release {last_release}, which is later than the backup")
+        }
         Some(_) => format!("{adopted_count} of {plant_count} adopted the release"),
         None if state.last_release == 0 => "Their own controllers: nothing is released".into(),
         None => "The policy is withdrawn".into(),
@@ -57,7 +62,7 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
     let has_outdated_plant = groups.keys().any(|policy| policy.find_outdated_release().is_some());
     let severity = if has_outdated_plant { Severity::Warning } else { Severity::Neutral };
     let details = html! {
-        @if let Some(release) = night.status.release {
+        @if let Some(release) = night.status.release.filter(|_| unrecorded_release.is_none()) {
             p {
                 "Since " (render_time(release.released_at_ms)) ", " (links.link_record("release", release.release))
                 " is "
@@ -65,8 +70,8 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
                 (links.link_record("version", release.version)) "."
             }
         }
-        (render_change(night.changes.iter().find(|change| change.release == Some(state.last_release))))
-        @for (policy, sites) in groups.into_iter().filter(|_| state.last_release > 0) {
+        (render_change(night.changes.iter().find(|change| change.release == Some(last_release))))
+        @for (policy, sites) in groups.into_iter().filter(|_| last_release > 0) {
             .line { (policy.render_label(links)) " (" (sites.len()) "): " (links.link_sites(sites)) }
         }
         @if state.release_held {
@@ -94,7 +99,13 @@ fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -
     let details = html! {
         @if let Some(restore) = restore {
             .line {
-                "No run starts until the restore is finished. It waits for " (links.link_sites(&restore.awaited_sites))
+                "No run starts until the restore is finished."
+                @if !restore.awaited_sites.is_empty() {
+                    " It waits for " (links.link_sites(&restore.awaited_sites))
+                } @else if let Some(gap) = &night.status.restore_gap {
+                    " All sites have reported, but " (gap) ". If that lasts, run "
+                    code { "pessimist finish-restore --force" } "."
+                }
             }
         }
         @for node in &failing_nodes {

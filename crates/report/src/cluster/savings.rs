@@ -43,7 +43,7 @@ fn sum_pairs(pairs: &[[f64; 2]]) -> [f64; 2] {
 }
 
 pub fn render_savings_answer(night: &Night) -> Markup {
-    let last_release = night.status.state.last_release;
+    let last_release = night.status.get_last_release();
     let trials: Vec<_> =
         night.iterate_plants().filter_map(|report| report.health.as_ref()?.measured_savings.as_ref()).collect();
     let adopters =

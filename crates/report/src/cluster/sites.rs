@@ -51,7 +51,7 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
                 @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) }
             },
             html! {
-                (PolicyState::from_report(report, night.status.state.last_release).render_label(links))
+                (PolicyState::from_report(report, night.status.get_last_release()).render_label(links))
                 @if let Some(reason) = health.and_then(|health| health.decline_reason.as_ref()) {
                     .note.message { (render_sentence(reason)) }
                 }
