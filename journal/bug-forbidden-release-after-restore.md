@@ -1,4 +1,4 @@
-# After a restore, a policy outside the task's new limits kept the release (partly open)
+# After a restore, a policy outside the task's new limits kept the release
 
 Cases: `narrower-limit-after-restore-keeps-release`, `task-change-after-restore-skips-gate`, `task-change-after-restore-releases-worse-policy`.
 **Found by** a tester of the unreleased 0.3.0.
@@ -9,10 +9,12 @@ Cases: `narrower-limit-after-restore-keeps-release`, `task-change-after-restore-
 **Cause.** `find_version_task` read only the version's own run, which the restore had lost.
 
 **Fix.** It also searches the other runs and the schedule for the task's hash. That also lets a changed task inherit that policy.
-The release rule reads the columns from the released model itself. If the task is newer than the backup, the ledger has no text of it, so the next
-task starts untrained, and a narrower limit replaces a better release only through `releases create`. The expected failure is
+The release rule reads the columns from the released model itself.
+
+If the task itself was newer than the backup, the ledger had no text of it, and the next task started untrained. Sites now return their stored tasks during
+a restore, and the ledger keeps each whose hash a recovered version has. That hash covers the limits, so a site cannot falsify them.
+
+**Tests.** `test_release_of_a_task_that_is_newer_than_the_backup_is_compared`, `test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup`,
 `test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup`.
 
-**Tests.** `test_release_of_a_task_that_is_newer_than_the_backup_is_compared`, `test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup`.
-
-**Cost.** One page of runs is read for such a version.
+**Cost.** All runs are read for such a version. A new route, command and table. An agent of 0.2.0 returns no task.

@@ -1,6 +1,5 @@
 """A changed task after a restore that has lost the run of the released version."""
 
-import pytest
 from deployment import TASK
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 from test_releases import install_file
@@ -27,7 +26,6 @@ def test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup(cluster
     assert cluster.complete_run()["release_outcome"] == "released"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-forbidden-release-after-restore.md")
 def test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup(cluster):
     task_text = TASK.replace("discount = 0.9", "discount = 0.8")
     cluster.add_site("north")
@@ -38,8 +36,7 @@ def test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup(c
     replace_cluster(cluster)
     install_file(cluster, "check.sh", f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1')
     install_file(cluster, "task.toml", task_text.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0'))
-    if (outcome := cluster.complete_run()["release_outcome"]) != "released":
-        pytest.fail(f"the plants keep the wider range, with release_outcome {outcome}")
+    assert cluster.complete_run()["release_outcome"] == "released"
 
 
 def test_release_of_a_task_that_is_newer_than_the_backup_is_compared(cluster):

@@ -255,6 +255,11 @@ pub enum Command {
         site: SiteId,
         document: String,
     },
+    /// During a restore, stores the task of a recovered version. The caller has verified `task_hash`.
+    AdoptTask {
+        task_hash: Hash,
+        task_text: String,
+    },
 }
 
 impl Command {
@@ -278,7 +283,7 @@ impl Command {
                 3
             }
             Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
-            Self::AdoptLateDecisions { .. } | Self::AttestSigner { .. } => 3,
+            Self::AdoptLateDecisions { .. } | Self::AttestSigner { .. } | Self::AdoptTask { .. } => 3,
             Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
             _ => 1,
         }

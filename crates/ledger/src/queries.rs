@@ -81,6 +81,23 @@ pub trait Queries: ReadStore {
         tables::RUN_SPECS.get_record(self, &run)
     }
 
+    /// Returns a text of the task `task_hash` from a run, the schedule or a site. It may read all runs.
+    fn find_task_text(&self, task_hash: Hash) -> StoreResult<Option<String>> {
+        let spec = match self.list_runs(None, usize::MAX)?.iter().find(|run| run.task_hash == task_hash) {
+            Some(run) => self.get_run_spec(run.run)?,
+            None => self.get_schedule()?.map(|schedule| schedule.spec).filter(|spec| spec.task_hash == task_hash),
+        };
+        spec.map_or_else(|| tables::RETURNED_TASKS.get_record(self, &task_hash), |spec| Ok(Some(spec.task_text)))
+    }
+
+    /// Tells whether `Command::AdoptTask` has an effect. A schedule can be replaced, so its task counts as lost.
+    fn is_task_lost(&self, task_hash: Hash) -> StoreResult<bool> {
+        Ok(self.get_state()?.restore.is_some()
+            && tables::RETURNED_TASKS.get_record(self, &task_hash)?.is_none()
+            && self.list_runs(None, usize::MAX)?.iter().all(|run| run.task_hash != task_hash)
+            && self.list_versions(0, usize::MAX)?.iter().any(|version| version.manifest.task_hash == task_hash))
+    }
+
     /// Lists runs, newest first.
     fn list_runs(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Run>> {
         tables::RUNS.list_before(self, before.as_ref(), limit)

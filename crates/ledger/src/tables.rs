@@ -73,6 +73,8 @@ pub const ATTESTATIONS: Table<u64, Attestations> = Table::new(37);
 pub const FIRST_RELEASES: Table<(), BTreeMap<u64, u64>> = Table::new(38);
 /// The withdrawals and rollbacks in the lists of unfinished restores that sites have returned in the current one.
 pub const DEFERRED_REVERSALS: Table<(), Vec<Release>> = Table::new(39);
+/// The texts of the tasks whose runs a restore lost, by their hashes. Sites returned them.
+pub const RETURNED_TASKS: Table<Hash, String> = Table::new(40);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

@@ -6,7 +6,8 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteHistory, SiteId, Upload, Version};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList, RevocationsRequest};
+use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList, ReturnedTask, RevocationsRequest};
+use pessimist_task::Task;
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, SiteCaller};
@@ -24,6 +25,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(restore_manifests))
         .routes(routes!(restore_model))
         .routes(routes!(restore_revocations))
+        .routes(routes!(restore_task))
         .routes(routes!(restore_outcome))
         .routes(routes!(finish_restore))
 }
@@ -142,6 +144,24 @@ async fn restore_model(
     let model = Some(coordinator.store_version_blob(bytes).await?);
     let manifest = coordinator.read_ledger(|ledger| ledger.get_manifest_bytes(version))?.unwrap_or_default();
     coordinator.propose_command(Command::AdoptVersion { manifest, model }).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Return a task during a restore
+///
+/// It has an effect only if a recovered version has its hash. The cluster then compares later tasks with it.
+#[utoipa::path(post, path = "/v1/restore/tasks", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn restore_task(
+    State(coordinator): CoordinatorState,
+    _: SiteCaller,
+    Json(ReturnedTask { task_text }): Json<ReturnedTask>,
+) -> Result<StatusCode> {
+    require_restore(&coordinator)?;
+    let task = Task::parse_toml(&task_text).map_err(Error::from_invalid_input)?;
+    let task_hash = task.compute_hash().parse().map_err(Error::from_invalid_input)?;
+    if coordinator.read_ledger(|ledger| ledger.is_task_lost(task_hash))? {
+        coordinator.propose_command(Command::AdoptTask { task_hash, task_text }).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Return the outcome of an upload during a restore

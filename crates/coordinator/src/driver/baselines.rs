@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Baselines, Command, Manifest, Queries, RunSpec, ScoredVersion, Version};
+use pessimist_ledger::{Baselines, Command, Manifest, Queries, ScoredVersion, Version};
 use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
-use pessimist_protocol::wire::{DriverPhase, ErrorCode, MAX_PAGE_SIZE};
+use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{
     Check, find_observation_indices, has_narrower_constraints, has_narrower_limits, has_same_objective,
     is_policy_comparable,
@@ -65,19 +65,13 @@ impl Driver {
         model.map(Some).map_err(Error::from_invalid_input)
     }
 
-    /// Returns the task of a version. After a restore has lost its run, another run or the schedule may have the task.
+    /// Returns the task of a version, also if a restore has lost its run.
     pub(super) fn find_version_task(&self, manifest: &Manifest) -> Result<Option<Task>> {
-        let has_task = |spec: &RunSpec| spec.task_hash == manifest.task_hash;
-        let spec = self.coordinator.read_ledger(|ledger| {
-            if let Some(spec) = ledger.get_run_spec(manifest.run)?.filter(has_task) {
-                return Ok(Some(spec));
-            }
-            match ledger.list_runs(None, MAX_PAGE_SIZE)?.iter().find(|run| run.task_hash == manifest.task_hash) {
-                Some(run) => ledger.get_run_spec(run.run),
-                None => Ok(ledger.get_schedule()?.map(|schedule| schedule.spec).filter(has_task)),
-            }
+        let text = self.coordinator.read_ledger(|ledger| match ledger.get_run_spec(manifest.run)? {
+            Some(spec) if spec.task_hash == manifest.task_hash => Ok(Some(spec.task_text)),
+            _ => ledger.find_task_text(manifest.task_hash),
         })?;
-        Ok(spec.and_then(|spec| Task::parse_toml(&spec.task_text).ok()))
+        Ok(text.and_then(|text| Task::parse_toml(&text).ok()))
     }
 
     pub(super) async fn score_baselines(&self, run: u64, previous: u64, best: u64) -> Result<Command> {

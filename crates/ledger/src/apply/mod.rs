@@ -171,6 +171,7 @@ impl Ledger<'_> {
             Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
             Command::AdoptLateDecisions { site, list } => self.adopt_late_decisions(&site, &list)?,
             Command::AttestSigner { site, document } => self.attest_signer(site, document)?,
+            Command::AdoptTask { task_hash, task_text } => self.adopt_task(task_hash, task_text)?,
             Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
             Command::OperatorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}

@@ -7,7 +7,8 @@ use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::signing::Keyring;
 use crate::tables::{
-    FINISHED_RESTORE, MANIFESTS, RESTORE_WITHDRAWAL, ROUNDS, SITES, UNREPORTED_SITES, WITHHELD_RELEASE, get_blob_table,
+    FINISHED_RESTORE, MANIFESTS, RESTORE_WITHDRAWAL, RETURNED_TASKS, ROUNDS, SITES, UNREPORTED_SITES, WITHHELD_RELEASE,
+    get_blob_table,
 };
 use crate::{
     Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, Round, RunStatus,
@@ -157,6 +158,13 @@ impl Ledger<'_> {
             }
         }
         Ok(version)
+    }
+
+    pub(super) fn adopt_task(&mut self, task_hash: Hash, task_text: String) -> Outcome<()> {
+        if self.store.is_task_lost(task_hash)? {
+            RETURNED_TASKS.put_record(self.store, &task_hash, &task_text)?;
+        }
+        Ok(())
     }
 
     /// Compares two versions of the current policy. Scores of two checks, or of two rounds of the fleet check, are not

@@ -104,6 +104,10 @@ impl Client {
         self.send_command(Method::POST, "/v1/restore/revocations", &RevocationsRequest { revocations }).await
     }
 
+    pub async fn restore_task(&self, task_text: String) -> Result<()> {
+        self.send_command(Method::POST, "/v1/restore/tasks", &ReturnedTask { task_text }).await
+    }
+
     pub async fn restore_outcome(&self, upload: &Upload) -> Result<()> {
         self.send_command(Method::POST, "/v1/restore/outcomes", upload).await
     }

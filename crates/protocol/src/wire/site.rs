@@ -184,6 +184,12 @@ pub struct ManifestList {
     pub manifests: Vec<String>,
 }
 
+/// The body of `POST /v1/restore/tasks`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReturnedTask {
+    pub task_text: String,
+}
+
 /// The body of `POST /v1/restore/revocations`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RevocationsRequest {

@@ -1,4 +1,6 @@
-//! Returns the site's manifests, models and upload outcomes to a cluster that was restored from a backup.
+//! Returns the site's manifests, models, tasks and upload outcomes to a cluster that was restored from a backup.
+
+use std::collections::BTreeSet;
 
 use anyhow::anyhow;
 use pessimist_ledger::{UploadStatus, Version};
@@ -71,6 +73,12 @@ impl Agent<'_> {
         for slot in [Slot::ReleasedModel, Slot::LatestModel] {
             if let Some((version, model)) = self.storage.read_slot(slot)? {
                 results.push(self.client.restore_model(version, model).await);
+            }
+        }
+        // A cluster of release 0.2.0 lacks the route, and the restore can end without a task.
+        for text in BTreeSet::from_iter(self.storage.list_task_texts().unwrap_or_default()) {
+            if let Err(error) = self.client.restore_task(text).await {
+                tracing::warn!(%error, "cannot return a task to the restored cluster");
             }
         }
         for upload in &outcomes {
