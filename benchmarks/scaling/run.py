@@ -137,6 +137,9 @@ class EndpointTimer:
         self.call_operation("restore_model", self.call_operation("download_model"))
         view = self.cluster.send_request("site", "POST", "/v1/poll", {}).parse_json()
         self.call_operation("restore_revocations", {"revocations": view["revocations"]})
+        spec = json.loads(self.call_operation("get_run_description"))["spec"]
+        self.call_operation("restore_task", {"task_text": spec["task_text"]})
+        self.call_operation("restore_outcome", json.loads(self.call_operation("list_site_uploads"))[0])
         self.call_operation("report_history", {"round": 1, "release": 0})
 
     def list_timings(self) -> Timings:
