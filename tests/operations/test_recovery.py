@@ -132,6 +132,8 @@ def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
         fleet.stop_process(name)
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
+    path, history = "/v1/restore/history?epoch=1", {"round": 0, "release": 0}
+    assert send_request(fleet.addresses["a"], fleet.root / "north/credentials", "POST", path, history).status == 409
     assert get_restore(fleet)["awaited_sites"] == SITES
     assert "3 sites have not reported" in fleet.run_process("finish-restore").stderr
 

@@ -2,11 +2,13 @@
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Hash, Queries, SiteHistory, SiteId, Upload, Version};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{ErrorCode, FinishRestoreRequest, ManifestList, ReturnedTask, RevocationsRequest};
+use pessimist_protocol::wire::{
+    ErrorCode, FinishRestoreRequest, HistoryQuery, ManifestList, ReturnedTask, RevocationsRequest,
+};
 use pessimist_task::Task;
 use utoipa_axum::routes;
 
@@ -57,12 +59,21 @@ fn require_restore(coordinator: &Coordinator) -> Result<()> {
 /// Report the highest numbers that the site has seen
 ///
 /// It has no effect outside a restore.
-#[utoipa::path(post, path = "/v1/restore/history", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+#[utoipa::path(
+    post, path = "/v1/restore/history", tag = "site", params(HistoryQuery),
+    responses((status = NO_CONTENT, description = "Done")),
+)]
 async fn report_history(
     State(coordinator): CoordinatorState,
     caller: SiteCaller,
+    Query(HistoryQuery { epoch }): Query<HistoryQuery>,
     Json(history): Json<SiteHistory>,
 ) -> Result<StatusCode> {
+    // A site's retries can outlast a restore, so its earlier calls may have reached another one.
+    let current_epoch = coordinator.read_ledger(|ledger| ledger.get_state())?.epoch;
+    if let Some(epoch) = epoch.filter(|&epoch| epoch != current_epoch) {
+        return Err(Error::new(ErrorCode::Conflict, format!("the report is for epoch {epoch}, not {current_epoch}")));
+    }
     coordinator
         .propose_command(Command::ReportHistory { site: caller.id, history })
         .await

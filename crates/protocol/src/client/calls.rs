@@ -100,6 +100,11 @@ impl Client {
         self.send_command(Method::POST, "/v1/restore/history", history).await
     }
 
+    /// Like [`Self::report_history`], but another epoch than `epoch` refuses it.
+    pub async fn report_history_to_epoch(&self, history: &SiteHistory, epoch: u64) -> Result<()> {
+        self.send_command(Method::POST, &format!("/v1/restore/history?epoch={epoch}"), history).await
+    }
+
     pub async fn restore_revocations(&self, revocations: String) -> Result<()> {
         self.send_command(Method::POST, "/v1/restore/revocations", &RevocationsRequest { revocations }).await
     }

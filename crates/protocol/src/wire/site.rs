@@ -184,6 +184,14 @@ pub struct ManifestList {
     pub manifests: Vec<String>,
 }
 
+/// The query of `POST /v1/restore/history`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// The epoch to which the site has returned its history. Another epoch refuses the report.
+    pub epoch: Option<u64>,
+}
+
 /// The body of `POST /v1/restore/tasks`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReturnedTask {

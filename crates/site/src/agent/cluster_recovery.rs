@@ -92,7 +92,7 @@ impl Agent<'_> {
             tracing::warn!(%error, "the restored cluster refused part of this site's history");
             is_complete = false;
         }
-        self.client.report_history(&self.state.get_history()).await?;
+        self.client.report_history_to_epoch(&self.state.get_history(), view.epoch).await?;
         tracing::info!(manifest_count = manifests.len(), "returned the history to the restored cluster");
         self.state.finish_history_return(view.epoch, is_complete);
         Ok(())
