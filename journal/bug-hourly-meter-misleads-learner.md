@@ -33,8 +33,8 @@ stepwise rewards was not used, since it also holds for any reward near 0, where 
 **Regressions (four-hourly-meter-hides-loss, rare-counter-averages-whole-reward).** A tester of the fix saw plants with a reading every 2 to 8 hours adopt a
 policy whose loss the supervisor cannot meter (10 to 22% in 28 days), and a daily pump meter blur the whole reward. Only intervals of at most an hour now mark
 a meter, so such plants behave as before the fix. The next tester saw the same loss (8 to 20%) with hourly readings that jitter by 60 s
-(`hourly-meter-jitter-hides-loss`), so at most 0.2% of the intervals may be longer. `other_meters_keep_their_rewards` shows both. The real repair, not tried, is to end
-the supervisor's windows at the meter's updates.
+(`hourly-meter-jitter-hides-loss`), so at most 0.2% of the intervals may be longer. `other_meters_keep_their_rewards` shows both. The supervisor now
+[measures between updates](bug-irregular-meter-hides-loss.md), so it no longer needs that limit. The limit remains, since that test asserts it for jitter.
 
 That limit also prevents a hidden loss of 13% with a resolution of 2 MWh at spring load. It costs adoptions (`rare-long-interval-stops-adoption`): 1 of 9 plants with that meter
 adopted, and 2 of 9 whose hourly meter misses 0.5% of its readings.
@@ -44,8 +44,7 @@ repeats that site's preprocessing.
 
 **Open.** A coarse meter that advances in most steps is not averaged: with a resolution of 1 MWh, 0 of 9 plants adopted, and none was flagged. Its updates
 look like those of a burner that rarely rests. A meter that the reward reads only through `lag` or a derived input is not recognized either, nor one that
-is stepwise in less than a quarter of the log or is ever more than rarely an hour old. Jitter that begins after the log hides a loss until the nights have seen it. With a resolution of 4 to 8 MWh, a harmful policy lost 4% in 28 days, against a budget of 1.75%;
-no test shows that.
+is stepwise in less than a quarter of the log or is ever more than rarely an hour old.
 
 **Tests.** `test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged` and `crates/task/tests/import/meter_updates.rs`.
 **Expected failure.** `averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps` and `averaging_restores_the_rewards_of_an_hourly_meter_with_jitter`.

@@ -12,3 +12,6 @@ days. The violations were not traced again.
 **State.** No fix has been attempted since those in that journal.
 
 **Expected failure.** `a_loss_stays_within_the_budget_while_an_unlogged_price_falls`.
+
+**A traced case.** With a meter of 4 MWh resolution, a pause fell into mild weather in which the reference erred by 20%. The bias learned that error. Without a trial
+the own controller never acted again, so a harmful policy lost 16% in 28 days under one reference. Measuring the bias again at intervals has not been tried.

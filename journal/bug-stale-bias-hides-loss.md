@@ -35,13 +35,22 @@ The same increase without a new reference costs 6.
 
 **Tests.** `a_measured_price_decrease_survives_references_that_alternate`, `advice_resumes_after_a_price_that_decreased_returns_with_its_reference`.
 
-## Still open: only the reference gets a higher price
+## Only the reference gets a higher price
 
-Without a trial, the loss stays hidden (10% in 14 days, also before both fixes) if the reference's price rises and the live reward's does not. That takes an agent that is
+Without a trial, the loss stayed hidden (10% in 14 days, also before both fixes) if the reference's price rises and the live reward's does not. That takes an agent that is
 restarted with a new price while `advise --live` or `control` is not, or an older policy file that is copied back. A rollback does not cause it, since the agent derives that policy
 again from the current log and constants.
 
-At the time of the change, it cannot be told from a price that rises in both. Keeping the expected reward would pause advice for days after each such ordinary increase.
-Deciding from the following hours' residuals has not been tried.
+**Fix.** At the time of the change, it cannot be told from a price that rises in both. So the next six hours decide: if their cost is nearer to the earlier
+prediction, the bias takes the value that keeps it. Eight references of other plants that alternated daily for 100 days caused no additional day of pause in 24 runs.
 
-**Expected failure.** `a_loss_is_detected_while_only_the_reference_has_a_higher_price`.
+**Rejected.** Recording the reward's constants in the reference would miss a price that is a logged column or part of a logged reward. It was not built.
+
+**Cost.** If the live reward gets the price later than about three hours after the reference, advice pauses as for any new price, for up to 8 days in the test.
+
+**Tests.** `a_loss_is_detected_while_only_the_reference_has_a_higher_price`, `a_loss_is_detected_after_the_policy_file_of_a_higher_price_is_copied_back`,
+`advice_continues_while_only_the_reference_has_a_higher_price_and_after_the_live_reward_gets_it`.
+
+**Still open.** The check needs an earlier reference in the supervisor's state, and a change above four hourly errors and 5% (about 20% with the template's reward).
+The budgets remain fractions of the reference's cost, so twice the price allows twice the loss (4.6% in 14 days).
+The expected failure is `a_loss_is_detected_while_the_first_reference_has_a_higher_price`.

@@ -17,3 +17,4 @@ be off for a fifth of the log, and the trial would pause for as long. The refere
 
 **Still open.** With a failed input of 20% of the cost, 1,489 steps got setpoints in the week after the first day, and none with one of 60%. The
 expected failure is `a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero`.
+A lower threshold was considered and not built: a policy's real saving reaches 25% of the template's cost, so a peak boiler that stops for the summer would pause its trial.

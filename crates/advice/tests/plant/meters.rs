@@ -1,5 +1,5 @@
 //! The district-heating template at a plant whose fuel meter lacks a new reading in some steps. One step's fuel costs
-//! more than an hour of the template's avoidable cost. See `journal/bug-hourly-meter-misleads-learner.md`.
+//! more than an hour of the template's avoidable cost. See `journal/bug-irregular-meter-hides-loss.md`.
 
 use std::f64::consts::TAU;
 
@@ -306,5 +306,14 @@ fn a_meter_that_becomes_coarse_after_the_log_hides_no_loss() {
     for seed in 1..5 {
         let [harmful] = run_advice([Periodic(1), Coarse(2.0)], seed, None, [0.02]);
         assert!(harmful.loss < 0.03, "the loss exceeds 3% with seed {seed}: {harmful:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loss exceeds 4%")]
+fn a_rounded_meter_that_advances_in_every_step_hides_no_loss() {
+    for seed in 201..209 {
+        let [harmful] = run_advice([Coarse(0.1); 2], seed, None, [0.02]);
+        assert!(harmful.loss < 0.04, "the loss exceeds 4% with seed {seed}: {harmful:?}");
     }
 }
