@@ -23,8 +23,14 @@ which a field's files start, and a skipped one ends the hold. Tests: `a_missing_
 `a_corrupt_file_of_a_daily_export_ends_a_hold_for_its_day`, `a_missing_file_of_a_half_hourly_export_ends_a_hold`. The control is
 `an_export_that_is_complete_without_a_file_for_each_day_ends_no_hold`.
 
-An export of only changes may write no file for a day without one. So without periodic values, the hold ends only if the next file restores it, and such a day is dropped and
-counted. A file with only a header may stand for any period, so the rule does not apply to a log that has one.
+**Regression** (`complete-on-change-export-loses-rows`, found by a tester of the import fixes). The first version, 1033a8d, took any file's first row as the start of its period. In an export
+of only changes, that row is just the first change, and a day without one may have no file. Two complete logs of 34,559 transitions kept 31,582 and 26,643. Now a file's first row counts only
+if the file has a field that is stored at each step, or if these two files and 90% of the others start whole periods apart. Both logs keep every transition.
+Test: `a_late_first_change_or_a_day_without_a_change_is_no_missing_file`.
 
-**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost file of only held tags is unknown. The expected failures are
+**Cost.** A setpoint that changes at exactly the same time on most days, with no file on the others, looks like an export that lacks those files. Without periodic values, the hold therefore
+ends only if the next file restores it, and such a day is dropped and counted. A file with only a header may stand for any period, so the rule does not apply to a log that has one.
+
+**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost file of only held tags is unknown.
+A missing file of only changes at varying times cannot be told from a period without a change. The expected failures are
 `a_corrupt_file_of_only_a_held_tag_ends_its_hold` and `a_missing_export_of_under_an_hour_ends_a_hold`.

@@ -8,6 +8,8 @@ use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::table::Table;
 
+pub(crate) const DAY_MICROSECONDS: i64 = 86_400_000_000;
+
 pub(crate) struct FileCoverage {
     first_microseconds: i64,
     last_microseconds: i64,
@@ -70,10 +72,25 @@ pub(crate) fn list_missing_periods(files: &[FileCoverage], field_index: usize, s
     let starts = files.windows(2).map(|pair| pair[1].first_microseconds - pair[0].first_microseconds);
     let intervals: Vec<_> = starts.filter(|&interval| interval > settings.step_microseconds).collect();
     let Some(interval) = find_regular_interval(&intervals) else { return Vec::new() };
+    // A file's first row marks the start of its period only if the export stores a value at each step, or at a fixed
+    // time of each period. Otherwise it is just the first change, and a period without a change may have no file.
+    let is_sampled = |index: usize| settings.fields[index].hold_microseconds <= settings.step_microseconds;
+    let is_whole_period = |distance: i64| {
+        // Months differ in length, but start at the same time of day.
+        let unit = interval.min(DAY_MICROSECONDS);
+        (distance + settings.tolerance_microseconds) % unit <= 2 * settings.tolerance_microseconds
+    };
+    let has_fixed_starts =
+        10 * intervals.iter().filter(|&&distance| is_whole_period(distance)).count() >= 9 * intervals.len();
     let (mut periods, mut last_microseconds) = (Vec::new(), i64::MIN);
     for pair in files.windows(2) {
         let (file, next_file) = (pair[0], pair[1]);
         last_microseconds = last_microseconds.max(file.last_microseconds);
+        let is_on_schedule =
+            has_fixed_starts && is_whole_period(next_file.first_microseconds - file.first_microseconds);
+        if !is_on_schedule && !list_fields(file).into_iter().any(is_sampled) {
+            continue;
+        }
         let start = file.first_microseconds + interval;
         // An export of only changes may omit an empty file, which must not cost the weeks until a rare change.
         let is_periodic = |index: usize| settings.fields[index].hold_microseconds < interval;

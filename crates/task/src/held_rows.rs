@@ -5,7 +5,7 @@ use std::iter::StepBy;
 use std::ops::{Range, RangeInclusive};
 
 use crate::align::{aggregate_rewards, find_grid_time};
-use crate::file_coverage::{FileCoverage, list_interrupted_fields, list_missing_periods};
+use crate::file_coverage::{DAY_MICROSECONDS, FileCoverage, list_interrupted_fields, list_missing_periods};
 use crate::format::RewardAggregation;
 use crate::read::{LostUpdate, MAX_ROW_COUNT};
 use crate::report::convert_timestamp;
@@ -162,7 +162,6 @@ fn list_missing_file_updates(files: &[FileCoverage], settings: &Settings) -> Vec
 
 /// Returns true if the gap recurs among the sorted `gaps` on three consecutive days or weeks, as a plant's stop does.
 fn is_scheduled_gap((start, end): (i64, i64), gaps: &[(i64, i64)]) -> bool {
-    const DAY_MICROSECONDS: i64 = 86_400_000_000;
     // A stop's times vary, but by less than a lost daily export adds to it.
     let min_overlap = end - start - (end - start).min(DAY_MICROSECONDS) / 2;
     let has_recurrence = |days: i64| {

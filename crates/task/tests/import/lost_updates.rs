@@ -134,6 +134,20 @@ fn an_export_that_is_complete_without_a_file_for_each_day_ends_no_hold() {
 }
 
 #[test]
+fn a_late_first_change_or_a_day_without_a_change_is_no_missing_file() {
+    let list_late_steps = |day: i64| if day % 9 == 4 { vec![240, 264] } else { vec![0, 72, 240] };
+    let list_morning_steps = |day: i64| if [3, 8, 9].contains(&day) { Vec::new() } else { vec![day * 11 % 36] };
+    for list_steps in [list_late_steps, list_morning_steps] {
+        let format_file = |day: i64| {
+            let format_change = |step: &i64| format!("{},{}\n", get_seconds(288 * day + step), 70 + day);
+            let lines: String = list_steps(day).iter().map(format_change).collect();
+            (!lines.is_empty()).then(|| format!("timestamp,setpoint\n{lines}").into())
+        };
+        assert_eq!(list_loads_beside_sensors(16, (0..16).filter_map(format_file)).len(), 16 * 288);
+    }
+}
+
+#[test]
 fn a_missing_file_of_a_half_hourly_export_ends_a_hold() {
     for format in FORMATS {
         for missing_index in [None, Some(5)] {
