@@ -20,6 +20,17 @@ It moved to rows of the same chain, and to chains that were short or had no sens
 **Fix.** `find_row_in_phase` searches 12 steps for a row on the multiples, or else in the phase of the previous chain, as `advise --live` counts steps from a feed's
 first row. It moves only within a regular export with several rows per step, and only if a row is missing. The three logs above keep their transitions.
 
+**Regression** (`phase-search-drops-rows`, found by a tester of the import fixes). The first version, 1d7c96e, discarded good transitions of three logs of 600 steps:
+
+| Log | Before and now | 1d7c96e | Repair |
+|---|---|---|---|
+| The controller restarts at another minute after 2 h, with the setpoint in every fifth row | 574 | 299 | The previous phase expires after 12 steps, and its row must have the required values of the row that it replaces |
+| A complete export at 2:30, beside one on the multiples that lacks 20% of its rows | 598 | 406 | `list_fine_periods` requires several rows per step in one file |
+| 10 s rows stamped 0 to 6 s late | 564 | 452 | `has_low_jitter` skips the search where a late row looks like a missing one |
+
+Tests: `a_fine_log_follows_a_controller_that_restarts_at_another_minute`, `a_complete_export_fills_the_gaps_of_an_interleaved_one` and `jitter_of_over_half_the_row_interval_is_no_missing_row`.
+The control is `a_fine_log_with_a_file_for_each_row_keeps_its_phase_after_a_gap`.
+
 **Rejected.** Restoring the phase after jitter too cut a one-minute log that is stamped 4 to 12 s late from 4,521 to 2,199 transitions. Starting every off-grid log
 at the first row after a multiple would shift a gapless log whose controller started at another minute.
 
@@ -33,9 +44,12 @@ at the first row after a multiple would shift a gapless log whose controller sta
 | Log | Before | Now |
 |---|---|---|
 | 1% of the rows lost | 4,979 | 4,904 |
-| 20% lost | 4,593 | 3,234 |
+| 20% lost | 4,593 | 3,326 |
 | Stamped 4 to 12 s late | 4,521 | 4,510 |
-| Stamped 0 to 59 s late, tolerance 30 s | 4,637 | 4,139 |
+| Stamped 0 to 59 s late, tolerance 30 s | 4,637 | 4,637 |
 
-**Still open.** A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
+A log that lacks the row at every quarter hour keeps 200 of 600 steps. It had 598, all off the multiples. Two interleaved exports in one file count as one fine export.
+
+**Still open.** A log that is off the multiples takes the phase of its first row after a gap of 12 steps, which is wrong if the controller kept running and each row repeats the setpoint.
+A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
 `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.

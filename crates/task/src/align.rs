@@ -3,7 +3,7 @@
 use std::collections::TryReserveError;
 use std::ops::Range;
 
-use crate::chain_phase::find_row_in_phase;
+use crate::chain_phase::{MAX_SEARCH_STEP_COUNT, find_row_in_phase, list_fine_periods};
 use crate::diagnosis::is_finer_than_step;
 use crate::file_coverage::list_file_coverages;
 use crate::format::{Duplicates, RewardAggregation};
@@ -77,6 +77,10 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     let file_coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
         .map(|series| list_file_coverages(&table, series.rows.clone(), settings, get_file_index))
         .collect();
+    let fine_periods: Vec<_> = all_series
+        .iter()
+        .map(|series| list_fine_periods(&table, series.rows.clone(), settings, get_file_index))
+        .collect();
     let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
         .map_err(|_| {
             ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
@@ -113,7 +117,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
             .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();
-    let chains = select_chains(&mut table, &all_series, &recorded_times, settings);
+    let chains = select_chains(&mut table, &all_series, &recorded_times, &fine_periods, settings);
     report.skipped_rows.between_steps = row_count - table.count_rows();
     if let Some(interval) =
         row_interval_seconds.filter(|&interval| is_finer_than_step(interval, settings.task.step_seconds))
@@ -297,17 +301,18 @@ pub(crate) fn find_nearest_index(timestamps: &[i64], target: i64, settings: &Set
 }
 
 /// Keeps one row per step and returns the chains. `recorded_times` has, for each of `all_series`, the times that only
-/// `control` recorded.
+/// `control` recorded, and `fine_periods` the result of [`list_fine_periods`].
 fn select_chains(
     table: &mut Table,
     all_series: &[SeriesRows],
     recorded_times: &[Vec<i64>],
+    fine_periods: &[Vec<Range<i64>>],
     settings: &Settings,
 ) -> Vec<SeriesRows> {
     let step = settings.step_microseconds;
     let (mut chains, mut kept_count) = (Vec::new(), 0);
-    for (&SeriesRows { series_index, rows: Range { mut start, end } }, recorded_times) in
-        all_series.iter().zip(recorded_times)
+    for (&SeriesRows { series_index, rows: Range { mut start, end } }, (recorded_times, fine_periods)) in
+        all_series.iter().zip(recorded_times.iter().zip(fine_periods))
     {
         let is_recorded = |time| recorded_times.binary_search(&time).is_ok();
         let mut previous_time = None;
@@ -321,9 +326,12 @@ fn select_chains(
             let grid_row = find_row(table, start, find_grid_time(table.timestamps[start], settings));
             let is_usable =
                 |&row: &usize| find_successor(table, row).is_some() && !(start..row).any(|row| table.is_terminal(row));
-            // A log that is off the multiples keeps the phase of its previous chain.
-            let mut anchors = std::iter::once(0).chain(previous_time);
-            let find_later_row = |anchor| find_row_in_phase(table, start..end, anchor, is_recorded, settings);
+            // A log that is off the multiples keeps the phase of its previous chain, unless a long gap suggests that
+            // the controller restarted.
+            let is_recent = |&time: &i64| (table.timestamps[start] - time) / step < MAX_SEARCH_STEP_COUNT;
+            let mut anchors = std::iter::once(0).chain(previous_time.filter(is_recent));
+            let find_later_row =
+                |anchor| find_row_in_phase(table, start..end, anchor, fine_periods, is_recorded, settings);
             let first_row = grid_row.filter(is_usable).or_else(|| anchors.find_map(find_later_row));
             let (chain_start, mut row) = (kept_count, first_row.unwrap_or(start));
             loop {

@@ -433,6 +433,46 @@ fn rows_of_another_source_on_the_multiples_do_not_displace_an_export() {
 }
 
 #[test]
+fn a_fine_log_follows_a_controller_that_restarts_at_another_minute() {
+    // After a short outage, only the rows that have a setpoint show the new phase.
+    for (restart_minute, setpoint_interval) in [(172, 5), (172, 1), (62, 5)] {
+        let runs = [0..51, restart_minute..restart_minute + 51];
+        let format_row = |(index, minute): (usize, i64)| {
+            let setpoint = if index % setpoint_interval == 0 { "80" } else { "" };
+            format!("{},1,{minute},{setpoint},-1\n", START_SECONDS + 30 + 60 * minute)
+        };
+        let rows: String = runs.clone().into_iter().flat_map(Iterator::enumerate).map(format_row).collect();
+        let loads = list_loads(&import_file(format!("{HEADER}\n{rows}"), "reward_aggregation = 'mean'").unwrap().0);
+        let expected: Vec<_> = runs.into_iter().flat_map(|run| run.step_by(5)).map(|minute| minute as f32).collect();
+        assert_eq!(loads, expected, "restart_minute {restart_minute}, setpoint_interval {setpoint_interval}");
+    }
+}
+
+#[test]
+fn a_complete_export_fills_the_gaps_of_an_interleaved_one() {
+    let complete = create_indexed_csv((0..100).map(|step| START_SECONDS + 300 * step + 150));
+    let incomplete = create_indexed_csv((0..100).filter(|step| step % 5 != 4).map(|step| START_SECONDS + 300 * step));
+    let (_, report) = import_files(TASK, &[complete, incomplete], "reward_aggregation = 'mean'").unwrap();
+    assert!(report.transition_count >= 98, "{} transitions", report.transition_count);
+}
+
+#[test]
+fn a_fine_log_with_a_file_for_each_row_keeps_its_phase_after_a_gap() {
+    let format_file = |minute: i64| format!("{HEADER}\n{},1,{minute},80,-1\n", START_SECONDS + 60 * minute);
+    let files: Vec<_> = (0..31).filter(|&minute| minute != 15).map(format_file).collect();
+    let loads = list_loads(&import_files(TASK, &files, "reward_aggregation = 'mean'").unwrap().0);
+    assert_eq!(loads, [0.0, 5.0, 10.0, 20.0, 25.0, 30.0]);
+}
+
+#[test]
+fn jitter_of_over_half_the_row_interval_is_no_missing_row() {
+    let get_latency = |index: i64| index * index * 7919 % 1009 % 7;
+    let csv = create_indexed_csv((0..3000).map(|index| START_SECONDS + 10 * index + get_latency(index)));
+    let (_, report) = import_file(csv, "reward_aggregation = 'mean'").unwrap();
+    assert!(report.transition_count >= 90, "{} transitions", report.transition_count);
+}
+
+#[test]
 fn a_fine_log_with_latency_keeps_the_rows_before_the_first_punctual_one() {
     let get_latency = |minute| if minute == 20 { 3 } else { 5 };
     let csv = create_indexed_csv((0..41).map(|minute| START_SECONDS + 60 * minute + get_latency(minute)));
