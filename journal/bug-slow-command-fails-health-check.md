@@ -8,4 +8,4 @@
 
 **Fix.** The timeout grows by twice `reference.timeout_seconds`, since the call can wait behind another.
 
-**Test.** `health_check_outlasts_the_timeout_of_the_reference_command` checks the request's timeout. The case itself takes over ten minutes.
+**Test.** `health_check_outlasts_the_timeout_of_the_reference_command` checks the request's timeout. The case takes over ten minutes; run once with the fix, it passed the leadership on.

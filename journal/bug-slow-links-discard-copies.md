@@ -12,9 +12,9 @@ it progresses. Models do not wait. A repair request waits up to 600 s for a peer
 
 The hedge still starts by time. Tying it to progress would keep an upload on one slow link while another is fast.
 
-| At 10 Mbit/s, one run each, the later on an overloaded machine | Before | Quorum after |
+| At 10 Mbit/s; the fix ran on an overloaded machine | Before | Quorum after |
 |---|---|---|
-| 15 uploads of 17 MB | none in 300 s | 155 s |
+| 15 uploads of 17 MB | none in 300 s | 155 and 110 s |
 | 120 uploads of 2.1 MB | none in 200 s | 165 s |
 | 24 agents with 17 MB each | none in 400 s | 145 s |
 

@@ -182,6 +182,20 @@ async fn candidate_that_equals_its_parent_is_published_after_all_scores_have_fal
 }
 
 #[tokio::test]
+#[should_panic(expected = "the administrator of each node must install the task")]
+async fn run_continues_under_a_new_leader_after_another_command_was_installed() {
+    let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let run = cluster.start_run(1).await.run;
+    let round = cluster.wait_until_opened(1).await;
+    cluster.stop_node(0);
+    fs::write(cluster.directory.path().join("task.toml"), TASK_TEXT.replace("check.sh", "./check.sh")).unwrap();
+    cluster.start_node(0);
+    cluster.send_upload(0, &round).await;
+    let run = cluster.wait_until_finished(run).await;
+    assert_eq!(run.published_count, 1, "{:?}", run.detail);
+}
+
+#[tokio::test]
 async fn candidate_is_refused_if_its_parent_cannot_be_scored_again() {
     let round = complete_round_after_edit("echo 100", "exit 1").await;
     assert_eq!(round.reason, Some(RefusalReason::CheckFailed));
