@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import struct
 
 import numpy as np
@@ -129,6 +130,33 @@ def test_later_task_reads_only_shared_columns_and_no_cost_as_an_observation(clus
     cluster.start_agent("north")
     cost_sensor = NEW_SENSOR.replace("outflow", "Reward").replace("min = 0", "min = -1000")
     run_task(TASK.replace('reward = "reward"', 'reward = "outflow"') + cost_sensor, "share_costs")
+
+
+def test_own_restart_on_a_truncated_config_keeps_shared_columns(cluster):
+    def is_refused():
+        assert len(cluster.run_command("uploads", "--site", "north")) == 1
+        return "(level)" in (cluster.get_site("north")["health"]["problem"] or "")
+
+    directory = cluster.root / "north"
+    cluster.add_site("north")
+    cluster.complete_run(1)
+    cluster.stop_process("north")
+    (directory / "site.toml").write_text(SITE_CONFIG.replace('"level", ', ""))
+    cluster.start_agent("north")
+    wait_until(is_refused, "the site's refusal")
+    start_count = cluster.read_output("north").count("connected to the cluster")
+
+    (directory / "site.toml").write_text(SITE_CONFIG.partition("shared_columns")[0])
+    shutil.copy(directory / "data/history.jsonl", directory / "copy.jsonl")
+    (directory / "copy.jsonl").replace(directory / "data/history.jsonl")
+    wait_until(lambda: cluster.read_output("north").count("connected to the cluster") > start_count, "the restart")
+    cluster.start_run(1)
+
+    def has_reached_round():
+        return "round=" in cluster.read_output("north").rpartition("restarts")[2]
+
+    wait_until(has_reached_round, "the site's part in the round")
+    wait_until(is_refused, "the site's refusal")
 
 
 def test_later_task_cannot_observe_a_price_from_the_sites_constants(cluster):

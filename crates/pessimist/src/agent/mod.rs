@@ -19,6 +19,9 @@ use crate::output::Output;
 
 /// `EX_NOPERM`. A service manager should not restart the agent after it.
 pub const REVOKED_EXIT_STATUS: i32 = 77;
+/// Carries `shared_columns`, as JSON, through the agent's own restart. A partly written config can be valid without
+/// that key, whose default may share more.
+const SHARED_COLUMNS_VARIABLE: &str = "PESSIMIST_RESTART_SHARED_COLUMNS";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -62,13 +65,21 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 
 /// Replaces the process if the agent must start again, so that it needs no service manager for that.
 async fn run_agent_process(config_path: &Path) -> anyhow::Result<()> {
-    match run_agent(SiteConfig::load_file(config_path)?).await {
+    let mut config = SiteConfig::load_file(config_path)?;
+    if let (None, Ok(text)) = (&config.shared_columns, std::env::var(SHARED_COLUMNS_VARIABLE)) {
+        config.shared_columns = serde_json::from_str(&text).context(SHARED_COLUMNS_VARIABLE)?;
+    }
+    let shared_columns = serde_json::to_string(&config.shared_columns)?;
+    match run_agent(config).await {
         Err(cause) if cause.is::<RestartRequired>() => {
             tracing::warn!("{cause}, so the agent restarts");
             wait_for_valid_config(config_path).await;
             let mut arguments = std::env::args_os();
             let program = arguments.next().context("the command line is empty")?;
-            let error = std::process::Command::new(&program).args(arguments).exec();
+            let error = std::process::Command::new(&program)
+                .args(arguments)
+                .env(SHARED_COLUMNS_VARIABLE, shared_columns)
+                .exec();
             Err(error).with_context(|| format!("{cause}, but {} cannot be executed again", program.display()))
         }
         result => result,
