@@ -46,6 +46,9 @@ pub(crate) struct SeriesState {
     confirmed_microseconds: Option<i64>,
     /// The duration of the consecutive rows that were not later than that.
     late_hours: f64,
+    /// The time of the latest [`RowOrder::New`] row, which a corrected clock can put before both of those times.
+    #[serde(default)]
+    new_step_microseconds: Option<i64>,
     /// Hashes of the time and the observation of the latest new steps. They tell a repetition from a corrected clock.
     #[serde(default)]
     fingerprints: VecDeque<u32>,
@@ -97,6 +100,11 @@ impl SeriesState {
         if order == RowOrder::New {
             self.fingerprints.push_front(fingerprint);
             self.fingerprints.truncate(MAX_FINGERPRINT_COUNT);
+            if let Some(earlier) = self.new_step_microseconds.replace(now)
+                && !settings.is_next_step(earlier, now)
+            {
+                self.supervisor.continue_fallback(earlier + settings.step_microseconds, now);
+            }
         }
         if order != RowOrder::Stale {
             self.step.record_row(settings, now);
@@ -131,7 +139,8 @@ impl SeriesState {
         }
         if is_only_stored_advised || get_priority(&stored) > get_priority(self) {
             std::mem::swap(self, &mut stored);
-            self.is_observed = true;
+            // The steps that this process has seen were no step of the clock.
+            (self.is_observed, self.new_step_microseconds) = (true, stored.new_step_microseconds);
         }
         self.supervisor.merge_fallbacks(stored.supervisor);
     }
@@ -142,7 +151,7 @@ impl SeriesState {
     }
 
     pub fn reset_clock(&mut self) {
-        (self.confirmed_microseconds, self.step) = (None, CurrentStep::default());
+        (self.confirmed_microseconds, self.new_step_microseconds, self.step) = (None, None, CurrentStep::default());
     }
 
     /// Returns whether `row` begins a block, begins or extends a fallback, or changes who controls the plant.

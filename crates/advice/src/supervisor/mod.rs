@@ -386,6 +386,16 @@ impl Supervisor {
         self.fallbacks.insert(0, (now..now + FALLBACK_STEP_COUNT as i64 * settings.step_microseconds, cause.into()));
     }
 
+    /// Moves the rest of a fallback from `due_microseconds`, when the next step was due, to that step's time. A gap may be
+    /// a step of the clock, in which no time has passed. The original period stays, since the new time may be wrong.
+    pub fn continue_fallback(&mut self, due_microseconds: i64, microseconds: i64) {
+        let running = self.fallbacks.iter().filter(|(period, _)| period.contains(&due_microseconds));
+        if let Some((period, cause)) = running.max_by_key(|(period, _)| period.end).cloned() {
+            self.fallbacks.truncate(FALLBACK_STEP_COUNT);
+            self.fallbacks.insert(0, (microseconds..microseconds + (period.end - due_microseconds), cause));
+        }
+    }
+
     /// Adds the fallbacks of `other`, which supervised the same loop in another process.
     pub fn merge_fallbacks(&mut self, other: Self) {
         self.fallbacks.extend(other.fallbacks);

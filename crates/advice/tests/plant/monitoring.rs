@@ -201,6 +201,25 @@ fn a_loss_is_detected_after_a_clock_that_was_ahead() {
 }
 
 #[test]
+fn a_step_of_the_clock_does_not_shorten_a_fallback() {
+    for minute_count in [0, 30, 60, 525_600, -10, -60, -1440] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_adopted_policy(), None);
+        plant.run_steps(30, |row| advisor.decide_row(row));
+        plant.run_steps(1, |row| advisor.decide_row(&Row { violation: Some("comfort".into()), ..row.clone() }));
+        let mut decisions = plant.run_steps(1, |row| advisor.decide_row(row));
+        let shift = SignedDuration::from_mins(minute_count);
+        decisions.extend(
+            plant.run_steps(40, |row| advisor.decide_row(&Row { timestamp: row.timestamp + shift, ..row.clone() })),
+        );
+        let step_count = decisions.iter().position(|decision| decision.status == Status::Ok);
+        // After a short setback, the clock passes through the original period again.
+        let expected = if (-60..0).contains(&minute_count) { (11 - minute_count / 5) as usize } else { 11 };
+        assert_eq!(step_count, Some(expected), "{minute_count}");
+    }
+}
+
+#[test]
 fn a_policy_without_a_calibration_acts_only_with_that_of_a_newer_one() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let path = directory.path().join("policy.onnx");
