@@ -75,7 +75,9 @@ fn create_server_config(credentials: &Credentials) -> ServerConfig {
 }
 
 fn create_client_verifier(roots: Arc<RootCertStore>) -> Arc<dyn ClientCertVerifier> {
-    WebPkiClientVerifier::builder_with_provider(roots, create_provider()).build().expect("credentials hold a root")
+    // A client has only one certificate, and the roots' names would enlarge the handshake with each rotation.
+    let builder = WebPkiClientVerifier::builder_with_provider(roots, create_provider()).clear_root_hint_subjects();
+    builder.build().expect("credentials hold a root")
 }
 
 /// Makes a node check validity periods against the cluster's time.

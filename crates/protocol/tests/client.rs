@@ -295,6 +295,21 @@ async fn site_accepts_a_node_after_many_rotations_but_not_one_of_a_replaced_auth
     }
 }
 
+#[tokio::test]
+async fn handshake_fits_after_more_rotations_than_a_chain_can_hold() {
+    let (mut cluster, mut clients) = (Cluster::new(), Vec::new());
+    for rotation_count in [500, 100] {
+        for _ in 0..rotation_count {
+            cluster.authority = cluster.authority.generate_successor().unwrap();
+        }
+        clients.push(cluster.create_client(&[find_closed_address()]));
+    }
+    let address = cluster.start_server(Role::Node, create_echo_router());
+    for client in clients {
+        client.pin_address(&address).export_ledger().await.unwrap();
+    }
+}
+
 #[test]
 fn certificate_for_another_key_is_not_installed() {
     let cluster = Cluster::new();

@@ -24,6 +24,8 @@ const KEY_FILE: &str = "key.pem";
 const REPLICAS_FILE: &str = "replicas.toml";
 const REVOKED_FILE: &str = "revoked.toml";
 const FORMAT_VERSION: u32 = 1;
+/// The number of rotations that a site may miss. Each takes 0.5 KB of the 64 KiB that rustls allows for a handshake.
+const MAX_PRESENTED_AUTHORITY_COUNT: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 struct ReplicaList {
@@ -295,7 +297,7 @@ fn pair_certificate_with_key(
     let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(|error| PkiError::from_cause("key", error))?;
     let mut chain = vec![certificate];
     if info.identity.role == Role::Node {
-        chain.extend(trust.history.iter().skip(1).rev().cloned());
+        chain.extend(trust.history.iter().skip(1).rev().take(MAX_PRESENTED_AUTHORITY_COUNT).cloned());
     }
     let certified_key = CertifiedKey::from_der(chain, key, &crate::tls::create_provider())
         .map_err(|error| PkiError::from_cause("pair of key and certificate", error))?;

@@ -28,7 +28,7 @@ pub(crate) struct TrustBundle {
     /// The current authority's self-signed certificate, followed by the history.
     pem: String,
     /// Empty until the first rotation. Then the first authority, and each later one as signed by its predecessor, so
-    /// that a site that missed any number of rotations can still verify a node.
+    /// that a site that missed rotations can still verify a node.
     pub(super) history: Vec<CertificateDer<'static>>,
     pub(super) current: CertificateDer<'static>,
     pub(crate) current_root: Arc<RootCertStore>,
