@@ -1,5 +1,6 @@
 """The policy file at a plant: its derivation, and the engineer's control over it."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -270,3 +271,22 @@ def test_directory_of_the_previous_release_gets_a_site_policy_without_the_cluste
         >= (release | {"format_version": 1}).items()
     )
     assert (directory / "history.jsonl").read_bytes() == history
+
+
+def test_problem_of_a_corrected_log_is_not_reported_while_the_next_derivation_is_pending(fleet):
+    log_path = fleet.root / "north/logs/log.csv"
+    write_log(log_path, create_rows("north"), omitted_column="level")
+    fleet.complete_run()
+    wait_until(lambda: (run_policy_command(fleet, "show")["latest"] or {}).get("problem"), "the stored problem")
+    fleet.wait_for_health("north", "problem")
+    fleet.stop_process("north")
+    write_log(log_path, create_rows("north"))
+    # The lock keeps the agent from storing a derivation.
+    descriptor = os.open(fleet.root / "north/data", os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fleet.start_agent("north")
+        fleet.wait_for_health("north", "transition_count")
+        assert fleet.get_site("north")["health"]["problem"] is None
+    finally:
+        os.close(descriptor)

@@ -22,6 +22,8 @@ pub(crate) struct Report {
     pub(crate) step_problem: Option<String>,
     pub(crate) log_problem: Option<String>,
     pub(crate) training_problem: Option<String>,
+    /// This process has stored a derivation since the last run. Otherwise one is due, which replaces the stored problem.
+    pub(crate) is_derivation_current: bool,
     pub(crate) installation_problem: Option<String>,
     pub(crate) renewal_problem: Option<String>,
     pub(crate) live_problem: Option<String>,
@@ -40,7 +42,8 @@ impl Report {
         let latest = policy.and_then(|policy| policy.latest.as_ref());
         let problems = [&self.step_problem, &self.log_problem, &self.training_problem];
         // During a run, a problem means that the site cannot train.
-        let policy_problems = [&self.installation_problem].into_iter().chain(latest.map(|record| &record.problem));
+        let derivation_problem = latest.filter(|_| self.is_derivation_current).map(|record| &record.problem);
+        let policy_problems = [&self.installation_problem].into_iter().chain(derivation_problem);
         let policy_problems = policy_problems.chain([&self.renewal_problem]).filter(|_| !self.is_run_active);
         let usable = installed.filter(|_| policy.is_some_and(|policy| policy.has_policy));
         let adoption = match usable {
@@ -83,6 +86,7 @@ impl PolicyStatus {
         Report {
             share_costs: self.share_costs,
             policy: Some(self),
+            is_derivation_current: true,
             transition_count,
             step_problem,
             live_problem,

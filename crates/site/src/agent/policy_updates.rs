@@ -106,6 +106,9 @@ impl PolicyUpdater<'_> {
             schedule.is_release_new |= releases.has_changed()?;
             let (contents, view) = (releases.borrow_and_update().clone(), views.borrow_and_update().clone());
             let contents = contents.filter(|contents| !self.store.is_release_undone(&contents.release));
+            if view.as_ref().is_some_and(|view| view.active_run.is_some()) {
+                self.report.borrow_mut().is_derivation_current = false;
+            }
             if let Some((view, contents)) = view.as_ref().zip(contents.as_ref()) {
                 schedule.update_diagnosis(view, || self.is_task_of_last_run(contents));
             }
@@ -154,7 +157,12 @@ impl PolicyUpdater<'_> {
         };
         let has_failed = matches!(derivation, Derivation::UnusableLog(_));
         let (store, diagnosis) = (self.store.clone(), schedule.diagnosis.clone());
-        let result = run_blocking(move || derivation.store_result(release, diagnosis, &store)).await;
+        let store_result =
+            move || derivation.store_result(release, diagnosis, &store).map(|()| store.read_status().ok());
+        let result = run_blocking(store_result).await.map(|policy| {
+            let mut report = self.report.borrow_mut();
+            (report.is_derivation_current, report.policy) = (true, policy);
+        });
         *schedule = Schedule {
             is_release_new: result.is_err(),
             diagnosis: schedule.diagnosis.take(),
