@@ -9,7 +9,7 @@ import time
 from deployment import SITES, create_rows, write_log
 
 from tools.harness.cluster import wait_until
-from tools.harness.https import TIMEOUT_SECONDS
+from tools.harness.https import TIMEOUT_SECONDS, send_request
 from tools.harness.proxy import SiteProxy
 
 
@@ -172,3 +172,20 @@ def test_site_whose_first_import_blocks_stops_setting_the_pace(cluster):
     wait_until(lambda: cluster.get_site("north")["progress"], "the first cycle")
     wait_until(lambda: not cluster.get_site("north")["progress"], "the end of its reports")
     assert cluster.run_command("status")["live_site_count"] == 1
+
+
+def test_savings_omits_a_revoked_site(deployment):
+    deployment.start_cluster(names="a")
+    for name, percent in {"north": 2.0, "south": 4.0, "west": 50.0}.items():
+        deployment.prepare_site(name)
+        assert deployment.enrol_site(name).returncode == 0
+        interval = {"mean": percent, "lower": percent - 1, "upper": percent + 1}
+        savings = {"percent": interval, "standard_error_percent": 0.4, "baseline_block_count": 60, "trial_days": 60}
+        body, credentials = {"health": {"measured_savings": savings}}, deployment.root / name / "credentials"
+        assert send_request(deployment.addresses["a"], credentials, "POST", "/v1/poll", body).status == 200
+        deployment.wait_for_health(name, "measured_savings")
+    deployment.run_command("sites", "suspend", "south")
+    deployment.run_command("sites", "revoke", "west")
+    result = deployment.run_command("savings")
+    assert [site["id"] for site in result["sites"]] == ["north", "south"]
+    assert result["measured_savings"]["percent"]["mean"] == 3.0

@@ -19,6 +19,12 @@ pub enum SiteStatus {
     Revoked,
 }
 
+impl SiteStatus {
+    pub fn receives_releases(self) -> bool {
+        matches!(self, Self::Active | Self::Suspended)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteCertificate {
     /// The hash of the certificate's public key.

@@ -92,7 +92,10 @@ pub fn read_site_results(layout: &Layout, reports: &[SiteReport], release: Optio
             reason: record.reason,
             estimated_gain: record.estimated_gain,
             estimated_gain_percent: record.estimated_gain_percent,
-            measured_savings: status.latest.and_then(|record| record.measured_savings),
+            measured_savings: status
+                .latest
+                .filter(|_| site.status.receives_releases())
+                .and_then(|record| record.measured_savings),
         });
     }
     Ok(results)

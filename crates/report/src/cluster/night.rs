@@ -77,7 +77,7 @@ impl Night {
 
     /// Returns the sites that receive releases.
     pub(super) fn iterate_plants(&self) -> impl Iterator<Item = &SiteReport> {
-        self.sites.iter().filter(|report| matches!(report.site.status, SiteStatus::Active | SiteStatus::Suspended))
+        self.sites.iter().filter(|report| report.site.status.receives_releases())
     }
 }
 

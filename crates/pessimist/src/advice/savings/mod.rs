@@ -56,7 +56,7 @@ pub fn report_savings(Arguments { plant, period, summary, connection, output }: 
     }
     run_to_completion(async {
         let reports = connection.create_client().await?.list_sites().await?;
-        let sites = reports.into_iter().map(|report| {
+        let sites = reports.into_iter().filter(|report| report.site.status.receives_releases()).map(|report| {
             let measured_savings = report.health.and_then(|health| health.measured_savings);
             serde_json::from_value(json!({"id": report.site.id, "measured_savings": measured_savings}))
         });
