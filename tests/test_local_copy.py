@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 from local_night import Night, run_night
@@ -18,6 +19,9 @@ def test_nights_in_an_output_directory_and_in_its_copy_run_apart(binary: Path, t
     assert first.process.returncode == 0, first.read_log()
     versions = first.read_json("ledger.json")["versions"]
     shutil.copytree(original, copy, symlinks=True)
+
+    subprocess.run([binary, "policy", "withdraw", "--config", copy / "state/sites/north/site.toml"], check=True)
+    assert [(output / "sites/north/policy.onnx").exists() for output in (original, copy)] == [True, False]
 
     # The copy must not dial the original's replicas at the addresses in its own stored membership.
     with Night(binary, task, original, *options, "100000") as running:

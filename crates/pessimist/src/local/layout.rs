@@ -24,6 +24,9 @@ use super::task_directory::TaskDirectory;
 /// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
 const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
+// The configs name these by relative paths, so that a command in a copy of OUT does not act on the original.
+const DATA_DIRECTORY: &str = "data";
+const CREDENTIALS_DIRECTORY: &str = "credentials";
 
 /// The replicas' addresses, which later nights reuse unless another program has taken one.
 #[derive(Serialize, Deserialize)]
@@ -99,8 +102,8 @@ impl LayoutWriter<'_> {
         let directory = self.state_directory.join(&node.name);
         let config = CoordinatorConfig {
             name: node.name.clone(),
-            data_directory: directory.join("data"),
-            credentials_directory: directory.join("credentials"),
+            data_directory: directory.join(DATA_DIRECTORY),
+            credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
             task_directory: self.task_directory.path.clone(),
             api_listen_address: node.api_address.parse()?,
             raft_listen_address: node.raft_address.parse()?,
@@ -115,7 +118,11 @@ impl LayoutWriter<'_> {
         self.issue_credentials(&config.credentials_directory, Role::Node, &node.name)?;
         self.authority.save_files(&config.credentials_directory)?;
         let config_path = directory.join("coordinator.toml");
-        fs::write(&config_path, toml::to_string(&config)?)?;
+        let (data_directory, credentials_directory) = (DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
+        fs::write(
+            &config_path,
+            toml::to_string(&CoordinatorConfig { data_directory, credentials_directory, ..config })?,
+        )?;
         let kind = ProcessKind::Replica {
             address: node.api_address.clone(),
             data_directory: config.data_directory,
@@ -127,8 +134,8 @@ impl LayoutWriter<'_> {
     fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(ProcessSpec, (SiteId, PolicyStore))> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         let config = SiteConfig {
-            credentials_directory: directory.join("credentials"),
-            data_directory: directory.join("data"),
+            credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
+            data_directory: directory.join(DATA_DIRECTORY),
             logs: site_log.list_paths(),
             proxy: None,
             replica_addresses: None,
@@ -138,10 +145,12 @@ impl LayoutWriter<'_> {
         self.prepare_data_directory(site, &config)
             .with_context(|| format!("cannot prepare {}", config.data_directory.display()))?;
         let config_path = directory.join("site.toml");
-        fs::write(&config_path, toml::to_string(&config)?)?;
+        let (policy_store, data_directory, credentials_directory) =
+            (PolicyStore::new(&config), DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
+        fs::write(&config_path, toml::to_string(&SiteConfig { data_directory, credentials_directory, ..config })?)?;
         let log_path = get_agent_log_path(&self.log_directory, site);
         let process = ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path };
-        Ok((process, (site.clone(), PolicyStore::new(&config))))
+        Ok((process, (site.clone(), policy_store)))
     }
 
     /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial and the supervisor keep their state.
