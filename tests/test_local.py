@@ -183,7 +183,9 @@ def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):
         log.write_bytes(b"")
     night = run_night(binary, fleet, tmp_path / "out")
     assert night.process.returncode != 0
-    assert "3 of 5 sites cannot train, and a round needs 3" in night.read_log()
+    cause, summary = "3 of 5 sites cannot train, and a round needs 3", night.read_json("summary.json")
+    assert cause in night.read_log() and cause in (tmp_path / "out/report.html").read_text()
+    assert summary["status"] == "failed" and cause in summary["error"]
     assert night.list_live_pids() == []
 
 

@@ -1,4 +1,4 @@
-"""`pessimist local` after one of its sites is revoked."""
+"""`pessimist local` after one of its sites is revoked or removed."""
 
 import json
 import signal
@@ -41,3 +41,15 @@ def test_nights_continue_without_a_revoked_site(binary: Path, tmp_path: Path) ->
     [result] = [site for site in night.read_json("summary.json")["sites"] if site["id"] == revoked_site]
     assert (result["adopted"], result["reason"]) == (False, "the site is revoked")
     assert not any(path.exists() for path in revoked_files)
+
+
+def test_site_without_a_log_keeps_no_page_about_its_removed_policy(binary: Path, tmp_path: Path) -> None:
+    task, output = tmp_path / "task", tmp_path / "out"
+    write_task_directory(task)
+    for site in SITES:
+        write_log(task / f"sites/{site}.csv", create_rows(site))
+    for expected in (True, False):
+        night = run_night(binary, task, output, "--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds", "3")
+        assert night.process.returncode == 0, night.read_log()
+        assert [(output / "sites/north" / name).exists() for name in ("policy.onnx", "plant.html")] == [expected] * 2
+        (task / "sites/north.csv").unlink(missing_ok=True)

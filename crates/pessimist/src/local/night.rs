@@ -9,7 +9,7 @@ use pessimist_ledger::{Release, ReleaseOutcome, RoundTiming, Run, RunStatus, Sit
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_report::format_score;
+use pessimist_report::{PLANT_PAGE_FILE, format_score};
 use pessimist_site::PolicyDirectory;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -83,9 +83,9 @@ async fn run_cluster_night(
         supervisor.supervise_during(release_changed_task(&client, arguments.release_uncompared, &progress)).await?;
         supervisor.supervise_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
     };
-    let run_result = tokio::select! {
-        result = run_cluster => result,
-        () = wait_for_signal() => Err(anyhow!("the run was cancelled by a signal")),
+    let (run_result, is_cancelled) = tokio::select! {
+        result = run_cluster => (result, false),
+        () = wait_for_signal() => (Err(anyhow!("the run was cancelled by a signal")), true),
     };
 
     supervisor.stop_sites();
@@ -103,6 +103,9 @@ async fn run_cluster_night(
     drop(supervisor);
     drop(progress);
     let write_result = outputs.and_then(|mut outputs| {
+        if let (Err(error), false) = (&run_result, is_cancelled) {
+            outputs.record_failure(error);
+        }
         outputs.write_files(&task_directory, &arguments.output_directory, started_at.elapsed())?;
         outputs.print_warnings();
         outputs.check_outcome().map(|()| outputs)
@@ -110,13 +113,18 @@ async fn run_cluster_night(
     run_result.and(write_result)
 }
 
-/// A site without a log gets no agent, so no release, rollback or withdrawal would reach its policy.
+/// A site without a log gets no agent, so no release, rollback or withdrawal would reach its policy, and no
+/// night would update its page.
 fn remove_unmanaged_policies(task_directory: &TaskDirectory, output_directory: &Path) -> Result<()> {
     for entry in std::fs::read_dir(output_directory.join("sites"))? {
         let entry = entry?;
         let site = entry.file_name().to_str().and_then(|name| name.parse::<SiteId>().ok());
         if entry.path().is_dir() && site.is_some_and(|site| !task_directory.site_logs.contains_key(&site)) {
             PolicyDirectory(entry.path()).remove_policy()?;
+            let page_path = entry.path().join(PLANT_PAGE_FILE);
+            if page_path.exists() {
+                std::fs::remove_file(page_path)?;
+            }
         }
     }
     Ok(())
@@ -173,14 +181,16 @@ async fn cancel_active_run(client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: &Progress) -> Result<()> {
+/// Returns the sites whose problems were printed.
+async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: &Progress) -> Result<BTreeSet<SiteId>> {
     let mut reported_sites = BTreeSet::new();
     tokio::select! {
         result = follow_rounds(client, run.run, run.first_round, progress) => result,
         result = watch_site_health(client, log_directory, progress, &mut reported_sites) => result,
     }?;
     // A run can end before the next periodic report.
-    report_site_problems(client, log_directory, progress, &mut reported_sites).await.map(drop)
+    report_site_problems(client, log_directory, progress, &mut reported_sites).await?;
+    Ok(reported_sites)
 }
 
 /// Cancels the run of a `local` that was killed, and activates exactly the sites that have a log.
@@ -259,4 +269,44 @@ async fn report_site_problems(
         }
     }
     Ok(problems)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+    use axum::{Json, Router};
+    use pessimist_ledger::SiteStatistics;
+    use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
+    use pessimist_protocol::tls::{TlsListener, bind_listener};
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn problem_is_reported_for_a_run_that_ends_before_the_first_periodic_report() {
+        let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate_self_signed().unwrap());
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let addresses = [listener.local_addr().unwrap().to_string()];
+        let [node, operator] = [Role::Node, Role::Operator].map(|role| {
+            let (path, identity) = (directory.path().join(role.as_str()), Identity::new(role, "a"));
+            authority.issue_credentials(&path, &identity, &addresses, DEFAULT_CERTIFICATE_LIFETIME).unwrap()
+        });
+        let run = Run { run: 1, status: RunStatus::Completed, ..Run::default() };
+        let site = json!({
+            "id": "north",
+            "status": "active",
+            "first_round": 1,
+            "statistics": SiteStatistics::default(),
+            "health": {"problem": "the log lacks a column"},
+        });
+        let router = Router::new()
+            .route("/v1/runs/1", get(Json(run.clone())))
+            .route("/v1/rounds", get(Json(json!([]))))
+            .route("/v1/sites", get(Json(json!([site]))));
+        tokio::spawn(axum::serve(TlsListener::new(listener, &node), router).into_future());
+
+        let client = Client::new(operator, ClientOptions::default()).unwrap();
+        let reported_sites = follow_run(&client, &run, directory.path(), &Progress::new(false)).await.unwrap();
+        assert_eq!(Vec::from_iter(reported_sites), ["north".parse().unwrap()]);
+    }
 }

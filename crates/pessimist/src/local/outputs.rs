@@ -34,6 +34,8 @@ pub struct Outputs {
     /// The number of uploads that were rejected for their contents.
     rejection_counts: BTreeMap<(SiteId, String), usize>,
     site_config_paths: Vec<PathBuf>,
+    /// The error with which `local` itself ended the night.
+    failure: Option<String>,
     pub sites: Vec<SiteResult>,
     /// Set by [`Self::write_files`] for a generated fleet.
     pub evaluation: Option<NightEvaluation>,
@@ -79,9 +81,18 @@ impl Outputs {
             upload_bytes_max,
             rejection_counts,
             site_config_paths,
+            failure: None,
             sites,
             evaluation: None,
         })
+    }
+
+    /// `local` can end a run only by cancelling it, so the ledger has neither the failure nor its cause.
+    pub fn record_failure(&mut self, error: &anyhow::Error) {
+        self.failure = Some(format!("{error:#}"));
+        if let Some(run) = self.night.status.run.as_mut().filter(|run| run.status == RunStatus::Cancelled) {
+            (run.status, run.detail) = (RunStatus::Failed, self.failure.clone());
+        }
     }
 
     pub fn write_files(
@@ -158,7 +169,11 @@ impl Outputs {
         Summary {
             final_version: status.state.latest_version,
             released_version: status.release.filter(|_| self.is_task_released).map(|release| release.version),
-            status: status.run.as_ref().map(|run| run.status),
+            status: if self.failure.is_some() {
+                Some(RunStatus::Failed)
+            } else {
+                status.run.as_ref().map(|run| run.status)
+            },
             error: self.check_outcome().err().map(|error| error.to_string()),
             wall_seconds: wall_time.as_secs_f64(),
             round_seconds: self.night.rounds.iter().filter_map(get_seconds).collect(),
@@ -175,6 +190,9 @@ impl Outputs {
 
     /// Fails unless the run completed with a usable version, and a policy for its task is released.
     pub fn check_outcome(&self) -> Result<()> {
+        if let Some(failure) = &self.failure {
+            bail!("{failure}");
+        }
         let run = self.night.status.run.as_ref().context("the run did not start")?;
         if run.status != RunStatus::Completed {
             bail!("the run ended as {}", format_reason(run.status, run.detail.as_ref()));
