@@ -7,6 +7,7 @@ import pytest
 from deployment import SITES
 
 from tools.fault_test.relay import NetworkManager, list_all_flows
+from tools.harness.cluster import find_free_address
 
 
 @pytest.fixture
@@ -62,6 +63,20 @@ def test_full_and_failing_disks_are_named_while_rounds_wait(fleet):
     moved.rename(staging)
     fleet.wait_for_rounds(2)
     fleet.wait_for_nodes(2)
+
+
+def test_disk_of_a_worker_does_not_replace_that_of_a_replica(cluster):
+    node = f"w={find_free_address()}"
+    cluster.run_command("cluster", "create-node", node, "--task", "task", "--worker")
+    cluster.copy_node_directory("w")
+    cluster.start_node("w")
+    cluster.run_command("nodes", "add", node, "--worker")
+    for name in "ab":
+        with (cluster.root / name / "coordinator.toml").open("a") as config:
+            config.write(f"[storage]\nreserved_bytes = {1 << 60}\n")
+        cluster.restart_node(name)
+        cluster.wait_for_problem(name, "disk_full")
+    assert "cannot write" in cluster.wait_for_problem("c", "too_few_disks")
 
 
 def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):

@@ -103,7 +103,7 @@ impl Coordinator {
 
     fn find_copy_problem(&self, status: &Status, has_own_disk_problem: bool) -> Option<NodeProblem> {
         let (mut usable_count, mut faulty_names) = (0, Vec::new());
-        for member in status.members.iter().filter(|member| member.is_holder) {
+        for member in status.members.iter().filter(|member| member.is_voter) {
             let peer = self.peers.get_member_peer(member);
             let has_disk_problem = if self.is_own_peer(&peer) {
                 has_own_disk_problem
