@@ -244,3 +244,15 @@ def test_backup_is_not_replaced_after_a_state_was_damaged_or_started_anew(cluste
     assert f"the {kind}'s state" in get_error(cluster, "backup", "../backup")
     write_state([1, 2, 3])
     cluster.run_command("backup", "../backup", *CONFIG, machine="north")
+
+
+def test_directory_with_backups_of_a_cluster_and_a_site_restores_both(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
+        cluster.run_command("backup", "../backup", "--config", config, machine=machine)
+    cluster.kill_processes()
+    for machine in ("a", "north"):
+        shutil.rmtree(cluster.root / machine / "data")
+    assert cluster.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")["epoch"] > 0
+    assert cluster.run_command("restore", "../backup", *CONFIG, machine="north")["site"] == "north"

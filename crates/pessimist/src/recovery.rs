@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use pessimist_coordinator::{ClusterBackup, CoordinatorConfig, create_backup, override_quorum, restore_backup};
 use pessimist_site::backup as site_backup;
 use serde_json::json;
@@ -58,9 +58,10 @@ fn describe_versions(latest_version: Option<u64>) -> String {
 }
 
 /// An invalid site.toml must get the errors of a site's configuration, so only a node's keys decide.
-fn is_site_config(path: &Path) -> bool {
-    let table = pessimist_task::read_text_file(path).ok().and_then(|text| toml::from_str::<toml::Table>(&text).ok());
-    table.is_some_and(|table| !table.contains_key("nodes") && !table.contains_key("raft_listen_address"))
+/// Returns `None` if `path` is not a TOML file, as on a site's new PC.
+fn is_site_config(path: &Path) -> Option<bool> {
+    let table: toml::Table = toml::from_str(&pessimist_task::read_text_file(path).ok()?).ok()?;
+    Some(!table.contains_key("nodes") && !table.contains_key("raft_listen_address"))
 }
 
 fn describe_omitted_paths(header: &site_backup::BackupHeader) -> String {
@@ -96,14 +97,15 @@ fn restore_site(directory: &Path, Machine { config, output }: &Machine) -> anyho
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     run_to_completion(async {
         match command {
-            Command::Backup { directory, machine } if is_site_config(&machine.config) => {
+            Command::Backup { directory, machine } if is_site_config(&machine.config) == Some(true) => {
                 back_up_site(&directory, &machine)
             }
-            Command::Restore { directory, machine } if site_backup::is_site_backup(&directory) => {
+            // `directory` can hold backups of both kinds.
+            Command::Restore { directory, machine }
+                if is_site_config(&machine.config).unwrap_or_else(|| site_backup::is_site_backup(&directory)) =>
+            {
+                ensure!(site_backup::is_site_backup(&directory), "{} is not the backup of a site", directory.display());
                 restore_site(&directory, &machine)
-            }
-            Command::Restore { directory, machine } if is_site_config(&machine.config) => {
-                bail!("{} is not the backup of a site", directory.display())
             }
             Command::Backup { directory, machine } => {
                 let summary = create_backup(&CoordinatorConfig::load_file(&machine.config)?, &directory).await?;
