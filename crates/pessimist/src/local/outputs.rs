@@ -169,11 +169,7 @@ impl Outputs {
         Summary {
             final_version: status.state.latest_version,
             released_version: status.release.filter(|_| self.is_task_released).map(|release| release.version),
-            status: if self.failure.is_some() {
-                Some(RunStatus::Failed)
-            } else {
-                status.run.as_ref().map(|run| run.status)
-            },
+            status: status.run.as_ref().map(|run| run.status),
             error: self.check_outcome().err().map(|error| error.to_string()),
             wall_seconds: wall_time.as_secs_f64(),
             round_seconds: self.night.rounds.iter().filter_map(get_seconds).collect(),
