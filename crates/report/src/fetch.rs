@@ -39,7 +39,7 @@ pub async fn fetch_upload_list(client: &Client, version: &Version) -> Result<Opt
 }
 
 /// Converts the error `NotFound` to `None`.
-pub(crate) fn convert_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+pub fn convert_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
         Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
         result => result.map(Some),

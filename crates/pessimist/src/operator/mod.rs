@@ -5,6 +5,7 @@ mod changes;
 mod keys;
 mod members;
 mod nodes;
+mod released_scores;
 mod releases;
 mod runs;
 mod setup;

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::changes::format_change;
 use super::nodes::format_nodes;
+use super::released_scores::fetch_released_scores;
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
 use crate::output::{Output, format_table};
@@ -20,7 +21,7 @@ struct Report {
     #[serde(flatten)]
     status: ClusterStatus,
     released_score: Option<f64>,
-    /// Absent if the release before was scored by another reference check or for another task.
+    /// Absent if the release before has no score that is comparable with `released_score`.
     previous_released_score: Option<f64>,
     node_health: Vec<NodeReport>,
     site_problems: Vec<SiteProblem>,
@@ -39,21 +40,15 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         output.print_result(&json!({"node_health": node_health}), || format_nodes(&node_health))?;
     }
     let status = result?;
-    let mut released = Vec::new();
-    let releases = client.list_releases(PageQuery { from: None, limit: Some(10) }).await?;
-    for release in releases.iter().filter(|release| status.release.is_some() && !release.is_withdrawal).take(2) {
-        released.push(client.get_version(release.version).await?.manifest);
-    }
-    let previous = released
-        .get(1)
-        .filter(|previous| (&previous.check_id, previous.task_hash) == (&released[0].check_id, released[0].task_hash));
+    let (released_score, previous_released_score) =
+        if status.release.is_some() { fetch_released_scores(client).await? } else { (None, None) };
     let sites = client.list_sites().await?;
     let site_problems = sites.iter().filter_map(|report| {
         Some(SiteProblem { site: report.site.id.clone(), problem: find_site_problem(report, &status)? })
     });
     let report = Report {
-        released_score: released.first().map(|manifest| manifest.score),
-        previous_released_score: previous.map(|manifest| manifest.score),
+        released_score,
+        previous_released_score,
         node_health,
         site_problems: site_problems.collect(),
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
