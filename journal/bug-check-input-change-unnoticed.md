@@ -12,15 +12,19 @@ was 8% worse was released.
 **Fix.** The ID covers the paths within the task directory. A file that appears during a call is a change, within the existing limit of ten such calls.
 
 No watch covers every input: watching subdirectories would hash every site's log, and still miss packages and databases. So the leader scores the
-parent again after each candidate that passes, and the best version too if the parent's score has changed. If the candidate fails against a
-current score, the check gets a new ID, and the step is repeated on new baselines. After ten repeats in a run, such a round is refused.
+parent again after each candidate that passes. If that score has changed and repeats, the best and released versions are scored too. If the candidate passes or
+overtakes only an earlier score, the check gets a new ID, and the step is repeated on new baselines. After ten repeats in a run, such a round is refused.
 
-Treating every changed score as a new check was not built. A noisy command would then score up to four versions after each round.
+A tester of the first version found two faults. It tested only the 2%, so a slightly worse version replaced the release (`higher-scores-replace-better-release`).
+And noise gave the check a new ID, which failed 4 of 50 runs at their finish-by time (`noisy-check-fails-run-at-deadline`). A score that does not repeat now
+keeps the ID, and refuses only a candidate that is over 2% below both new scores. Under a noisy command, an edit can therefore still replace a slightly better release.
 
 **Tests.** `input_that_is_renamed_or_added_during_a_call_scores_the_parent_again`, `input_in_a_subdirectory_scores_the_parent_again`,
-`unwatched_edit_scores_the_best_version_again`, `candidate_is_refused_if_its_parent_cannot_be_scored_again` and
+`unwatched_edit_scores_the_best_version_again`, `unwatched_rise_of_all_scores_does_not_replace_a_better_release`,
+`noisy_command_keeps_its_baselines_and_refuses_only_below_both_new_scores`, `scores_that_rise_after_every_candidate_end_the_round`,
+`candidate_is_refused_if_its_parent_cannot_be_scored_again` and
 `command_whose_scores_keep_changing_refuses_the_round_instead_of_repeating_it`. They replace an expected failure in the check's own tests,
 which required a watch of subdirectories.
 
-**Cost.** One more call of the command for each published version. A noisy command's candidate must pass twice. A command that creates a file repeats
+**Cost.** One more call of the command for each published version, and two for a noisy command, whose candidate must pass twice. A command that creates a file repeats
 one step, and up to ten in a run if it does so in each call.

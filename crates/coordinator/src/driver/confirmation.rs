@@ -1,43 +1,72 @@
-//! Confirms that the baselines which a candidate has passed still hold under the reference command (P5).
+//! Confirms that the scores with which a candidate is compared still hold under the reference command (P5).
 //!
 //! No watch of files covers all of a command's inputs, such as subdirectories, installed packages or a database.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use pessimist_check::ReferenceCheck;
-use pessimist_ledger::{Baselines, Queries, check_gate, is_within_tolerance};
+use pessimist_ledger::{Queries, Run, check_gate, is_within_tolerance};
 
 use super::Driver;
 
+/// The rounding error of a deterministic command, relative to the score or to 1.
+const ROUNDING_TOLERANCE: f64 = 1e-6;
+
+fn is_reproduced(left: f64, right: f64) -> bool {
+    (left - right).abs() <= ROUNDING_TOLERANCE * left.abs().max(1.0)
+}
+
+/// Returns whether a candidate with `score` passes or overtakes only a version's `earlier` score.
+fn is_comparison_outdated(score: f64, earlier: f64, current: f64) -> bool {
+    let is_overtaken = |other: f64| score >= other || is_reproduced(score, other);
+    (is_within_tolerance(score, earlier) && !is_within_tolerance(score, current))
+        || (is_overtaken(earlier) && !is_overtaken(current))
+}
+
 impl Driver {
-    /// Scores the baseline versions again, and outdates `check` if the candidate's `score` passes only their earlier scores.
+    /// Scores the parent again, and outdates `check` if a change of its scores favors the candidate's `score`.
+    /// Returns why the candidate must be refused, if the command is not deterministic.
     pub(super) async fn confirm_baselines(
         &self,
         check: &Arc<ReferenceCheck>,
-        baselines: &Baselines,
+        run: &Run,
         score: f64,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<anyhow::Error>> {
+        let baselines = run.baselines.as_ref().expect("a round opens after its run's baselines");
         if !check.is_command() || check.is_outdated() || check_gate(score, baselines).is_err() {
-            return Ok(());
+            return Ok(None);
         }
         let state = self.coordinator.read_ledger(|ledger| ledger.get_state())?;
-        let versions =
-            [state.latest_version, state.best_version.filter(|_| state.best_version != state.latest_version)];
-        for (version, earlier_score) in versions.into_iter().zip([baselines.previous_score, baselines.best_score]) {
-            let Some(version) = version.filter(|_| is_within_tolerance(score, earlier_score)) else { break };
-            let current_score = (self.score_version(check, version).await)
-                .with_context(|| format!("cannot score version {version} again"))?;
-            if !is_within_tolerance(score, current_score) {
-                return check.record_unwatched_change().with_context(|| {
-                    format!("the reference command scored version {version} {earlier_score}, and now {current_score}")
-                });
-            }
-            // An unchanged command needs only one further call.
-            if current_score == earlier_score {
-                break;
+        let (parent, best) = state.latest_version.zip(state.best_version).expect("a sealed round has a parent");
+        let score_again = async |version| {
+            self.score_version(check, version).await.with_context(|| format!("cannot score version {version} again"))
+        };
+        let parent_score = score_again(parent).await?;
+        if is_reproduced(parent_score, baselines.previous_score) {
+            return Ok(None);
+        }
+        // New baselines would be as noisy as the stored ones.
+        let repeated_score = score_again(parent).await?;
+        if !is_reproduced(parent_score, repeated_score) {
+            return Ok((!is_within_tolerance(score, parent_score.min(repeated_score))).then(|| {
+                anyhow!(
+                    "the reference command scored the candidate {score}, and then version {parent} {parent_score} and \
+                     {repeated_score}; give it a fixed random seed"
+                )
+            }));
+        }
+        let others = run.best.into_iter().chain(run.released_baseline).map(|scored| (scored.version, scored.score));
+        let earlier_scores: BTreeMap<_, _> =
+            others.chain([(best, baselines.best_score), (parent, baselines.previous_score)]).collect();
+        for (version, earlier) in earlier_scores.into_iter().rev() {
+            let current = if version == parent { parent_score } else { score_again(version).await? };
+            if is_comparison_outdated(score, earlier, current) {
+                let cause = format!("the reference command scored version {version} {earlier}, and now {current}");
+                return Ok(check.record_unwatched_change().context(cause).err());
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

@@ -34,7 +34,7 @@ impl Driver {
 
         self.set_phase(DriverPhase::Merging);
         let round_scores = Arc::clone(&collector.round_scores);
-        let (merge_check, baselines) = (check.clone(), sealed.run.baselines.clone());
+        let (merge_check, run_record) = (check.clone(), sealed.run.clone());
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&merge_check, |check| {
@@ -62,16 +62,20 @@ impl Driver {
         };
         let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
         let mut decision = decision?;
-        if let Some((score, baselines)) = decision.get_score().zip(baselines)
-            && let Err(error) = self.confirm_baselines(&check, &baselines, score).await
-        {
-            decision.set_check_error(&error);
+        let mut refusal_cause = None;
+        if let Some(score) = decision.get_score() {
+            match self.confirm_baselines(&check, &run_record, score).await {
+                Ok(cause) => refusal_cause = cause,
+                Err(error) => decision.set_check_error(&error),
+            }
         }
         coordinator.metrics.record_phase("checking", start);
         if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
             let model_hash = Some(Hash::digest_bytes(&decision.list_blobs()[0]));
             self.try_leadership_transfer(HealthCheckRequest { run, model_hash }, cause).await?;
         }
+        // The command works, so another leader would not help.
+        refusal_cause.iter().for_each(|cause| decision.set_check_error(cause));
         self.set_phase(DriverPhase::Publishing);
         Ok(decision.into_command(&blobs?, get_now_ms()))
     }

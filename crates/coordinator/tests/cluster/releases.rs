@@ -60,3 +60,61 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     assert_eq!(poll_while_held(Some(8)).await, [None, Some(11)]);
     assert_eq!(poll_with(2, Some(8)).await, [Some(11), None]);
 }
+
+/// A policy keeps the quality that was current at its first call, and scores that times `factor`.
+fn set_quality(cluster: &Cluster, quality: u32, factor: u32) {
+    cluster.set_check_behavior(&format!(
+        "record=state/$(sha256sum < \"$1\" | cut -c 1-16); test -e $record || echo {quality} > $record
+        echo $(($(cat $record) * {factor}))"
+    ));
+}
+
+#[tokio::test]
+async fn unwatched_rise_of_all_scores_does_not_replace_a_better_release() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    set_quality(&cluster, 1000, 10);
+    let first_run = cluster.start_run(2).await.run;
+    cluster.complete_round(1).await;
+    cluster.complete_round(2).await;
+    assert_eq!(cluster.wait_until_finished(first_run).await.released_version, Some(2));
+    let run = cluster.start_run(1).await.run;
+    cluster.wait_until_opened(3).await;
+    set_quality(&cluster, 985, 11);
+    let round = cluster.complete_round(3).await;
+    assert_eq!((round.version, round.candidate_score), (Some(3), Some(10835.0)));
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, None);
+}
+
+/// Returns the round after `script` has replaced a constant score of 100, and whether the check has kept its ID.
+async fn complete_round_with_script(script: &str) -> (pessimist_ledger::Round, bool) {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    cluster.set_check_behavior("echo 100");
+    let run = cluster.start_run(1).await.run;
+    cluster.wait_until_opened(1).await;
+    let get_check_id = async || cluster.operator.get_run(run).await.unwrap().baselines.unwrap().check_id;
+    let check_id = get_check_id().await;
+    cluster.set_check_behavior(script);
+    (cluster.complete_round(1).await, get_check_id().await == check_id)
+}
+
+/// A new ID would fail a run that reaches its finish-by time before the new baselines.
+#[tokio::test]
+async fn noisy_command_keeps_its_baselines_and_refuses_only_below_both_new_scores() {
+    for (parent_scores, expected_version) in [("100 + 3 * parity", Some(1)), ("103 + parity", None)] {
+        let (round, is_same_check) = complete_round_with_script(&format!(
+            "grep -q coverage \"$1\" && echo 100 && exit
+            echo >> state/calls; parity=$(($(wc -l < state/calls) % 2)); echo $(({parent_scores}))"
+        ))
+        .await;
+        assert_eq!((round.version, is_same_check), (expected_version, true), "{parent_scores}");
+    }
+}
+
+#[tokio::test]
+async fn scores_that_rise_after_every_candidate_end_the_round() {
+    let (round, _) = complete_round_with_script(
+        "touch state/calls; echo $((100 << $(wc -l < state/calls))); ! grep -q coverage \"$1\" || echo >> state/calls",
+    )
+    .await;
+    assert!(round.detail.unwrap().contains("changed over 10 times"));
+}
