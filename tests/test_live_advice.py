@@ -59,6 +59,8 @@ def test_edited_limits_apply_to_the_next_row(binary, trained_directory, tmp_path
         config_path.unlink()
         assert advisor.request_advice(next(rows))["setpoints"]["supply"] >= minimum
         # A file without the limit may be partly written.
-        assert request_advice(trial)["setpoints"]["supply"] >= minimum
-        assert request_advice(trial + f"limits.supply.min = {minimum - 20}")["setpoints"]["supply"] < minimum
+        advice = request_advice(trial)
+        assert not advice["setpoints"] and "the end of the file is missing" in advice["reason"]
+        assert request_advice(limits + trial)["setpoints"]["supply"] >= minimum
+        assert request_advice(trial)["setpoints"]["supply"] < minimum
         assert "below its minimum of 13" in request_advice(trial + "limits.comfort.min = 13")["reason"]

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_task::{Limits, read_text_file};
+use pessimist_task::{LimitEntry, Limits, read_text_file};
 
 use crate::SiteConfig;
 
@@ -63,43 +63,32 @@ impl LimitsWatcher {
         // A write in place starts by truncating the file, and can fail there.
         ensure!(!text.is_empty(), "the file is empty");
         ensure!(format == self.site.format, "[format], which gives their units, has changed too; restart this process");
-        let is_truncated = text.len() < self.complete_text.len() && self.complete_text.starts_with(text);
-        let site = SiteConfig { limits: merge_limits(&self.site.limits, &limits, is_truncated), ..self.site.clone() };
-        let result = (site.limits != self.site.limits).then(|| apply_limits(&site)).transpose()?;
-        if site.limits != limits {
-            tracing::warn!(
-                "the config no longer has all of its [limits]; they stay in force until this process restarts"
-            );
-        }
+        ensure!(
+            !self.is_possibly_truncated(text, &limits),
+            "the end of the file is missing, with a limit that is in force; if that is intended, restart this process"
+        );
+        let site = SiteConfig { limits, ..self.site.clone() };
+        let result = apply_limits(&site)?;
         self.site = site;
-        Ok(result)
+        Ok(Some(result))
+    }
+
+    /// A partly written file can be valid TOML. `limits` are those of `text`, and differ from the ones in force.
+    fn is_possibly_truncated(&self, text: &str, limits: &Limits) -> bool {
+        let list_bounds = |entry: &LimitEntry| [entry.min, entry.max, entry.ramp_per_hour];
+        let lacks_bound = self.site.limits.0.iter().any(|(name, current)| {
+            let edited = limits.0.get(name).map(list_bounds).unwrap_or_default();
+            list_bounds(current).iter().zip(edited).any(|(current, edited)| current.is_some() && edited.is_none())
+        });
+        let [last_line, earlier_last_line] = [text, &self.complete_text].map(|text| text.trim_end().lines().last());
+        (text.len() < self.complete_text.len() && self.complete_text.starts_with(text))
+            || (lacks_bound && last_line != earlier_last_line)
     }
 
     /// Says why the limits in force may differ from the file's. No setpoint may be given meanwhile.
     pub fn get_error(&self) -> Option<String> {
         self.error.clone()
     }
-}
-
-/// A partly written file can be valid TOML, so a bound that `edited` lacks stays. If the file `is_truncated`, its last
-/// number may lack digits too, so no bound gets wider.
-fn merge_limits(current: &Limits, edited: &Limits, is_truncated: bool) -> Limits {
-    let merge_bound = |current: Option<f64>, edited: Option<f64>, select_tighter: fn(f64, f64) -> f64| {
-        current
-            .zip(edited)
-            .filter(|_| is_truncated)
-            .map(|(left, right)| select_tighter(left, right))
-            .or(edited)
-            .or(current)
-    };
-    let mut limits = edited.clone();
-    for (name, current) in &current.0 {
-        let entry = limits.0.entry(name.clone()).or_default();
-        entry.min = merge_bound(current.min, entry.min, f64::max);
-        entry.max = merge_bound(current.max, entry.max, f64::min);
-        entry.ramp_per_hour = merge_bound(current.ramp_per_hour, entry.ramp_per_hour, f64::min);
-    }
-    limits
 }
 
 #[cfg(test)]
@@ -114,22 +103,31 @@ mod tests {
     }
 
     #[test]
-    fn no_part_of_a_file_widens_a_limit() {
+    fn no_part_of_a_file_changes_a_limit() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut watcher = start_watcher(file.path());
         let expected = watcher.site.limits.clone();
         for length in 0..=TEXT.len() {
             std::fs::write(file.path(), &TEXT[..length]).unwrap();
             watcher.reload_limits(|_| Ok(()));
-            let entry = watcher.site.limits.0.get("supply").copied().unwrap_or_default();
-            let is_kept = entry.min >= Some(92.0)
-                && entry.max.is_some_and(|max| max <= 105.0)
-                && entry.ramp_per_hour.is_some_and(|ramp| ramp <= 10.0);
-            assert!(is_kept, "{:?} gives {entry:?}", &TEXT[..length]);
+            assert_eq!(watcher.site.limits, expected, "{:?}", &TEXT[..length]);
+            assert_eq!(watcher.get_error().is_some(), length < TEXT.trim_end().len(), "{:?}", &TEXT[..length]);
         }
         assert_eq!((&watcher.site.limits, watcher.get_error()), (&expected, None));
         std::fs::write(file.path(), TEXT.replace("92", "9")).unwrap();
         assert_eq!(watcher.reload_limits(|site| Ok(site.limits.0["supply"].min)), Some(Some(9.0)));
+    }
+
+    #[test]
+    fn a_bound_is_deleted_only_if_the_file_keeps_its_end() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut watcher = start_watcher(file.path());
+        let edited = TEXT.replace("max = 105\n", "");
+        std::fs::write(file.path(), edited.replace("min = 92\n", "").replace("Agreed", "Edited")).unwrap();
+        assert_eq!(watcher.reload_limits(|_| Ok(())), None);
+        assert!(watcher.get_error().unwrap().contains("the end of the file is missing"));
+        std::fs::write(file.path(), edited).unwrap();
+        assert_eq!(watcher.reload_limits(|site| Ok(site.limits.0["supply"].max)), Some(None));
     }
 
     #[test]
