@@ -1,4 +1,4 @@
-# A slow, coarse or irregular meter hides a loss (open)
+# A slow, coarse or irregular meter hides a loss (partly open)
 
 Found by the testers of the [hourly meter's fix](bug-hourly-meter-misleads-learner.md), and by the developer's table below.
 
@@ -50,7 +50,7 @@ which were not used for tuning, of the plant in `crates/advice/tests/plant/meter
 **Worse rows.** `Resting(12)` loses twice as much in a trial, and gets little advice without one. A meter that turns `Coarse(2.0)` loses more here, and less on seeds 101 to 108
 (7.6, 5.9). One that turns `Unaligned` loses 0.4 points more. Several trials lose more because they now run, where false alarms had stopped them. A loss shows only at the next update.
 
-The repair had to be at least as good in every row, so a later commit withdrew it. Reverting that commit restores it.
+The repair was withdrawn once for those rows, and then restored, since the old bug was worse in far more of them.
 
 **Failed attempts.** Ending an interval at every update gave false alarms when readings fall between rows, which stopped the trial. Updates are therefore compared in the same phase.
 Choosing the hourly window from the averaged rewards inflated a coarse meter's mean cost by up to half. A fit without clipping did not help. A timeout from the count of intervals

@@ -13,5 +13,5 @@ days. The violations were not traced again.
 
 **Expected failure.** `a_loss_stays_within_the_budget_while_an_unlogged_price_falls`.
 
-**A traced case.** Under a draft of the [meter repair](bug-irregular-meter-hides-loss.md), with a meter of 4 MWh resolution, a pause fell into mild weather in which the reference erred by 20%. The bias learned that error. Without a trial
+**A traced case.** With a meter of 4 MWh resolution, a pause fell into mild weather in which the reference erred by 20%. The bias learned that error. Without a trial
 the own controller never acted again, so a harmful policy lost 16% in 28 days under one reference. Measuring the bias again at intervals has not been tried.

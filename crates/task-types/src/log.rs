@@ -53,6 +53,14 @@ impl LoggedConstraint {
     }
 }
 
+/// An input whose increase per step the reward reads.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LoggedMeter {
+    pub name: String,
+    /// For each row, the change of the reading since the segment's previous row. It is 0 without a new reading.
+    pub increases: Vec<f32>,
+}
+
 /// The values of an observation that satisfy a constraint which it determines. There are none if `min > max`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SafeRange {
@@ -108,6 +116,8 @@ pub struct Log {
     pub is_policy_action: Vec<bool>,
     /// For each row, whether the reward's meter has a new reading. Empty unless its readings are several steps apart.
     pub is_meter_updated: Vec<bool>,
+    /// The meter that measures the largest part of the cost, if that part is large, however often it is updated.
+    pub main_meter: Option<LoggedMeter>,
     /// Only reports use them.
     pub omitted_steps: Vec<OmittedStep>,
     /// In microseconds, the steps of any series that are no transitions because the plant is not running.
@@ -201,6 +211,7 @@ impl Log {
             self.is_meter_updated.extend_from_slice(&other.is_meter_updated);
             self.is_meter_updated.resize(self.rewards.len(), true);
         }
+        self.main_meter = None;
         self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
         for (constraints, others) in [
             (&mut self.constraints, &other.constraints),
@@ -235,6 +246,8 @@ impl Log {
             values: copy_rows(&constraint.values, 1),
             ..*constraint
         };
+        let copy_meter =
+            |meter: &LoggedMeter| LoggedMeter { name: meter.name.clone(), increases: copy_rows(&meter.increases, 1) };
         let renumber_rows = |end_row: &mut usize, segment: &Segment| {
             let start_row = std::mem::replace(end_row, *end_row + segment.get_rows().len());
             Some(Segment { start_row, end_row: *end_row, ..*segment })
@@ -259,6 +272,7 @@ impl Log {
             estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
             is_policy_action: copy_flags(&self.is_policy_action),
             is_meter_updated: copy_flags(&self.is_meter_updated),
+            main_meter: self.main_meter.as_ref().map(copy_meter),
             omitted_steps: Vec::new(),
             stopped_periods: Vec::new(),
         }

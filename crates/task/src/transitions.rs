@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::align::AlignedRows;
 use crate::compound_constraints::find_compound_constraints;
-use crate::meter_updates::find_meter_updates;
+use crate::meter_updates::{find_main_meter, find_meter_updates};
 use crate::report::convert_timestamp;
 use crate::safe_ranges::find_safe_ranges;
 use crate::schema::{INVALID, OUT_OF_RANGE, Schema, Slot};
@@ -96,6 +96,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
     let is_meter_updated = find_meter_updates(&table, &segments, settings);
+    let main_meter = find_main_meter(&table, &segments, settings);
     let compound_constraints = find_compound_constraints(&table, &is_absent, settings);
     let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
     let columns =
@@ -149,6 +150,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         estimated_constraints,
         is_policy_action,
         is_meter_updated,
+        main_meter,
         omitted_steps,
         stopped_periods,
     };

@@ -2,11 +2,13 @@
 //! metadata, and the supervisor compares live rows with it. It never leaves the plant.
 
 mod constraints;
+mod meter;
 mod reference;
 mod supplement;
 
 use anyhow::Context;
 pub(crate) use constraints::ConstraintProfile;
+pub(crate) use meter::{IntervalState, MeterInterval};
 use pessimist_nn::Matrix;
 use pessimist_safety::SiteModel;
 use pessimist_task::statistics::{compute_correlation, compute_quantile};

@@ -4,6 +4,7 @@ use pessimist_task::Log;
 use pessimist_task::statistics::{compute_mean, compute_quantile, has_stepwise_rewards};
 use serde::{Deserialize, Serialize};
 
+use super::meter::MeterProfile;
 use super::{RECENT_ROW_COUNT, subsample_rows};
 use crate::covariates::Covariates;
 use crate::regression::{compute_dot, fit_robustly};
@@ -31,6 +32,9 @@ pub(crate) struct CostReference {
     /// If single rewards say little about their step's cost, the number of steps over which residuals are averaged.
     #[serde(default)]
     window_step_count: Option<usize>,
+    /// If it is known, the reference describes the mean rewards between its updates.
+    #[serde(default)]
+    pub meter: Option<MeterProfile>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -66,8 +70,8 @@ fn list_window_starts(rows: &[usize], step_count: usize) -> Vec<usize> {
     rows.windows(step_count).filter(|rows| rows[step_count - 1] - rows[0] < step_count).map(|rows| rows[0]).collect()
 }
 
-fn compute_mean_reward(log: &Log, start_row: usize, step_count: usize) -> f64 {
-    compute_mean(log.rewards[start_row..start_row + step_count].iter().map(|&reward| f64::from(reward)))
+fn compute_mean_reward(rewards: &[f32], start_row: usize, step_count: usize) -> f64 {
+    compute_mean(rewards[start_row..start_row + step_count].iter().map(|&reward| f64::from(reward)))
 }
 
 impl CostReference {
@@ -79,13 +83,20 @@ impl CostReference {
         steps_per_hour: f64,
     ) -> Option<Self> {
         let hour_step_count = steps_per_hour as usize;
+        let has_own_reward = |(_, rewards): &(_, Vec<f32>)| own_rows.iter().any(|&row| !rewards[row].is_nan());
+        let meter = MeterProfile::from_log(log, hour_step_count);
+        let (meter, rewards) =
+            meter.clone().zip(meter.map(|meter| meter.average_rewards(log))).filter(has_own_reward).unzip();
+        let rewards = rewards.as_ref().unwrap_or(&log.rewards);
+        let own_rows = &own_rows.iter().copied().filter(|&row| !rewards[row].is_nan()).collect::<Vec<_>>();
         let hour_starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
         let hourly_rewards = hour_starts.iter().map(|&start| &log.rewards[start..start + hour_step_count]);
         let window_step_count = has_stepwise_rewards(hourly_rewards).then_some(hour_step_count);
         let step_count = window_step_count.unwrap_or(1);
         let starts = list_window_starts(own_rows, step_count);
-        let get_example =
-            |start: usize| (log.get_observation(start + step_count / 2), compute_mean_reward(log, start, step_count));
+        let get_example = |start: usize| {
+            (log.get_observation(start + step_count / 2), compute_mean_reward(rewards, start, step_count))
+        };
         let examples: Vec<_> = subsample_rows(&starts).into_iter().map(get_example).collect();
         let mean_cost =
             Some(compute_mean(examples.iter().map(|example| example.1.abs()))).filter(|&cost| cost > 0.0)?;
@@ -101,18 +112,20 @@ impl CostReference {
             hourly_error: 0.0,
             daily_error: 0.0,
             window_step_count,
+            meter,
         };
 
         // The policy's rows count too, since its setpoints move stored energy most.
         let list_hours = |segment: &pessimist_task::Segment| {
             (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
         };
-        let hours: Vec<_> =
-            log.segments.iter().flat_map(list_hours).rev().take(RECENT_ROW_COUNT / hour_step_count).collect();
-        reference.fit_storage_values(log, &hours, hour_step_count, partition_observations(scales).1);
+        let is_known = |&start: &usize| !compute_mean_reward(rewards, start, hour_step_count).is_nan();
+        let hours = log.segments.iter().flat_map(list_hours).rev().filter(is_known);
+        let hours: Vec<_> = hours.take(RECENT_ROW_COUNT / hour_step_count).collect();
+        reference.fit_storage_values(log, rewards, &hours, hour_step_count, partition_observations(scales).1);
 
         let compute_residual = |row: usize| {
-            reference.compute_residual([row, row + 1].map(|row| log.get_observation(row)), log.rewards[row].into())
+            reference.compute_residual([row, row + 1].map(|row| log.get_observation(row)), rewards[row].into())
         };
         let compute_loss = |start: usize| {
             Residual::compute_mean(&(start..start + step_count).map(compute_residual).collect::<Vec<_>>()).relative_loss
@@ -129,16 +142,31 @@ impl CostReference {
         let daily_losses: Vec<_> =
             hourly_losses.chunks(HOURS_PER_DAY as usize).map(|day| compute_mean(day.iter().copied())).collect();
         let daily_error = compute_quantile(daily_losses.windows(2).map(|days| (days[1] - days[0]).abs()), 0.5);
-        let newest_rows = starts.iter().rev().take(HOURS_PER_DAY as usize * hour_step_count);
-        let bias = compute_quantile(newest_rows.map(|&row| compute_loss(row)), 0.5);
+        let day_step_count = HOURS_PER_DAY as usize * hour_step_count;
+        let bias = if reference.has_stepwise_meter() {
+            // The errors of the readings cancel in a day's mean, but they are too skewed for a median.
+            let residuals: Vec<_> =
+                own_rows.iter().rev().take(2 * day_step_count).copied().map(compute_residual).collect();
+            let days = residuals.windows(day_step_count.min(residuals.len()));
+            compute_quantile(days.map(|day| Residual::compute_mean(day).relative_loss), 0.5)
+        } else {
+            compute_quantile(starts.iter().rev().take(day_step_count).map(|&row| compute_loss(row)), 0.5)
+        };
         Some(Self { bias, hourly_error, daily_error, ..reference })
     }
 
     /// Regresses the change of the residual from hour to hour, which a lasting saving does not affect.
-    fn fit_storage_values(&mut self, log: &Log, hours: &[usize], hour_step_count: usize, controlled: Vec<usize>) {
+    fn fit_storage_values(
+        &mut self,
+        log: &Log,
+        rewards: &[f32],
+        hours: &[usize],
+        hour_step_count: usize,
+        controlled: Vec<usize>,
+    ) {
         let describe_hour = |&start: &usize| {
             let [first, last] = [start, start + hour_step_count].map(|row| log.get_observation(row));
-            let compute_residual = |row| f64::from(log.rewards[row]) - self.predict_reward(log.get_observation(row));
+            let compute_residual = |row| f64::from(rewards[row]) - self.predict_reward(log.get_observation(row));
             let changes: Vec<_> = controlled.iter().map(|&index| f64::from(last[index] - first[index])).collect();
             (changes, (start..start + hour_step_count).map(compute_residual).sum::<f64>())
         };
@@ -147,6 +175,10 @@ impl CostReference {
             (pair[0].0.iter().zip(&pair[1].0).map(|(left, right)| left - right).collect(), pair[0].1 - pair[1].1)
         });
         self.storage_values = controlled.iter().copied().zip(fit_robustly(differences)).collect();
+    }
+
+    pub fn has_stepwise_meter(&self) -> bool {
+        self.meter.as_ref().is_some_and(|meter| !meter.is_continuous)
     }
 
     pub fn count_window_steps(&self) -> usize {

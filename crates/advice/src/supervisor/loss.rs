@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::metering::Measurement;
 use crate::calibration::{CostReference, Residual};
 use crate::decision::Fallback;
 use crate::settings::{HOURS_PER_DAY, Settings};
@@ -94,19 +95,15 @@ pub(super) struct LossBudget {
 }
 
 impl LossBudget {
-    /// `is_charged` is whether an offset may have affected the step.
+    /// Accounts for one step of the measurement, whose residual must be finite.
     pub fn observe_residual(
         &mut self,
         settings: &Settings,
         reference: &CostReference,
-        Residual { relative_loss, relative_cost, bias_weight }: Residual,
-        is_charged: bool,
+        Measurement { residual, step_count, is_charged, .. }: Measurement,
     ) -> Option<LossEvent> {
+        let Residual { relative_loss, relative_cost, bias_weight } = residual;
         let step_hours = settings.steps_per_hour.recip();
-        if !relative_loss.is_finite() {
-            self.record_unmetered_step(settings);
-            return None;
-        }
         self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
         let bias = *self.bias.get_or_insert(reference.bias);
         // A sudden change, as of a price, is no error of the reference.
@@ -117,7 +114,8 @@ impl LossBudget {
         let warning_loss = price_factor * MIN_WARNING_LOSS.max(WARNING_ERROR_FACTOR * reference.hourly_error);
         let alarm_loss = price_factor * MIN_ALARM_LOSS.max(ALARM_ERROR_FACTOR * reference.hourly_error);
         // One wrong meter reading must not spend the budget. A real loss of this size returns control at once.
-        let limit = 2.0 * alarm_loss * settings.steps_per_hour / reference.count_window_steps() as f64;
+        let reading_hours = step_hours * step_count.max(reference.count_window_steps()) as f64;
+        let limit = 2.0 * alarm_loss / reading_hours.min(1.0);
         let loss = (relative_loss - bias_weight * bias).clamp(-limit, limit);
         self.hourly_loss += step_hours * (loss - self.hourly_loss);
         self.daily_loss += settings.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
@@ -239,8 +237,8 @@ impl LossBudget {
         residual.bias_weight * bias - residual.relative_loss > MAX_SUSPECT_GAIN * residual.bias_weight * (1.0 + bias)
     }
 
-    pub fn record_unmetered_step(&mut self, settings: &Settings) {
-        self.unmetered_hours += settings.steps_per_hour.recip();
+    pub fn record_unmetered_steps(&mut self, settings: &Settings, step_count: usize) {
+        self.unmetered_hours += step_count as f64 * settings.steps_per_hour.recip();
     }
 
     pub fn record_expected_gain(&mut self, settings: &Settings, relative_gain: f64) {

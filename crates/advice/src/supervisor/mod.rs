@@ -11,6 +11,7 @@
 mod grants;
 mod loss;
 mod margin;
+mod metering;
 mod offsets;
 mod region;
 mod unreadable;
@@ -20,12 +21,13 @@ use std::ops::Range;
 pub(crate) use grants::{Bound, Grant, Request};
 use loss::{LossBudget, LossEvent};
 use margin::Margin;
+use metering::{Measurement, PendingSteps};
 use offsets::OffsetTracker;
 use pessimist_task::Row;
 use region::TrustRegion;
 use serde::{Deserialize, Serialize};
 
-use crate::calibration::{Calibration, ConstraintProfile, Residual};
+use crate::calibration::{Calibration, ConstraintProfile, CostReference, IntervalState, Residual};
 use crate::decision::Fallback;
 use crate::sensors::SensorMonitor;
 use crate::settings::Settings;
@@ -82,6 +84,8 @@ pub(crate) struct Supervisor {
     previous: Option<PreviousStep>,
     region: TrustRegion,
     loss: LossBudget,
+    #[serde(default)]
+    pending_steps: PendingSteps,
     /// Of the latest consecutive steps, up to the cost reference's window.
     #[serde(default)]
     residuals: Vec<Residual>,
@@ -192,8 +196,7 @@ impl Supervisor {
             self.observe_reward(settings, calibration, row, previous, &observation);
             self.adapt_region(settings, calibration, previous);
         } else {
-            self.residuals.clear();
-            self.loss.record_unmetered_step(settings);
+            self.record_unknown_rewards(settings, calibration, 1);
         }
         self.settling_step_count = self.settling_step_count.saturating_sub(1);
         self.previous = Some(PreviousStep {
@@ -350,13 +353,57 @@ impl Supervisor {
             [&previous.observation, observation],
             if is_usable { row.previous_reward.into() } else { f64::NAN },
         );
-        let Some(residual) = self.average_residual(residual, reference.count_window_steps()) else {
-            return self.loss.record_unmetered_step(settings);
-        };
-        if row.has_suspect_zero && self.loss.is_gain_implausible(reference, residual) {
-            return self.loss.record_unmetered_step(settings);
+        if !residual.relative_loss.is_finite() {
+            return self.record_unknown_rewards(settings, calibration, 1);
         }
-        match self.loss.observe_residual(settings, reference, residual, self.settling_step_count > 0) {
+        let is_charged = self.settling_step_count > 0;
+        let step = Measurement { residual, step_count: 1, is_charged, has_suspect_zero: row.has_suspect_zero };
+        let meter = reference.meter.as_ref();
+        let is_updated = meter.is_none_or(|meter| !row.unchanged_meters.contains(&meter.name));
+        let interval = match meter.map(|meter| self.pending_steps.interval.advance_step(meter, is_updated)) {
+            // One blank reading must not pause a trial, which would then last until a whole interval has ended.
+            Some(IntervalState::Unknown(step_count)) => {
+                return self
+                    .loss
+                    .record_unmetered_steps(settings, usize::from(step_count as f64 > settings.steps_per_hour));
+            }
+            Some(IntervalState::Pending) => return self.pending_steps.steps.push(step),
+            Some(IntervalState::Complete(_)) | None => self.pending_steps.complete_interval(step),
+        };
+        // After a timeout, a large gain means a stalled meter. The fraction of a small predicted cost would not.
+        let may_be_stalled = !is_updated && meter.is_some_and(|meter| !meter.has_rests);
+        if may_be_stalled
+            && self.loss.is_gain_implausible(reference, Residual { bias_weight: 1.0, ..interval.residual })
+        {
+            return self.record_unknown_rewards(settings, calibration, interval.step_count);
+        }
+        (0..interval.step_count).for_each(|_| self.observe_measurement(settings, reference, row, interval));
+    }
+
+    /// Discards the steps whose errors would only have cancelled with those of the `step_count` unknown ones.
+    fn record_unknown_rewards(&mut self, settings: &Settings, calibration: &Calibration, step_count: usize) {
+        self.pending_steps = PendingSteps::default();
+        if !calibration.reference.as_ref().is_some_and(CostReference::has_stepwise_meter) {
+            self.residuals.clear();
+        }
+        self.loss.record_unmetered_steps(settings, step_count);
+    }
+
+    /// Accounts for one step of `measurement`.
+    fn observe_measurement(
+        &mut self,
+        settings: &Settings,
+        reference: &CostReference,
+        row: &Row,
+        measurement: Measurement,
+    ) {
+        let Some(residual) = self.average_residual(measurement.residual, reference.count_window_steps()) else {
+            return self.loss.record_unmetered_steps(settings, 1);
+        };
+        if measurement.has_suspect_zero && self.loss.is_gain_implausible(reference, residual) {
+            return self.loss.record_unmetered_steps(settings, 1);
+        }
+        match self.loss.observe_residual(settings, reference, Measurement { residual, ..measurement }) {
             Some(LossEvent::SuddenLoss) => {
                 self.start_fallback(settings, row, "the reward fell far below its prediction")
             }
@@ -365,11 +412,10 @@ impl Supervisor {
         }
     }
 
-    /// Returns the mean over `step_count` steps up to that of `residual`, if all are known.
+    /// Returns the mean over `step_count` steps up to that of `residual`, if there are as many.
     fn average_residual(&mut self, residual: Residual, step_count: usize) -> Option<Residual> {
         self.residuals.push(residual);
-        let kept_count = if residual.relative_loss.is_finite() { step_count } else { 0 };
-        self.residuals.drain(..self.residuals.len().saturating_sub(kept_count));
+        self.residuals.drain(..self.residuals.len().saturating_sub(step_count));
         (self.residuals.len() == step_count).then(|| Residual::compute_mean(&self.residuals))
     }
 

@@ -232,7 +232,6 @@ fn assert_loss_is_metered(meters: [Meter; 2], seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_meter_with_long_or_irregular_intervals_hides_no_loss() {
     for meter in [Periodic(48), Jittered, Unaligned, Unreliable(0.1), Stalling(6)] {
         assert_loss_is_metered([meter; 2], 1);
@@ -240,7 +239,6 @@ fn a_meter_with_long_or_irregular_intervals_hides_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_coarse_meter_hides_no_loss() {
     for resolution in [2.0, 4.0, 8.0] {
         assert_loss_is_metered([Coarse(resolution); 2], 3);
@@ -248,7 +246,6 @@ fn a_coarse_meter_hides_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_meter_whose_intervals_change_after_the_log_hides_no_loss() {
     for live_meter in [Jittered, Unaligned, Periodic(48)] {
         assert_loss_is_metered([Periodic(12), live_meter], 1);
@@ -266,7 +263,6 @@ fn a_reset_a_blank_or_a_small_daily_meter_hides_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "null")]
 fn the_rests_of_a_boiler_delay_no_measurement() {
     let get_profile = |meter| {
         let text = &fit_policy(meter, 1).1.metadata["pessimist.calibration"];
@@ -278,7 +274,6 @@ fn the_rests_of_a_boiler_delay_no_measurement() {
 }
 
 #[test]
-#[should_panic(expected = "Outcome { loss")]
 fn a_meter_that_stalls_beyond_its_timeout_books_no_gain() {
     let [harmful] = run_advice([Periodic(12), Stalling(72)], 1, None, [0.02]);
     // Half of the steps are unmetered.
@@ -286,7 +281,6 @@ fn a_meter_that_stalls_beyond_its_timeout_books_no_gain() {
 }
 
 #[test]
-#[should_panic(expected = "Outcome { loss")]
 fn a_trial_continues_after_an_hourly_meter_starts_to_jitter() {
     let trial_text = Some("amplitude.supply_setpoint = 1.5");
     let [harmful, saving] = run_advice([Periodic(12), Jittered], 1, trial_text, [0.02, 0.0]);

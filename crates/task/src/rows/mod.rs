@@ -25,6 +25,7 @@ use repeated_times::RepeatedTimeResolver;
 use crate::align::{AlignedRows, align_rows};
 use crate::derive::{derive_fields, derive_rows, derive_running};
 use crate::files::LogFiles;
+use crate::meter_updates::list_meter_fields;
 use crate::read::ambiguity::{Purpose, check_ambiguities};
 use crate::read::{LiveReader, LiveRow, find_live_series, read_files, read_log_conventions};
 use crate::report::convert_timestamp;
@@ -49,6 +50,8 @@ pub struct Row {
     /// NaN in a live row if the reward reads the next row.
     pub reward: f32,
     pub previous_reward: f32,
+    /// The names of the reward's meters whose reading equals that of one step earlier.
+    pub unchanged_meters: Vec<String>,
     /// False also if the task's `running` cannot be evaluated.
     pub is_running: bool,
     /// Why a required observation, or `running`, is unusable, or which sensor or meter is frozen.
@@ -439,12 +442,16 @@ impl RowReader {
     ) -> Row {
         let table = plant_rows.table;
         let schema = &self.settings.schema;
+        let is_unchanged = |field: &&Field| {
+            row > chain_start && table.get_value(row, field.slot) == table.get_value(row - 1, field.slot)
+        };
         let mut result = Row {
             timestamp: convert_timestamp(table.timestamps[row]),
             series: series.into(),
             observation: Vec::with_capacity(table.observation_count),
             action_bases: vec![0.0; table.action_count],
             previous_action_bases: vec![0.0; table.action_count],
+            unchanged_meters: list_meter_fields(schema).filter(is_unchanged).map(|field| field.name.clone()).collect(),
             is_running: true,
             ..Row::default()
         };
