@@ -34,6 +34,17 @@ in a run's first round, before that evidence exists.
 An observation with `optional = true` is never a size. A test of the factor or a second proportional column would undo
 `sizes_are_found_if_two_of_six_plants_are_large` for some fleets, so neither was tried.
 
-The developer of this fix found the opposite case. If a trained fleet of equal test plants gets two that are 15 times as large, the first round flags
-them, since it evaluates them without sizes. The others then show no size. The expected failure is `large_plants_in_a_later_night_are_not_flagged`.
-Proposing sizes from the flagged sites too, and relying on the correction, was not tried.
+## Large plants that join a trained fleet
+
+**Found by** the developer of the fix above.
+
+**Symptom.** If a trained fleet of equal test plants got two that are 15 times as large, they were flagged as `reversed_effect` in every night.
+
+**Cause.** The first round evaluated them without sizes, and the unflagged sites showed none.
+
+**Fix.** If all sites' statistics give other sizes than those in which they were evaluated, a flag for a reversed effect is provisional, and that site counts
+in the proposal. The correction withdraws the sizes if it is flagged with them too. So this needs a run of three rounds.
+
+**Tests.** `large_plants_in_a_later_night_are_not_flagged` and `sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too`.
+
+**Cost.** Large plants that are flagged either way cost two rounds of every night, if they are over a quarter of the fleet.

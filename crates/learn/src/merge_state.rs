@@ -110,6 +110,13 @@ impl MergeState {
         records.map(|(site, record)| (site.as_str(), &record.statistics, record.support.is_none())).collect()
     }
 
+    /// Returns the statistics of the usable sites that have no record in `next_state`: in a run's first merge, those
+    /// that have not uploaded yet.
+    pub(crate) fn list_dropped_statistics(&self, next_state: &Self) -> Vec<&LogStatistics> {
+        let records = self.records.iter().filter(|(site, _)| !next_state.records.contains_key(*site));
+        records.filter(|(_, record)| record.support.is_some()).map(|(_, record)| &record.statistics).collect()
+    }
+
     pub(crate) fn list_statistics(&self) -> Vec<&LogStatistics> {
         self.records.values().map(|record| &record.statistics).collect()
     }

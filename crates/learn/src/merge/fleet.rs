@@ -10,8 +10,22 @@ use crate::roles::complete_roles;
 use crate::statistics::{compute_median, compute_median_and_deviation, compute_quantile};
 use crate::upload::LogStatistics;
 
+/// Returns the sizes of `sites`, or those of a trained `model` if `absent_sites` account for the difference. Their
+/// statistics are from an earlier run and may be outdated, so they never cause a change.
+pub fn update_size_scaling(
+    sites: &[&LogStatistics],
+    absent_sites: &[&LogStatistics],
+    model: &GlobalModel,
+) -> SizeScaling {
+    let current = &model.header.size_scaling;
+    let is_unchanged = model.is_trained()
+        && !absent_sites.is_empty()
+        && find_size_scaling(&[sites, absent_sites].concat(), model).observations == current.observations;
+    if is_unchanged { current.clone() } else { find_size_scaling(sites, model) }
+}
+
 /// Finds the observations whose magnitudes differ widely between `sites`, all in the same proportion.
-pub fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScaling {
+fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScaling {
     let roles = complete_roles(&model.header.observations, &pool_partial_r_squared(sites));
     let get_logarithm = |site: &LogStatistics, index| {
         site.profile.get_magnitude(index).filter(|&magnitude| magnitude > 0.0).map(f32::ln)

@@ -20,6 +20,7 @@ use self::ensemble::Ensemble;
 use crate::model::Phase;
 use crate::random::create_generator;
 use crate::states::count_diagnosis_rows;
+use crate::upload::LogStatistics;
 use crate::{
     CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState, Method, RoundPosition,
     SiteDiagnostics,
@@ -117,7 +118,9 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let statistics =
         contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary.statistics));
     state.record_statistics(states.round, input.position.index_in_run, statistics);
-    let all_site_scaling = fleet::find_size_scaling(&state.list_statistics(), &model);
+    let absent_sites = states.merge_state.list_dropped_statistics(&state);
+    let find_sizes = |sites: &[&LogStatistics]| fleet::update_size_scaling(sites, &absent_sites, &states.parent);
+    let all_site_scaling = find_sizes(&state.list_statistics());
     let (trusts, diagnoses) = diagnosis::assess_sites(input, &all_site_scaling);
     let ensemble = Ensemble::new(input, &trusts);
     let participation_rate = state.record_supports(states.round, ensemble.list_supports());
@@ -128,14 +131,20 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let can_update = states.count_states() > 0 && !ensemble.is_empty();
     let must_initialize = !model.is_trained() && can_update && !may_defer_first_policy(input, &state);
     let RoundPosition { index_in_run, round_count } = input.position;
+    let has_comparable_states = all_site_scaling.observations == model.header.size_scaling.observations;
     let may_correct_sizes = state.run.has_new_sizes
         && index_in_run + 1 < round_count
         && diagnoses.contains(&Some(Diagnosis::ReversedEffect))
-        && all_site_scaling.observations == model.header.size_scaling.observations;
+        && has_comparable_states;
     let may_resize = if model.is_trained() { index_in_run == 0 || may_correct_sizes } else { !must_initialize };
     let usable_sites = state.list_usable_statistics();
+    // A plant that is evaluated without its size can seem reversed. If it still does with the size, the correction follows.
+    let is_flag_provisional = model.is_trained() && !has_comparable_states && index_in_run + 2 < round_count;
+    let reversed_sites = (contributions.iter().zip(&diagnoses))
+        .filter(|(_, diagnosis)| is_flag_provisional && **diagnosis == Some(Diagnosis::ReversedEffect))
+        .map(|(contribution, _)| &contribution.scores.summary.statistics);
     let size_scaling = match may_resize && !usable_sites.is_empty() {
-        true => fleet::find_size_scaling(&usable_sites, &model),
+        true => find_sizes(&usable_sites.iter().copied().chain(reversed_sites).collect::<Vec<_>>()),
         false => model.header.size_scaling.clone(),
     };
     let is_resized = size_scaling.observations != model.header.size_scaling.observations;

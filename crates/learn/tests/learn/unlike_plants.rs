@@ -1,6 +1,6 @@
 //! Sizes, absent columns, limits, constraints and stepped actions.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use pessimist_learn::{Candidate, GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
 use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task, Variable};
@@ -8,7 +8,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use crate::fixture::{Fleet, compute_action, create_settings, create_task, generate_logs, measure_cost};
+use crate::fixture::{Fleet, change_tensor, compute_action, create_settings, create_task, generate_logs, measure_cost};
 
 fn train_model(task: &Task, logs: &[Log]) -> GlobalModel {
     let candidate = Fleet::new(task, logs, create_settings()).run_night(12, |_, _| ());
@@ -425,24 +425,38 @@ fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
 
 /// See journal/bug-first-policy-never-initialized.md.
 #[test]
-#[should_panic(expected = "a large plant is flagged")]
 fn large_plants_in_a_later_night_are_not_flagged() {
     let (mut fleet, _) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
     let evidence = fleet.run_night(6, |_, _| ()).evidence;
     assert!(evidence.iter().all(|site| !site.flagged), "a large plant is flagged: {evidence:?}");
 }
 
+#[test]
+fn sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too() {
+    let (mut fleet, logs) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
+    let upload_count = AtomicUsize::new(0);
+    fleet.run_night(4, |index, upload| {
+        if upload_count.fetch_add(1, Ordering::Relaxed) >= logs.len() && index >= 5 {
+            change_tensor(upload, "critic_scale", |scale| -scale);
+        }
+    });
+    let results: Vec<_> = fleet.models[3..].iter().map(|model| has_sizes(model, &logs)).collect();
+    assert_eq!(results, [true, false, false, false]);
+}
+
+/// Returns whether the first and the last plant of `logs` get different speeds at an equal load.
+fn has_sizes(model: &GlobalModel, logs: &[Log]) -> bool {
+    let compute_speed = |log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[15.0, 0.5]);
+    compute_speed(&logs[0]) != compute_speed(&logs[logs.len() - 1])
+}
+
 /// See journal/bug-slow-site-changes-sizes.md.
 #[test]
-#[should_panic(expected = "the sizes depend on the first round's sites")]
 fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
     let task = create_pump_task("");
     let sizes = [20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0];
     let logs: Vec<_> = (0..).zip(sizes).map(|(seed, size)| generate_pump_log(&task, seed, size, true)).collect();
-    let has_sizes = |model: &GlobalModel| {
-        let compute_speed = |log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[15.0, 0.5]);
-        compute_speed(&logs[0]) != compute_speed(&logs[6])
-    };
+    let has_sizes = |model: &GlobalModel| has_sizes(model, &logs);
     let mut fleet = Fleet::new(&task, &logs, create_settings());
     assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
     assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
@@ -453,4 +467,8 @@ fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
         }
     };
     assert!(has_sizes(&fleet.run_night(3, omit_first_upload).model), "the sizes depend on the first round's sites");
+
+    // Sites that have left keep the sizes for one night only.
+    fleet.replace_logs(&task, &logs[..5]);
+    assert_eq!([(); 2].map(|()| has_sizes(&fleet.run_night(3, |_, _| ()).model)), [true, false]);
 }
