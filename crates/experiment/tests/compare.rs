@@ -67,6 +67,15 @@ fn poor_sites_with_the_largest_logs_leave_the_policy_above_the_best_operator() {
     assert_policy_beats_best_operator("--scenario poor-largest", 7200..7203);
 }
 
+/// The fleet check does not see this loss, so it would release any version that overshoots. See
+/// `journal/bug-quarter-errs-near-the-policy.md`.
+#[test]
+fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator() {
+    let fleet = "--sites 12 --scale 0.1 --scenario unmetered-shortfall --dominant-faults --seed 8106";
+    let gain = &run_night(&format!("{fleet} --rounds 10 --fleet-check"))["gain_over_best_plant"];
+    assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
+}
+
 #[test]
 #[should_panic(expected = "the shared policy loses to the best operator")]
 fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {

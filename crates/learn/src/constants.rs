@@ -175,6 +175,10 @@ pub const SITE_ERROR_FRACTION: f32 = 0.4;
 pub const MIN_DISPUTE_DISPERSIONS: f32 = 2.0;
 /// An action that is disputed at over this fraction of the states keeps to the operators' range for the rest of the run.
 pub const MAX_DISPUTE_RATE: f32 = 0.2;
+/// If a quarter of the sites has over this fraction of the weight at an action, the others cannot confirm it.
+pub const MAX_MINORITY_WEIGHT: f32 = 0.8;
+/// A site explores an action widely if its variation exceeds the median site's by this factor.
+pub const MAX_VARIATION_RATIO: f32 = 1.8;
 
 // The policy.
 

@@ -36,6 +36,8 @@ pub struct AggregateEstimate {
     /// The standard deviation of the logged action at the supporting sites.
     pub standard_deviation: f32,
     pub extrapolation: Extrapolation,
+    /// The changes of the action that do not rest on a minority's wide exploration.
+    pub shared_range: [f32; 2],
 }
 
 /// Returns the largest cap on the relevances under which no site has more than `identifiability / quorum` of the total

@@ -6,16 +6,18 @@
 use super::aggregation::{AggregateEstimate, Vote, compute_capped_median};
 use crate::constants::*;
 use crate::evaluation::Estimate;
-use crate::statistics::compute_mean;
+use crate::statistics::{compute_mean, compute_median};
 
 /// The policy's action at one state, relative to the sites that vary that action.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Extrapolation {
     /// The lowest and the highest of their mean logged actions, minus the policy's action.
-    offset_range: [f32; 2],
+    pub offset_range: [f32; 2],
     /// Whether the ensemble moves the action further outside that range, and clearly returns it without its most
     /// relevant quarter.
     is_disputed: bool,
+    /// Whether the action is far outside that range, hardly any site beyond a quarter has logged it, and one opposes it.
+    is_unconfirmed: bool,
 }
 
 impl Extrapolation {
@@ -25,36 +27,51 @@ impl Extrapolation {
         let offsets = voters.iter().map(|vote| vote.value.offset);
         let offset_range =
             [offsets.clone().reduce(f32::min).unwrap_or(f32::MIN), offsets.reduce(f32::max).unwrap_or(f32::MAX)];
-        let return_offset = 0.0_f32.clamp(offset_range[0], offset_range[1]);
+        let extrapolation = Self { offset_range, ..Self::default() };
+        let return_offset = extrapolation.get_return_offset();
         let minority_count = votes.len() / 4;
-        if return_offset * gradient >= 0.0 || minority_count == 0 || voters.len() < minority_count + MIN_VOTER_COUNT {
-            return Self { offset_range, is_disputed: false };
+        if return_offset == 0.0 || minority_count == 0 || voters.len() < minority_count + MIN_VOTER_COUNT {
+            return extrapolation;
         }
-        let get_weight = |vote: &Vote<Estimate>| vote.identifiability * vote.relevance;
+        let get_weight = |vote: &&Vote<Estimate>| vote.identifiability * vote.relevance;
         voters.sort_by(|left, right| get_weight(right).total_cmp(&get_weight(left)));
-        let create_vote = |&&Vote { value, identifiability, relevance }: &&Vote<Estimate>| Vote {
-            value: return_offset.signum() * value.gradient - MIN_DISPUTE_DISPERSIONS * value.dispersion,
-            identifiability,
-            relevance,
+        let (minority, others) = voters.split_at(minority_count);
+        let get_return_gradient = |vote: &Vote<Estimate>| return_offset.signum() * vote.value.gradient;
+        let create_vote = |&vote: &&Vote<Estimate>| Vote {
+            value: get_return_gradient(vote) - MIN_DISPUTE_DISPERSIONS * vote.value.dispersion,
+            identifiability: vote.identifiability,
+            relevance: vote.relevance,
         };
-        let others: Vec<_> = voters[minority_count..].iter().map(create_vote).collect();
-        Self { offset_range, is_disputed: compute_capped_median(&others) > 0.0 }
+        let sum_weights = |votes: &[&Vote<Estimate>]| votes.iter().map(get_weight).sum::<f32>();
+        Self {
+            offset_range,
+            is_disputed: return_offset * gradient < 0.0
+                && compute_capped_median(&others.iter().map(create_vote).collect::<Vec<_>>()) > 0.0,
+            // The median site's deviation is the unit, since the minority may explore the most widely.
+            is_unconfirmed: return_offset.abs()
+                > compute_median(voters.iter().map(|vote| vote.value.standard_deviation))
+                && sum_weights(minority) > MAX_MINORITY_WEIGHT * sum_weights(&voters)
+                && voters.iter().any(|vote| get_return_gradient(vote) > vote.value.dispersion),
+        }
     }
 
-    /// Limits a `change` of the action to the range. An action outside it returns by at least `step_scale` of its
-    /// distance, so that refusals shorten that step too.
-    pub fn limit_change(self, change: f32, step_scale: f32) -> f32 {
-        let [min, max] = self.offset_range;
-        change.clamp(min.min(step_scale * min), max.max(step_scale * max))
+    /// Returns the shortest change of the action into the range.
+    fn get_return_offset(self) -> f32 {
+        0.0_f32.clamp(self.offset_range[0], self.offset_range[1])
     }
 }
 
-/// Returns the `earlier` actions, and those that are disputed at over [`MAX_DISPUTE_RATE`] of the states. `estimates`
-/// is row-major `[states, actions]`.
+/// Returns the `earlier` actions, those that are disputed at over [`MAX_DISPUTE_RATE`] of the states, and those that are
+/// unconfirmed on one side at most states. Feedback leaves the range on both sides. `estimates` is row-major `[states, actions]`.
 pub fn find_disputed_actions(estimates: &[AggregateEstimate], action_count: usize, earlier: &[usize]) -> Vec<usize> {
     let is_disputed = |action: usize| {
-        let estimates = estimates.iter().skip(action).step_by(action_count);
-        compute_mean(estimates.map(|estimate| f32::from(estimate.extrapolation.is_disputed))) > MAX_DISPUTE_RATE
+        let measure_rate = |is_counted: &dyn Fn(Extrapolation) -> bool| {
+            let estimates = estimates.iter().skip(action).step_by(action_count);
+            compute_mean(estimates.map(|estimate| f32::from(is_counted(estimate.extrapolation))))
+        };
+        let is_unconfirmed =
+            |sign: f32| measure_rate(&|state| state.is_unconfirmed && sign * state.get_return_offset() > 0.0) > 0.5;
+        measure_rate(&|state| state.is_disputed) > MAX_DISPUTE_RATE || is_unconfirmed(1.0) || is_unconfirmed(-1.0)
     };
     (0..action_count).filter(|action| earlier.contains(action) || is_disputed(*action)).collect()
 }
@@ -93,12 +110,22 @@ mod tests {
     }
 
     #[test]
-    fn step_scale_shortens_only_the_return_into_the_range() {
-        let limit_change = |offset_range, change| {
-            [1.0, 0.25].map(|scale| Extrapolation { offset_range, is_disputed: true }.limit_change(change, scale))
+    fn one_opposed_site_disputes_an_action_that_only_a_quarter_has_logged() {
+        let create_estimate = |sign: f32, nearest_offset: f32, gradients: &[f32]| {
+            let mut votes = create_votes(gradients);
+            for Vote { value, .. } in &mut votes {
+                (value.offset, value.gradient) = (sign * (value.offset + nearest_offset - 1.0), sign * value.gradient);
+                value.standard_deviation = 1.0;
+            }
+            AggregateEstimate { extrapolation: Extrapolation::new(&votes, -9.0 * sign), ..Default::default() }
         };
-        assert_eq!(limit_change([4.0, 8.0], -1.0), [4.0, 1.0]);
-        assert_eq!(limit_change([-8.0, -4.0], 1.0), [-4.0, -1.0]);
-        assert_eq!([-9.0, 1.0].map(|change| limit_change([-2.0, 2.0], change)), [[-2.0; 2], [1.0; 2]]);
+        let is_disputed = |estimates: &[AggregateEstimate]| find_disputed_actions(estimates, 1, &[]) == [0];
+        let gradients = [-9.0, -9.0, -9.0, -9.0, 2.0, -9.0, -9.0, -9.0];
+        let [below, above] = [1.0, -1.0].map(|sign| create_estimate(sign, 2.0, &gradients));
+        assert!(is_disputed(&[below]) && is_disputed(&[above]) && !is_disputed(&[below, above]));
+        assert!(!is_disputed(&[create_estimate(1.0, 0.5, &gradients)]));
+        assert!(!is_disputed(&[create_estimate(1.0, 2.0, &[-9.0; 8])]));
+        // The nearest of these four sites has 64% of the weight.
+        assert!(!is_disputed(&[create_estimate(1.0, 2.0, &gradients[2..6])]));
     }
 }

@@ -8,6 +8,7 @@ use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
 use super::designs::DesignMetric;
 use super::diagnosis::measure_identifiabilities;
 use super::dispute::Extrapolation;
+use super::exploration::{find_shared_range, find_wide_minority};
 use crate::Contribution;
 use crate::constants::*;
 use crate::evaluation::Estimate;
@@ -182,10 +183,18 @@ impl<'a> Ensemble<'a> {
     /// Returns the aggregate estimates, row-major `[states, actions]`.
     pub fn aggregate_estimates(&self, participation_rate: f32) -> Vec<AggregateEstimate> {
         let required_support = participation_rate * FULL_SUPPORT_WEIGHT;
+        let find_minority = |action: usize| {
+            let get_variation = |member: &Member| {
+                let variation = member.contribution.scores.summary.statistics.action_variations[action];
+                (member.identifiabilities[action] > 0.5).then_some(variation)
+            };
+            find_wide_minority(&self.members.iter().map(get_variation).collect::<Vec<_>>())
+        };
+        let minorities: Vec<_> = (0..self.input.states.parent.count_actions()).map(find_minority).collect();
         let aggregate_state = |state| {
             let members = self.list_members(state);
-            (0..self.input.states.parent.count_actions()).map(move |action| {
-                self.aggregate_estimate(&members, action, self.state_distances[state], required_support)
+            minorities.iter().enumerate().map(move |(action, is_wide)| {
+                self.aggregate_estimate(&members, action, is_wide, self.state_distances[state], required_support)
             })
         };
         (0..self.input.states.count_states()).into_par_iter().flat_map_iter(aggregate_state).collect()
@@ -195,6 +204,7 @@ impl<'a> Ensemble<'a> {
         &self,
         members: &[MemberRow],
         action: usize,
+        is_member_wide: &[bool],
         state_distance: f32,
         required_support: f32,
     ) -> AggregateEstimate {
@@ -209,6 +219,7 @@ impl<'a> Ensemble<'a> {
         let votes: Vec<_> = members.iter().map(create_vote).collect();
         let average = aggregate_votes(votes.clone(), self.has_unlike_plants);
         let (support_weight, support_offset) = self.measure_support(members, action);
+        let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
         let distance = state_distance / MAX_STATE_DISTANCE;
         AggregateEstimate {
             // All sites extrapolate alike, so no median removes the error at a distant state.
@@ -216,6 +227,7 @@ impl<'a> Ensemble<'a> {
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
             extrapolation: Extrapolation::new(&votes, average.gradient),
+            shared_range: find_shared_range(&votes, &is_wide),
             ..average
         }
     }

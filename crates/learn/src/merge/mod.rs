@@ -7,6 +7,7 @@ mod diagnosis;
 mod dispute;
 mod distribution;
 mod ensemble;
+mod exploration;
 mod fleet;
 mod imitation;
 mod initialization;

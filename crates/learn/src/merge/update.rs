@@ -43,6 +43,12 @@ fn compute_action_change(estimate: &AggregateEstimate, scales: ActionScales, ste
     estimate.support.max(min_weight) * ascent + (1.0 - estimate.support) * regularization
 }
 
+/// Limits a `change` of an action to a range. An action outside it returns by at least `step_scale` of its distance, so
+/// that refusals shorten that step too.
+fn limit_change(change: f32, [min, max]: [f32; 2], step_scale: f32) -> f32 {
+    change.clamp(min.min(step_scale * min), max.max(step_scale * max))
+}
+
 /// The typical standard deviation of one logged action, the typical magnitude of its gradient, and its mean support.
 #[derive(Clone, Copy)]
 struct ActionScales {
@@ -81,10 +87,11 @@ pub fn improve_policy(
     for ((target, estimate), action) in targets.as_mut_slice().iter_mut().zip(estimates).zip((0..action_count).cycle())
     {
         let change = compute_action_change(estimate, scales[action], step_size, states.settings.pessimism);
-        *target += match disputed_actions.contains(&action) {
-            true => estimate.extrapolation.limit_change(change, ensemble.input.step_scale),
-            false => change,
+        let range = match disputed_actions.contains(&action) {
+            true => estimate.extrapolation.offset_range,
+            false => estimate.shared_range,
         };
+        *target += limit_change(change, range, ensemble.input.step_scale);
     }
     clamp_columns(&mut targets, &action_ranges);
 
@@ -127,5 +134,13 @@ mod tests {
         };
         assert!((compute_change(1.0) - 0.5 / GRADIENT_DAMPING).abs() < 1e-5);
         assert_eq!(compute_change(0.0), -1.0);
+    }
+
+    #[test]
+    fn step_scale_shortens_only_the_return_into_the_range() {
+        let limit_change = |range, change| [1.0, 0.25].map(|scale| limit_change(change, range, scale));
+        assert_eq!(limit_change([4.0, 8.0], -1.0), [4.0, 1.0]);
+        assert_eq!(limit_change([-8.0, -4.0], 1.0), [-4.0, -1.0]);
+        assert_eq!([-9.0, 1.0].map(|change| limit_change([-2.0, 2.0], change)), [[-2.0; 2], [1.0; 2]]);
     }
 }
