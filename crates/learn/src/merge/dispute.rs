@@ -65,13 +65,21 @@ impl Extrapolation {
 /// unconfirmed on one side at most states. Feedback leaves the range on both sides. `estimates` is row-major `[states, actions]`.
 pub fn find_disputed_actions(estimates: &[AggregateEstimate], action_count: usize, earlier: &[usize]) -> Vec<usize> {
     let is_disputed = |action: usize| {
-        let measure_rate = |is_counted: &dyn Fn(Extrapolation) -> bool| {
+        let measure_rate = |is_counted: &dyn Fn(&AggregateEstimate) -> bool| {
             let estimates = estimates.iter().skip(action).step_by(action_count);
-            compute_mean(estimates.map(|estimate| f32::from(is_counted(estimate.extrapolation))))
+            compute_mean(estimates.map(|estimate| f32::from(is_counted(estimate))))
         };
-        let is_unconfirmed =
-            |sign: f32| measure_rate(&|state| state.is_unconfirmed && sign * state.get_return_offset() > 0.0) > 0.5;
-        measure_rate(&|state| state.is_disputed) > MAX_DISPUTE_RATE || is_unconfirmed(1.0) || is_unconfirmed(-1.0)
+        let is_side_unconfirmed = |(side, sign): (usize, f32)| {
+            let is_unconfirmed = |AggregateEstimate { extrapolation, .. }: &AggregateEstimate| {
+                extrapolation.is_unconfirmed && sign * extrapolation.get_return_offset() > 0.0
+            };
+            // Where the shared range ends, the policy cannot go far enough for the others to oppose it at most states.
+            let is_limited = |estimate: &AggregateEstimate| estimate.shared_range[side].abs() < f32::MAX;
+            measure_rate(&is_unconfirmed) > 0.5
+                || measure_rate(&|estimate| is_unconfirmed(estimate) && is_limited(estimate)) > MAX_DISPUTE_RATE
+        };
+        measure_rate(&|estimate| estimate.extrapolation.is_disputed) > MAX_DISPUTE_RATE
+            || [(0, 1.0), (1, -1.0)].into_iter().any(is_side_unconfirmed)
     };
     (0..action_count).filter(|action| earlier.contains(action) || is_disputed(*action)).collect()
 }
@@ -117,12 +125,14 @@ mod tests {
                 (value.offset, value.gradient) = (sign * (value.offset + nearest_offset - 1.0), sign * value.gradient);
                 value.standard_deviation = 1.0;
             }
-            AggregateEstimate { extrapolation: Extrapolation::new(&votes, -9.0 * sign), ..Default::default() }
+            let extrapolation = Extrapolation::new(&votes, -9.0 * sign);
+            AggregateEstimate { extrapolation, shared_range: [f32::MIN, f32::MAX], ..Default::default() }
         };
         let is_disputed = |estimates: &[AggregateEstimate]| find_disputed_actions(estimates, 1, &[]) == [0];
         let gradients = [-9.0, -9.0, -9.0, -9.0, 2.0, -9.0, -9.0, -9.0];
         let [below, above] = [1.0, -1.0].map(|sign| create_estimate(sign, 2.0, &gradients));
         assert!(is_disputed(&[below]) && is_disputed(&[above]) && !is_disputed(&[below, above]));
+        assert!(is_disputed(&[AggregateEstimate { shared_range: [0.0, f32::MAX], ..below }, above]));
         assert!(!is_disputed(&[create_estimate(1.0, 0.5, &gradients)]));
         assert!(!is_disputed(&[create_estimate(1.0, 2.0, &[-9.0; 8])]));
         // The nearest of these four sites has 64% of the weight.
