@@ -59,15 +59,47 @@ The limit was removed for that reason, and then restored: a false dispute keeps 
 A tester repeated this on new seeds: 8 of 11 fleets of 12 sites and 4 of 5 of 24 were repaired (`missed-dispute-at-24-sites`), and none of 35 clean, poor or wrongly metered
 heating fleets disputed an action.
 
-These cases remain too:
+## Why the dispute missed fleets
 
-- A dispute needs an overshoot, which the fleet check does not see. One of four tuning fleets kept it as its best version, and released -1136.
-- Rewards that omit 90% and 75% of the unmet demand gave -400 and -63 on seed 1, below the limit. Four of the 16 test fleets were missed too.
+The estimates of every site were stored in the missed fleets. The honest sites' models had hardly learned the loss, which lies at the edge of their logs, and their
+rollouts stop four standard deviations from their own actions. Often only one site opposed the step. The faulty sites explore 2.5 times as widely as the median one, so beyond the
+optimum they had over 90% of the weight, and gave full support. Without their logs, three of those fleets scored 34 to 47. So evidence that must persist over rounds cannot help: there is too little.
+
+Two rules were added. The figures are from seeds 0 to 9, 8106, 8107 and 9313 to 9318, which all count as tuning seeds.
+
+**One opposed site suffices** where the action is over a standard deviation beyond one end of the range, and a quarter has 80% of the weight. The highest rate of such states
+was at least 71% in 16 faulty fleets. It was at most 44% in about 40 others, except for the `reactor` fleet that was disputed before. The limit is half. By itself, this rule repaired
+eight of eight fleets (32 to 53), five of which had been missed, and changed none of five others. But under the fleet check two of five released the version that had overshot: -144 and -504.
+A first version also counted states at which the policy was returning. It limited a clean fleet after a night of wrong logs, so the ensemble must now ask for a step further.
+That lowers the faulty fleets' rates to at least 62%.
+
+**The shared range** prevents that version. It ends where a widely exploring quarter would have most of the weight.
+
+| Attempt | Faulty fleets | Other fleets |
+|---|---|---|
+| Wide at a state: 1.5 times the median site's deviation there | 11 to 59 | `crane` 74 to 49, `mill` 49 to 1 |
+| Twice that deviation | -67 to 53 | Up to 13 less |
+| Wide as a site: 1.8 times the median variation; the range ends at 80% of the weight | -97, -48, 53 | `mild-meter` 63 as before |
+| At 67% | 12 to 48 | `mild-meter` 60 |
+| At half (**chosen**) | 23 to 50, with no overshoot | `mild-meter` 51 |
+
+The range can also hide a dispute: it held seed 41006 at -127, with 47% of the states opposed. So a fifth suffices where the range ends, and that fleet scores 49.
+
+**Cost.** An honest quarter that explores widely gains the shared policy less. On one seed each, `mild-meter --dominant-faults` fell from 63 to 51, and `poor-exploring` from 62 to 58.
+The best `reactor` operators use strong feedback, which counts as variation: two fleets fell from 46 to 28 and from 29 to 18. No share of the weight avoided that.
+One fleet each of `alliance`, `field`, `mill` and `standard` scored as before. Nothing was found that tells the `reactor` fleet with the false dispute from a faulty one: its best quarter has 90% of the
+weight too, and most others oppose it.
+
+[results.md](../docs/results.md#faulty-sites) has the measurement on new seeds.
+
+## Still open
+
+- Faulty sites with skilled operators and ordinary exploration have no wide minority. With the simulator's exploration changed to that, six fleets scored -149 to 46 without a dispute.
+  The new dispute repaired the worst, but one at -49 stayed below its limit. A dispute also needs an overshoot, which the fleet check can release.
 - If the faulty operators themselves run beyond the optimum, their range includes the error. Where no honest site has logged the optimum, the uploads
   equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.
 
-Not tried: a dispute that must persist over several rounds, and a rate per dissenting site. On the tuning fleets that rate was at least 44% with
-the fault, at most 24% without it, and 36% on `reactor`. It would let one site limit an action.
-
-**Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators` and `a_dispute_outlasts_a_refusal_and_ends_with_its_run`.
+**Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`, `a_dispute_outlasts_a_refusal_and_ends_with_its_run`,
+`one_opposed_site_disputes_an_action_that_only_a_quarter_has_logged` and
+`rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator`, whose fleet scored -2479 before.
 **Expected failure.** `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`.

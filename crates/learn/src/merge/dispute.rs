@@ -16,7 +16,8 @@ pub struct Extrapolation {
     /// Whether the ensemble moves the action further outside that range, and clearly returns it without its most
     /// relevant quarter.
     is_disputed: bool,
-    /// Whether the action is far outside that range, hardly any site beyond a quarter has logged it, and one opposes it.
+    /// Whether the ensemble moves the action further although it is far outside that range, hardly any site beyond a
+    /// quarter has logged it, and one opposes it.
     is_unconfirmed: bool,
 }
 
@@ -30,7 +31,7 @@ impl Extrapolation {
         let extrapolation = Self { offset_range, ..Self::default() };
         let return_offset = extrapolation.get_return_offset();
         let minority_count = votes.len() / 4;
-        if return_offset == 0.0 || minority_count == 0 || voters.len() < minority_count + MIN_VOTER_COUNT {
+        if return_offset * gradient >= 0.0 || minority_count == 0 || voters.len() < minority_count + MIN_VOTER_COUNT {
             return extrapolation;
         }
         let get_weight = |vote: &&Vote<Estimate>| vote.identifiability * vote.relevance;
@@ -45,8 +46,7 @@ impl Extrapolation {
         let sum_weights = |votes: &[&Vote<Estimate>]| votes.iter().map(get_weight).sum::<f32>();
         Self {
             offset_range,
-            is_disputed: return_offset * gradient < 0.0
-                && compute_capped_median(&others.iter().map(create_vote).collect::<Vec<_>>()) > 0.0,
+            is_disputed: compute_capped_median(&others.iter().map(create_vote).collect::<Vec<_>>()) > 0.0,
             // The median site's deviation is the unit, since the minority may explore the most widely.
             is_unconfirmed: return_offset.abs()
                 > compute_median(voters.iter().map(|vote| vote.value.standard_deviation))
