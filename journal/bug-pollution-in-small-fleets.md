@@ -23,7 +23,8 @@ The scenarios in which that quarter has ordinary logs were not run. Its one weak
 [a decline after the peak](bug-decline-after-peak.md), and no pollution.
 
 A third, on seeds 41000 to 41009 at 12 sites, followed the [shared range](bug-quarter-errs-near-the-policy.md), but not the last two changes to the dispute: 50 (30 to 60) with
-poor sites, and 49 (32 to 58) with wrong meters. All 30 faulty sites were flagged, and no other. Larger fleets and larger scales were not repeated.
+poor sites, and 49 (32 to 58) with wrong meters. All 30 faulty sites were flagged, and no other. On the final code, four fleets of `--scenario wrong-meter` with ordinary logs scored 47 to 55.
+Larger fleets and larger scales were not repeated.
 
 The one earlier fleet of 80 that scored -14, and -18
 without its faulty sites, was not diagnosed. False flags were not measured again on Pendulum or over a year, where 0.6% of the site-nights had one.
