@@ -15,7 +15,7 @@ toward neither the frozen nor the stuck limit.
 
 **Second fix (constraint-rests-off-extreme).** The tester of this fix saw a constraint that rests daily between its logged extremes, such as a standby power, lose 1,778
 of 4,032 steps, since each long run passed for a past fault. The row reader also declined a signed input that rests at 0. Now any value with ten long runs rests, and so does an
-extreme of 0 with one. Import and the row reader exempt 0 for every signed sensor but temperatures and disturbances.
+extreme of 0 with one. Import and the row reader exempt 0 for every signed sensor but temperatures, [pressures](bug-signed-sensor-dead-at-zero-kept.md) and disturbances.
 
 **Its cost.** [A freeze at exactly such a value passes](frozen-sensor-table.md). So does a signed power or flow that fails to 0 and is no constraint, as an unsigned one does.
 

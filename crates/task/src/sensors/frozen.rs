@@ -54,11 +54,12 @@ impl ChangeStatistics {
     }
 
     /// Returns true if a process can stay at the value of `row`: near a bound, at 0, or at a setpoint, as a readback or
-    /// a tight control loop does. A signed power or flow is 0 while it is off, but a temperature or a disturbance is not.
+    /// a tight control loop does. A signed power or flow is 0 while it is off, but a temperature, a pressure or a
+    /// disturbance is not.
     pub fn can_rest(&self, field: &Field, table: &Table, row: usize, settings: &Settings) -> bool {
         let value = table.get_value(row, field.slot);
-        let crosses_zero =
-            field.min < 0.0 && 0.0 < field.max && (is_temperature(field) || is_disturbance(field, settings));
+        let is_intensive = matches!(find_field_quantity(field), Some("temperature" | "pressure"));
+        let crosses_zero = field.min < 0.0 && 0.0 < field.max && (is_intensive || is_disturbance(field, settings));
         let is_setpoint = |setpoint: &Field| (table.get_value(row, setpoint.slot) - value).abs() <= 1e-4 * value.abs();
         !is_weather(field, settings) && (value - field.min).min(field.max - value) <= 0.01 * (self.max - self.min)
             || if value == 0.0 { !crosses_zero } else { settings.list_setpoint_fields().any(is_setpoint) }
@@ -67,15 +68,15 @@ impl ChangeStatistics {
 
 /// The weather is no equipment, so it neither holds a temperature nor saturates at one.
 pub(crate) fn is_weather(field: &Field, settings: &Settings) -> bool {
-    is_disturbance(field, settings) && is_temperature(field)
+    is_disturbance(field, settings) && find_field_quantity(field) == Some("temperature")
 }
 
 fn is_disturbance(field: &Field, settings: &Settings) -> bool {
     matches!(field.slot, Slot::Observation(index) if settings.task.observations[index].role == Some(Role::Disturbance))
 }
 
-fn is_temperature(field: &Field) -> bool {
-    field.unit.as_deref().and_then(find_quantity) == Some("temperature")
+fn find_field_quantity(field: &Field) -> Option<&'static str> {
+    field.unit.as_deref().and_then(find_quantity)
 }
 
 pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bool {

@@ -165,6 +165,27 @@ fn a_signed_sensor_is_frozen_at_zero() {
     assert_eq!(frozen, Some((371, "outdoor".into())));
 }
 
+/// Returns whether import, and the newest live row, find a signed sensor with `unit` frozen after it has failed to 0.
+fn detect_freeze_at_zero(unit: &str) -> [bool; 2] {
+    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, unit);
+    let text = format_log(0..900, |step, values| values[OUTDOOR] *= f64::from(step < 500.0));
+    let is_declined = read_rows(&create_reader(&task, ""), &text)[899].problem.is_some();
+    [import_files(&task, &[text], "").unwrap().1.frozen_columns == ["outdoor"], is_declined]
+}
+
+#[test]
+fn a_signed_pressure_is_frozen_at_zero_but_a_signed_power_is_not() {
+    assert_eq!(detect_freeze_at_zero(", unit = 'bar'"), [true; 2]);
+    assert_eq!(detect_freeze_at_zero(", unit = 'kW'"), [false; 2]);
+}
+
+/// See `journal/bug-signed-sensor-dead-at-zero-kept.md`.
+#[test]
+#[should_panic(expected = "a failed sensor is kept")]
+fn a_signed_temperature_without_a_unit_is_frozen_at_zero() {
+    assert_eq!(detect_freeze_at_zero(""), [true; 2], "a failed sensor is kept");
+}
+
 #[test]
 fn the_weather_is_frozen_also_at_an_extreme() {
     for value in [-20.0, 50.0] {
