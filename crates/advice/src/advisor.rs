@@ -31,6 +31,8 @@ pub struct Advisor {
     is_evaluation_mode: bool,
     policy: Result<Arc<AdvicePolicy>, Fallback>,
     trial_state: Option<TrialState>,
+    /// Whether `trial_state` has the schedule of the config and the latest policy. Otherwise it only mirrors its file.
+    is_trial_accepted: bool,
     /// True from a block whose advice never reached the plant until the next advice. The trial records no block
     /// meanwhile, since the own controller's blocks alone would bias the saving.
     is_trial_suspended: bool,
@@ -55,6 +57,7 @@ impl Advisor {
             is_evaluation_mode: false,
             policy: Err(Fallback::Baseline(NO_POLICY_REASON.into())),
             trial_state: None,
+            is_trial_accepted: false,
             is_trial_suspended: false,
             state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
             histories: BTreeMap::new(),
@@ -69,16 +72,21 @@ impl Advisor {
         self.trial_state = trial_state;
     }
 
-    /// Adds the states that another process has stored for the same plant.
-    pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>) {
+    /// Adds the states that another process has stored for the same plant. Unless `keeps_trial`, a `trial_state` of
+    /// `None` removes the trial.
+    pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>, keeps_trial: bool) {
         self.swap_history_states();
         self.state.merge_from(state);
         self.swap_history_states();
         match (&mut self.trial_state, trial_state) {
             (Some(own), Some(stored)) if own.schedule == stored.schedule => own.merge_from(stored),
-            (own, stored @ Some(_)) => *own = stored,
-            (_, None) => {}
+            (_, None) if keeps_trial => {}
+            (own, stored) => *own = stored,
         }
+    }
+
+    pub(crate) fn get_accepted_schedule(&self) -> Option<&Schedule> {
+        self.trial_state.as_ref().filter(|_| self.is_trial_accepted).map(|state| &state.schedule)
     }
 
     pub(crate) fn has_trial(&self) -> bool {
@@ -162,8 +170,9 @@ impl Advisor {
         let (site_id, observations) = policy.describe_site()?;
         let schedule = Schedule::new(config, site_id, self.step_seconds);
         let state = self.trial_state.get_or_insert_with(|| TrialState::new(schedule.clone()));
+        self.is_trial_accepted = state.schedule == schedule;
         ensure!(
-            state.schedule == schedule,
+            self.is_trial_accepted,
             "the stored trial is for {}, not {schedule}; restore trial.block_hours and the site's policy, or move the \
              .trial.json file beside the policy away to start a new trial",
             state.schedule

@@ -45,6 +45,8 @@ pub struct LiveAdvisor {
     saved_event_count: usize,
     saved_step_count: usize,
     saved_at: Instant,
+    /// Whether the latest decision was declined since the states could not be read or written.
+    has_storage_failed: bool,
     warm_up: Option<WarmUp>,
     checkpoint: Option<Checkpoint>,
     /// False while the process has only observed the plant.
@@ -83,6 +85,7 @@ impl LiveAdvisor {
             saved_step_count: 0,
             has_decided: false,
             saved_at: Instant::now(),
+            has_storage_failed: false,
             lock,
         };
         live.reload_policy();
@@ -144,15 +147,26 @@ impl LiveAdvisor {
 
     /// Takes back the preceding [`Self::decide_revocable_row`], whose advice has certainly not reached the plant.
     pub fn revoke_decision(&mut self) {
-        if let Some(Checkpoint { advisor, row, is_current }) = self.checkpoint.take() {
-            self.advisor.revoke_decision(advisor, &row, is_current);
+        if self.checkpoint.is_some() {
+            self.restore_checkpoint();
             // The save stays due after a failure.
             self.save_state_if_due(false).ok();
         }
     }
 
+    fn restore_checkpoint(&mut self) {
+        if let Some(Checkpoint { advisor, row, is_current }) = self.checkpoint.take() {
+            self.advisor.revoke_decision(advisor, &row, is_current);
+        }
+    }
+
     fn decide_and_save(&mut self, row: &Row, now: Timestamp, is_revocable: bool) -> Decision {
         let merge_result = self.follow_replaced_files();
+        // The reader has judged `row` without the stored sensor history.
+        let row = match &merge_result {
+            Ok(Some(problem)) => &Row { problem: Some(problem.clone()), ..row.clone() },
+            _ => row,
+        };
         let is_current = self.is_row_current(row, now);
         if let Some(warm_up) = self.warm_up.take_if(|_| is_current).filter(|warm_up| !warm_up.is_followed()) {
             self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
@@ -167,12 +181,20 @@ impl LiveAdvisor {
         self.has_decided = true;
         self.reload_policy();
         self.advisor.track_history(row, now);
+        // A checkpoint copies the states of all series, which is too slow for each row of a large feed.
+        let needs_checkpoint = is_revocable || self.has_storage_failed || merge_result.is_err();
         self.checkpoint =
-            is_revocable.then(|| Checkpoint { advisor: self.advisor.clone(), row: row.clone(), is_current });
+            needs_checkpoint.then(|| Checkpoint { advisor: self.advisor.clone(), row: row.clone(), is_current });
         let decision = self.advisor.decide_timed_row(row, is_current);
         self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_decision(&decision, row.timestamp, now));
         // Advice that is not on record would later count as the plant's own operation.
-        match merge_result.and_then(|()| self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none())) {
+        let result =
+            merge_result.and_then(|_| self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none()));
+        self.has_storage_failed = result.is_err();
+        if self.has_storage_failed {
+            self.restore_checkpoint();
+        }
+        match result {
             Err(error) => Decision {
                 timestamp: decision.timestamp,
                 series: decision.series,
@@ -218,36 +240,49 @@ impl LiveAdvisor {
     }
 
     /// The lock's holder can find other states too, as on a disk that is mounted late, or after a copy from a backup.
-    fn follow_replaced_files(&mut self) -> anyhow::Result<()> {
-        let Some(lock) = &self.lock else { return Ok(()) };
-        let locked = lock.metadata()?;
-        let current = fs::metadata(get_lock_path(&self.policy_path));
-        let is_locked = current.is_ok_and(|current| (current.dev(), current.ino()) == (locked.dev(), locked.ino()));
+    /// Returns the result of [`Self::merge_stored_states`].
+    fn follow_replaced_files(&mut self) -> anyhow::Result<Option<String>> {
+        let Some(lock) = &self.lock else { return Ok(None) };
+        // The handle of a file system that was mounted again may have no metadata, and then holds no lock.
+        let files = lock.metadata().ok().zip(fs::metadata(get_lock_path(&self.policy_path)).ok());
+        let is_locked =
+            files.is_some_and(|(locked, current)| (current.dev(), current.ino()) == (locked.dev(), locked.ino()));
         if !is_locked && self.policy_path.exists() {
             self.lock = lock_states(&self.policy_path, self.advisor.has_trial())?;
         }
         self.merge_stored_states()
     }
 
-    /// Adds the stored states that this process has not read, so that a save loses nothing.
-    fn merge_stored_states(&mut self) -> anyhow::Result<()> {
+    /// Adds the stored states that this process has not read, so that a save loses nothing. Describes a sensor that
+    /// only they show to be frozen.
+    fn merge_stored_states(&mut self) -> anyhow::Result<Option<String>> {
         let versions = read_state_versions(&self.policy_path);
         if versions == self.state_versions {
-            return Ok(());
+            return Ok(None);
         }
         let state = SupervisorState::load_file(&self.policy_path)?;
-        let trial_state = if self.advisor.has_trial() { TrialState::load_file(&self.policy_path)? } else { None };
+        let mut trial_state = if self.advisor.has_trial() { TrialState::load_file(&self.policy_path)? } else { None };
+        let schedule = self.advisor.get_accepted_schedule();
+        let keeps_trial = schedule.is_some();
+        if trial_state.take_if(|stored| schedule.is_some_and(|schedule| *schedule != stored.schedule)).is_some() {
+            // The two records cannot be merged, and the next save must not destroy the stored one.
+            let path = TrialState::get_path(&self.policy_path);
+            let archive_path = path.with_extension(format!("{}.json", Timestamp::now().as_millisecond()));
+            fs::rename(&path, archive_path).with_context(|| format!("cannot move {} away", path.display()))?;
+            // The running trial has no file until the next save.
+            self.saved_event_count = usize::MAX;
+        }
         let initial_advisor = self.warm_up.as_mut().map(|warm_up| &mut warm_up.initial_advisor);
         let earlier_advisor = self.checkpoint.as_mut().map(|checkpoint| &mut checkpoint.advisor);
         for advisor in [Some(&mut self.advisor), initial_advisor, earlier_advisor].into_iter().flatten() {
-            advisor.merge_states(state.clone(), trial_state.clone());
+            advisor.merge_states(state.clone(), trial_state.clone(), keeps_trial);
         }
-        if trial_state.is_some() {
+        if trial_state.is_some() || self.advisor.has_trial() && !keeps_trial {
             // Loading the policy checks the trial's schedule.
             self.policy_version = None;
         }
         self.state_versions = versions;
-        Ok(())
+        Ok(self.reader.merge_sensor_history(state.sensor_history))
     }
 
     pub fn save_state(&mut self) -> anyhow::Result<()> {
@@ -268,6 +303,8 @@ impl LiveAdvisor {
                 advisor.to_mut().swap_history_states();
             }
             advisor.get_supervisor_state().save_file(&self.policy_path)?;
+            // If the trial's save fails, a merge of this file would bring the revoked advice back.
+            self.state_versions[0] = read_state_versions(&self.policy_path)[0];
             advisor.get_trial_state().map(|state| state.save_file(&self.policy_path)).transpose()?;
             self.state_versions = read_state_versions(&self.policy_path);
         }

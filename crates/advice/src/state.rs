@@ -130,17 +130,22 @@ impl SeriesState {
     }
 
     /// Keeps the fallbacks of both states. The rest is that of the one with a spent budget, or else of the newer one,
-    /// unless only `stored` has given advice.
-    fn merge_from(&mut self, mut stored: Self, is_only_stored_advised: bool) {
+    /// unless only `stored` has given advice. `has_unshared_advice` is, for this state and for `stored`, whether it has
+    /// advice that the other lacks, and so spending too.
+    fn merge_from(&mut self, mut stored: Self, is_only_stored_advised: bool, has_unshared_advice: [bool; 2]) {
         let get_priority = |series: &Self| (series.supervisor.get_pause_reason().is_some(), series.latest_microseconds);
         if !self.is_observed {
             *self = stored;
             return;
         }
-        if is_only_stored_advised || get_priority(&stored) > get_priority(self) {
+        let prefers_stored = is_only_stored_advised || get_priority(&stored) > get_priority(self);
+        if prefers_stored {
             std::mem::swap(self, &mut stored);
             // The steps that this process has seen were no step of the clock.
             (self.is_observed, self.new_step_microseconds) = (true, stored.new_step_microseconds);
+        }
+        if has_unshared_advice[usize::from(!prefers_stored)] {
+            self.supervisor.merge_spending(&stored.supervisor);
         }
         self.supervisor.merge_fallbacks(stored.supervisor);
     }
@@ -196,6 +201,9 @@ impl SupervisorState {
         if self.policy_origin == PolicyOrigin::default() {
             self.policy_origin = other.policy_origin;
         }
+        let compare_advice =
+            |name: &String| [self.has_advice_beyond(&other, name), other.has_advice_beyond(self, name)];
+        let unshared_advice: Vec<_> = other.series.keys().map(compare_advice).collect();
         for (name, mut all_periods) in other.advised_periods {
             let periods = self.advised_periods.entry(name).or_default();
             all_periods.append(periods);
@@ -207,13 +215,22 @@ impl SupervisorState {
                 }
             }
         }
-        for (name, mut series) in other.series {
+        for ((name, mut series), has_unshared_advice) in other.series.into_iter().zip(unshared_advice) {
             // The merged state has this process's policy origin, so no later process would notice the rollback.
             if self.policy_origin.rolls_back(other.policy_origin) {
                 series.supervisor.reset_region();
             }
-            self.get_series(&name).merge_from(series, is_only_stored_advised);
+            self.get_series(&name).merge_from(series, is_only_stored_advised, has_unshared_advice);
         }
+    }
+
+    /// Returns whether an advised period of `series` is within none of those of `other`.
+    fn has_advice_beyond(&self, other: &Self, series: &str) -> bool {
+        let other_periods = other.advised_periods.get(series).map_or(&[][..], Vec::as_slice);
+        self.advised_periods.get(series).into_iter().flatten().any(|period| {
+            let index = other_periods.partition_point(|other| other.start <= period.start);
+            other_periods[..index].last().is_none_or(|other| other.end < period.end)
+        })
     }
 
     /// A feed's only series that gains or loses its name is the same control loop, so its budgets stay spent and its

@@ -245,6 +245,11 @@ impl LossBudget {
         self.expected_gain += settings.compute_gain(HOURS_PER_DAY) * (relative_gain - self.expected_gain);
     }
 
+    pub fn merge_debts(&mut self, other: &Self) {
+        (self.debt, self.yearly_debt) = (self.debt.max(other.debt), self.yearly_debt.max(other.yearly_debt));
+        self.is_spent |= other.is_spent;
+    }
+
     pub fn has_clear_saving(&self) -> bool {
         self.yearly_debt < -0.5 * YEARLY_CAPACITY && self.debt < (1.0 - RESUME_FRACTION) * CAPACITY
     }

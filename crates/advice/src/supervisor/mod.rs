@@ -442,6 +442,15 @@ impl Supervisor {
         }
     }
 
+    /// Takes the larger spending of each budget from `other`, which supervised the same loop in another process.
+    pub fn merge_spending(&mut self, other: &Self) {
+        self.margins.resize_with(self.margins.len().max(other.margins.len()), Margin::default);
+        for (margin, other) in self.margins.iter_mut().zip(&other.margins) {
+            margin.spent_fraction = margin.spent_fraction.max(other.spent_fraction);
+        }
+        self.loss.merge_debts(&other.loss);
+    }
+
     /// Adds the fallbacks of `other`, which supervised the same loop in another process.
     pub fn merge_fallbacks(&mut self, other: Self) {
         self.fallbacks.extend(other.fallbacks);

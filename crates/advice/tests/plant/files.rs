@@ -143,6 +143,102 @@ fn earlier_copies_of_the_states_take_nothing_from_a_running_trial() {
 }
 
 #[test]
+fn a_disk_that_is_mounted_late_keeps_a_frozen_sensor() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let path = directory.path().join("released/policy.onnx");
+    let mut advisor = open_before_mount(&mut plant, &path, None, |plant, mut advisor| {
+        fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
+        plant.run_steps(100, |row| advisor.decide_row(row));
+        plant.stuck_reading = Some((1, 45.5));
+        plant.run_steps(100, |row| advisor.decide_row(row));
+        advisor.save_state().unwrap();
+    });
+    for decision in plant.run_steps(100, |row| advisor.decide_row(row)) {
+        assert_eq!(decision.reason.as_deref(), Some("flow is frozen at 45.5"));
+    }
+    plant.stuck_reading = None;
+    assert_eq!(plant.run_steps(20, |row| advisor.decide_row(row))[19].status, Status::Ok);
+}
+
+#[test]
+fn a_disk_that_is_mounted_late_over_an_earlier_copy_refills_no_budget() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let state_path = SupervisorState::get_path(&path);
+    let open_advisor = |plant: &Plant| LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let run_process = |plant: &mut Plant, mut advisor: LiveAdvisor, step_count| {
+        plant.run_steps(step_count, |row| advisor.decide_row(row));
+        advisor.save_state().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&fs::read(&state_path).unwrap()).unwrap()
+    };
+    let [earlier_copy, mut stored] = [(); 2].map(|()| {
+        let advisor = open_advisor(&plant);
+        run_process(&mut plant, advisor, STEPS_PER_DAY)
+    });
+    let pointers = ["margins/0/spent_fraction", "loss/debt", "loss/yearly_debt"];
+    let pointers = pointers.map(|pointer| format!("/series//supervisor/{pointer}"));
+    pointers.iter().for_each(|pointer| *stored.pointer_mut(pointer).unwrap() = 0.5.into());
+
+    fs::write(&state_path, earlier_copy.to_string()).unwrap();
+    let mut advisor = open_advisor(&plant);
+    plant.run_steps(2, |row| advisor.decide_row(row));
+    fs::write(&state_path, stored.to_string()).unwrap();
+    let merged = run_process(&mut plant, advisor, 0);
+    assert_eq!(pointers.map(|pointer| merged.pointer(&pointer).unwrap().as_f64().unwrap()), [0.5; 3]);
+}
+
+#[test]
+fn a_trial_with_other_blocks_can_be_moved_away_and_does_not_replace_the_new_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let (trial_path, backup_path) = (TrialState::get_path(&path), directory.path().join("backup"));
+    let list_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times();
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+    plant.run_steps(2 * STEPS_PER_DAY, |row| advisor.decide_row(row));
+    drop(advisor);
+
+    let config = TrialConfig { block_hours: Some(6.0), ..create_trial_config() };
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path).unwrap();
+    let reason = plant.run_steps(1, |row| advisor.decide_row(row)).remove(0).reason.unwrap();
+    assert!(reason.contains("away to start a new trial"), "{reason}");
+    fs::rename(&trial_path, &backup_path).unwrap();
+    advisor.save_state().unwrap();
+    assert!(!trial_path.exists());
+    assert!(count_status(&plant.run_steps(2 * STEPS_PER_DAY, |row| advisor.decide_row(row)), Status::Ok) > 0);
+
+    let (expected, backup) = (list_blocks(), fs::read(&backup_path).unwrap());
+    assert!(expected.len() <= 9, "{expected:?}");
+    fs::rename(&backup_path, &trial_path).unwrap();
+    advisor.save_state().unwrap();
+    assert_eq!(list_blocks(), expected);
+    assert!(fs::read_dir(&directory).unwrap().any(|entry| fs::read(entry.unwrap().path()).unwrap() == backup));
+    assert!(count_status(&plant.run_steps(2 * STEPS_PER_DAY, |row| advisor.decide_row(row)), Status::Ok) > 0);
+}
+
+#[test]
+fn a_trial_records_no_block_while_its_states_cannot_be_stored() {
+    for decide_row in [LiveAdvisor::decide_row, LiveAdvisor::decide_revocable_row] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let count_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len();
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+        plant.run_steps(1, |row| advisor.decide_row_at(row, row.timestamp));
+        plant.run_steps(STEPS_PER_DAY, |row| decide_row(&mut advisor, row));
+        let (block_count, advised_hours) = (count_blocks(), read_advised_hours(&path));
+        let state_path = SupervisorState::get_path(&path);
+        fs::remove_file(&state_path).unwrap();
+        fs::create_dir(&state_path).unwrap();
+        let decisions = plant.run_steps(2 * STEPS_PER_DAY, |row| decide_row(&mut advisor, row));
+        assert_eq!(count_status(&decisions, Status::Declined), decisions.len());
+        fs::remove_dir(&state_path).unwrap();
+        advisor.save_state().unwrap();
+        assert_eq!((count_blocks(), read_advised_hours(&path)), (block_count, advised_hours));
+        plant.run_steps(3 * STEPS_PER_DAY, |row| decide_row(&mut advisor, row));
+        assert!(count_blocks() > block_count);
+    }
+}
+
+#[test]
 fn history_before_the_first_current_row_is_no_part_of_the_trial() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let path = directory.path().join("policy.onnx");

@@ -62,6 +62,20 @@ pub(super) struct SensorState {
 }
 
 impl SensorState {
+    /// Continues from `stored` if it covers more steps, unless that would end a fault. Returns whether it does.
+    pub fn merge_from(&mut self, stored: Self) -> bool {
+        let get_coverage = |state: &Self| (state.changes.step_count, state.row_count);
+        let is_replaced = !self.is_unexplained && get_coverage(&stored) > get_coverage(self);
+        if is_replaced {
+            *self = stored;
+        }
+        is_replaced
+    }
+
+    fn is_frozen(&self) -> bool {
+        self.is_unexplained && !is_regularly_constant(self.unexplained_run_count, self.changes.step_count)
+    }
+
     /// Returns the steps since `start_microseconds`. Rows may arrive more or less often than once a step.
     fn count_steps(&self, timestamp: i64, settings: &Settings) -> usize {
         let step_count = (timestamp - self.start_microseconds) as f64 / settings.step_microseconds as f64;
@@ -166,6 +180,25 @@ impl FrozenDetector {
         self.sensors.iter().map(|sensor| (get_name(sensor), sensor.state.clone())).collect()
     }
 
+    /// Merges `states` from [`Self::list_states`]. Returns a sensor whose newest reading continues a stored fault.
+    pub fn merge_states(
+        &mut self,
+        mut states: BTreeMap<String, SensorState>,
+        is_untrained: &[bool],
+        settings: &Settings,
+    ) -> Option<Frozen> {
+        let mut frozen = None;
+        for Sensor { field_index, state, .. } in &mut self.sensors {
+            let Some(stored) = states.remove(&settings.schema.fields[*field_index].name) else { continue };
+            let frozen_bits = state.value_bits.filter(|_| state.value_bits == stored.value_bits && stored.is_frozen());
+            if state.merge_from(stored) && !is_untrained[*field_index] {
+                frozen =
+                    frozen.or(frozen_bits.map(|bits| Frozen::Sensor(*field_index as u32, f64::from_bits(bits) as f32)));
+            }
+        }
+        frozen
+    }
+
     /// Returns true if a suspect 0 may be part of the reward of the step that ends at `timestamp`.
     pub fn has_suspect_zero(&self, timestamp: i64, settings: &Settings) -> bool {
         self.suspect_zero_time.is_some_and(|time| 2 * (timestamp - time) <= 3 * settings.step_microseconds)
@@ -253,8 +286,7 @@ impl FrozenDetector {
                     && !changes.can_rest(field, table, row, settings)
             };
             state.is_unexplained = is_unexpected && !state.is_switched_off;
-            let is_frozen =
-                state.is_unexplained && !is_regularly_constant(state.unexplained_run_count, changes.step_count);
+            let is_frozen = state.is_frozen();
             frozen = frozen.or(fault.filter(|_| is_frozen));
             // Until its timeout, a stuck meter would otherwise report steps without any cost.
             let is_suspect =

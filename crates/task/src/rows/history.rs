@@ -205,6 +205,22 @@ impl History {
         self.update_absent_fields(settings);
     }
 
+    /// Ignores the reported columns of `stored`, since a sensor that was removed since then would stay missing.
+    pub fn merge_sensors(&mut self, stored: SensorHistory, settings: &Settings) -> Option<Frozen> {
+        let mut frozen = None;
+        for (name, states) in stored.sensors {
+            if let Some(series) = self.series.get_mut(&name) {
+                frozen = frozen.or(series.frozen_detector.merge_states(states, &self.is_untrained, settings));
+            } else {
+                let restored = self.restored.sensors.entry(name).or_default();
+                for (column, state) in states {
+                    restored.entry(column).or_default().merge_from(state);
+                }
+            }
+        }
+        frozen
+    }
+
     pub fn clear_rows(&mut self, settings: &Settings) {
         let restored = std::mem::take(&mut self.restored);
         self.restore_sensors(restored, settings);

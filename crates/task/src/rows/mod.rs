@@ -220,6 +220,12 @@ impl RowReader {
         self.lock_history().restore_sensors(history, &self.settings);
     }
 
+    /// Adds what `history` knows better to the sensors' states, and keeps the rows. Describes a sensor that only
+    /// `history` shows to be frozen.
+    pub fn merge_sensor_history(&self, history: SensorHistory) -> Option<String> {
+        self.lock_history().merge_sensors(history, &self.settings).map(|frozen| frozen.describe_problem(&self.settings))
+    }
+
     /// Makes later rows lack the columns `names`, as the log of the policy did ([`crate::Log::absent_columns`]). Their
     /// readings then count only for `running` and the constraints, and only where they are valid. Withheld columns are
     /// always among them.

@@ -1,0 +1,13 @@
+# A trial recorded blocks in which a failed save declined every step
+
+Case: `full-disk-records-policy-blocks`. **Found by** a tester of the [late mount's fix](bug-late-mount-erases-trial-state.md). Release 0.2.0 has it too.
+
+**Symptom.** With the states' disk full, 0 of 240 steps got setpoints, yet the record grew from 4 to 15 blocks.
+
+**Cause.** The live advisor replaced the decision after the trial and the supervisor had recorded it.
+
+**Fix.** It revokes that decision, as after a failed write to the plant, so the trial is suspended until the next advice.
+
+**Test.** `a_trial_records_no_block_while_its_states_cannot_be_stored`.
+
+**Cost.** `advise --live` keeps a checkpoint only once a save has failed, since each copies the states of all series. So the first declined step stays on record there, with its block.
