@@ -25,7 +25,7 @@ the authors' own, and were not measured again.
 | 2 | The advice of a second process without a trial is not stored | Not reproduced |
 | 2 | One unexplained round of 53 s; no fault campaign above 500 sites; availability not measured after the last failover change | Not reproduced |
 | 3 | OPC UA certificate chains need a patched library | Open |
-| 3 | The test of a cliff that only the reward shows allows a shortfall of 230 instead of 30 | Not restored |
+| 3 | The test of a cliff that only the reward shows allows a shortfall of 230 instead of 30 | [Open](bug-trial-exceeds-old-limits.md); the old limit is an expected failure |
 | 3 | Most of the work was read only by its authors; the year's figures predate the last changes of the merge, the gate and the savings | Three testers have run it since; the figures were not measured again |
 | 3 | Three places rebuild a site's models, two tests share a driver loop, and `record_decline` parses a reason's first word | Left |
 

@@ -83,17 +83,17 @@ def select_policy(directory, path="out/sites/c/policy.onnx"):
     return ["--policy", directory / path, "--task", directory / "task.toml"]
 
 
-def run_trial(binary, directory, seed=""):
-    """A trial of 30 days at plant c, with a night before it and after every sixth day."""
+def run_trial(binary, directory, seed="", day_counts=(6,) * 5):
+    """A trial at plant c, with a night before it and after each period of `day_counts`."""
     (directory / "sites").mkdir()
     (directory / "task.toml").write_text(TASK)
     (directory / "sites/c.toml").write_text("[trial]\namplitude = { supply = 1.5 }\n")
     # The quorum of two sites is both. With three, timing would decide which uploads each round merges.
     _, plant = (Plant(directory / f"sites/{name}.csv", value, seed) for name, value in [("a", 95), ("c", 115)])
     assert not run_night(binary, directory)["c"]["adopted"]
-    for _ in range(5):
+    for day_count in day_counts:
         with LiveAdvisor(binary, [*select_policy(directory), "--config", directory / "sites/c.toml"]) as advisor:
-            plant.run_days(6, advisor.request_advice)
+            plant.run_days(day_count, advisor.request_advice)
         sites = run_night(binary, directory)
     return directory, plant, sites
 
@@ -109,8 +109,7 @@ def test_no_night_reverses_a_policy_that_saves(binary, tmp_path):
         assert sum(row["supply"] - 70 - 20 * row["load"] for row in plant.rows[start : start + 2 * STEPS_PER_DAY]) < 0
 
 
-def test_a_trial_turns_insufficient_evidence_into_adoption_and_a_measured_saving(binary, cycle):
-    directory, plant, sites = cycle
+def assert_adoption_and_measured_saving(binary, directory, plant, sites):
     assert sites["c"]["adopted"]
     command = [binary, "savings", "--json"]
     measured = json.loads(subprocess.check_output([*command, *select_policy(directory), plant.log_path]))
@@ -119,6 +118,15 @@ def test_a_trial_turns_insufficient_evidence_into_adoption_and_a_measured_saving
     pooled = json.loads(subprocess.check_output([*command, "--summary", directory / "out/summary.json"]))
     assert pooled["measured_savings"]["percent"] == pytest.approx(percent)
     assert [site["id"] for site in pooled["sites"] if site["measured_savings"]] == ["c"]
+
+
+def test_a_trial_turns_insufficient_evidence_into_adoption_and_a_measured_saving(binary, cycle):
+    assert_adoption_and_measured_saving(binary, *cycle)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a night turns a trial's dither into offsets")
+def test_a_trial_of_20_days_without_a_night_measures_a_saving(binary, tmp_path):
+    assert_adoption_and_measured_saving(binary, *run_trial(binary, tmp_path, day_counts=[20]))
 
 
 @pytest.mark.parametrize("policy", ["out/sites/c/policy.onnx", "out/policy.onnx"])

@@ -1,7 +1,10 @@
+use std::sync::LazyLock;
+
 use pessimist_advice::{
     AdviceHistory, Advisor, Decision, Interval, MeasuredSavings, OwnRows, SavingsEstimator, Schedule, Status,
     TrialAssignments, TrialSource,
 };
+use pessimist_safety::VerdictKind;
 use pessimist_task::{Log, Row};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -18,12 +21,22 @@ fn measure_trial(plant: &Plant, advisor: &Advisor) -> MeasuredSavings {
     MeasuredSavings::from_log(&plant.import_log(), advisor.get_trial_state().unwrap()).unwrap()
 }
 
+/// Returns the largest deviation on the first day of a trial whose shared policy always asks for `supply`.
+fn measure_first_day_deviation(supply: f32) -> f64 {
+    let mut plant = Plant::new("");
+    let policy = encode_site_policy(supply, VerdictKind::InsufficientEvidence, 2);
+    let mut advisor = plant.create_advisor(&policy, Some(&create_trial_config()));
+    plant.run_days(1, &mut advisor);
+    plant.deviations.iter().map(|deviation| deviation.abs()).fold(0.0, f64::max)
+}
+
 #[test]
 fn a_plant_without_variation_approaches_its_constraint_and_measures_the_saving() {
     let mut plant = Plant::new("");
     let (advisor, decisions) = run_trial(&mut plant, 30);
     let first_day = &plant.deviations[20 * STEPS_PER_DAY..][..STEPS_PER_DAY];
     assert!(first_day.iter().all(|deviation| deviation.abs() < 2.5));
+    assert!(measure_first_day_deviation(110.0) < 1.2);
     assert!(plant.deviations.iter().all(|&deviation| deviation > -12.0));
     let (deviation, share) = plant.summarize_last_days();
     assert!(deviation < -9.0 && share > 0.7, "{deviation} {share}");
@@ -36,6 +49,13 @@ fn a_plant_without_variation_approaches_its_constraint_and_measures_the_saving()
         |decision: &&Decision| schedule.is_reserved_for_baseline("", decision.timestamp.unwrap().as_microsecond());
     let statuses: Vec<_> = decisions.iter().filter(is_reserved).map(|decision| decision.status).collect();
     assert!(statuses.len() > decisions.len() / 14 && !statuses.contains(&Status::Ok));
+}
+
+#[test]
+#[should_panic(expected = "the first day's deviation is")]
+fn the_first_day_stays_near_the_amplitude_under_the_minimum_policy() {
+    let deviation = measure_first_day_deviation(40.0);
+    assert!(deviation < 1.2, "the first day's deviation is {deviation}");
 }
 
 #[test]
@@ -59,13 +79,24 @@ fn a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name() {
     assert_eq!(results, [Some((expected.total.mean, expected.trial_days)); 2]);
 }
 
-#[test]
-fn a_cliff_that_only_the_reward_shows_costs_little() {
+/// The summed shortfall and the true saving of a 40-day trial whose constraint is far beyond the real limit.
+static CLIFF_TRIAL: LazyLock<(f64, f64)> = LazyLock::new(|| {
     let mut plant = Plant::new("limits.comfort.min = -39");
     run_trial(&mut plant, 40);
-    let shortfall: f64 = plant.deviations.iter().map(|deviation| (-12.0 - deviation).max(0.0)).sum();
+    (plant.deviations.iter().map(|deviation| (-12.0 - deviation).max(0.0)).sum(), plant.true_saving)
+});
+
+#[test]
+fn a_cliff_that_only_the_reward_shows_costs_little() {
+    let (shortfall, saving) = *CLIFF_TRIAL;
     // The shortfall costs under 1% of the 40 days.
-    assert!(shortfall < 230.0 && plant.true_saving > 2000.0, "{shortfall} {}", plant.true_saving);
+    assert!(shortfall < 230.0 && saving > 2000.0, "{shortfall} {saving}");
+}
+
+#[test]
+#[should_panic(expected = "the shortfall is")]
+fn a_cliff_that_only_the_reward_shows_causes_a_shortfall_under_30() {
+    assert!(CLIFF_TRIAL.0 < 30.0, "the shortfall is {}", CLIFF_TRIAL.0);
 }
 
 #[test]

@@ -71,6 +71,14 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 }
 
 #[test]
+#[should_panic(expected = "a reversed meter was adopted")]
+fn reversed_meter_is_refused_without_a_diagnosis() {
+    let mut verdict = derive_policy(&Plant { meter_gain: -1.0, ..Plant::default() }.fit_model(), 2.0).verdict;
+    verdict.apply_diagnosis(None);
+    assert_eq!((verdict.is_adopted(), verdict.estimated_gain), (false, None), "a reversed meter was adopted");
+}
+
+#[test]
 fn short_logs_veto() {
     let (log, mut task) = (Plant::default().simulate_log(), TASK.clone());
     task.observations[1].role = None;

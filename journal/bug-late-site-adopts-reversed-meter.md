@@ -1,0 +1,35 @@
+# A plant with a reversed meter adopts a release before its first merge (open)
+
+**Found by** the [second reader](second-reading.md) of the changed tests, and reproduced by a developer. It is a regression from 0.2.0.
+
+**Symptom.** Five honest plants train for a night of four rounds. A sixth then enrols. Its meter is reversed, and its supply is 6 to 9 K below
+theirs. Each plant has 6,000 rows, and its true cost rises by 0.05 per kelvin. Replicas and agents are separate processes.
+
+| Build and late plant | Before its first merge | After the next night |
+|---|---|---|
+| 0.3.0, reversed meter (3 of 3 runs) | Adopts, with an estimated saving of 6.0% (3.3 to 8.7). A replay raises the supply by 2.7 K on all rows, which **adds 8.0%** to the true cost | Vetoed as `reversed_effect` |
+| 0.2.0, reversed meter (3 of 3) | Not adopted: the gain is too small or too uncertain | Not adopted (1 run) |
+| 0.3.0, correct meter (1 run) | Not adopted | Not adopted |
+| 0.3.0, reversed meter, at the fleet's highest supply (1 run) | Not adopted: the gain is too small or too uncertain | Vetoed |
+| 0.2.0, the same (1 run) | Not adopted: the reward responds in the opposite way | The same |
+
+So the harm needs a shared policy that points the way in which the wrong meter shows a saving. The supervisor reads the same meter, so by the code
+it sees no loss. 0.2.0 was not safe either: on a task without declared roles, with four honest plants and minimal networks, its late plant adopted in the one run.
+
+**Cause.** In 0.2.0 each version carried the [fleet's prior](own-log-policies.md), with which the derivation compared the plant's effects. Now only a
+merge compares them (`EffectDirections`, in `crates/round/src/decision.rs`). The site view's `diagnosis` is `None` both for a site that a merge found
+sound and for one that none has seen, and `Verdict::apply_diagnosis` accepts both. By the code, the same holds for a site whose uploads miss
+every round, and for a meter that is reversed after the site's last merge.
+
+**State.** No fix was attempted: it was found too late to test a change of every plant's adoption.
+
+**Best repair.** Publish `EffectDirections` with each version. It is one sign per action, and discloses no plant's curves. The derivation then calls
+`is_opposed` on its own effects, and applies `opposite_effect`. Honest late plants still adopt at once, and the other two cases are covered. It
+changes the model's format, and stored versions have no directions.
+
+The smaller alternative is a site view that says whether a merge has judged the site, with `InsufficientEvidence` until then. It delays each honest late plant by a
+night, would keep a site that always misses the rounds from adopting, and must not end the policies of upgraded or restored clusters.
+
+**Expected failures.** `test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge`, which passes on 0.2.0, and
+`reversed_meter_is_refused_without_a_diagnosis`, which is 0.2.0's `reversed_meter_vetoes`. The repair must pass the directions to the latter, and
+change the row for `None` in `reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes`.

@@ -1,0 +1,38 @@
+"""A site that receives a release before any merge has judged its log."""
+
+import random
+
+import pytest
+from deployment import TASK, create_rows, write_log
+
+from tools.harness.cluster import wait_until
+
+
+def add_metered_site(cluster, name, mean_inflow, meter_gain):
+    """The true cost rises with `inflow`, and the logged one by `meter_gain` times as much."""
+    generator, rows = random.Random(name), create_rows(name, row_count=4000)
+    level, offset = 500.0, 0.0
+    for index, row in enumerate(rows):
+        level += 0.05 * (500 - level) + generator.gauss(0, 8)
+        offset = generator.gauss(0, 40) if index % 6 == 0 else offset
+        cost = 100 + 0.2 * meter_gain * offset + 0.02 * level + generator.gauss(0, 0.5)
+        row.update(level=level, inflow=mean_inflow + offset, reward=-cost)
+    cluster.prepare_site(name)
+    write_log(cluster.root / name / "logs/log.csv", rows)
+    assert cluster.enrol_site(name).returncode == 0
+    cluster.start_agent(name)
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="only a merge detects a reversed meter")
+def test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge(deployment):
+    """Not strict, since the uploads that each round merges determine the policy's direction."""
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (deployment.root / "task/task.toml").write_text(task_text)
+    deployment.start_cluster()
+    for name in ["north", "south", "west", "east"]:
+        add_metered_site(deployment, name, mean_inflow=600, meter_gain=1)
+    deployment.complete_run()
+    add_metered_site(deployment, "late", mean_inflow=400, meter_gain=-1)
+    latest = wait_until(lambda: deployment.run_command("policy", "show", machine="late")["latest"], "a derivation")
+    if latest["adopted"]:
+        pytest.fail(f"the site adopted a policy with an estimated gain of {latest['estimated_gain_percent']}")
