@@ -5,4 +5,6 @@
 **Cause.** The site judges by its own clock whether a renewal is due, so each new certificate is due at once.
 
 **Not attempted.** `run_renewal` could double its pause while a new certificate is still due. A fixed pause would delay the recovery from
-a certificate that a replica with a wrong clock has signed. No test shows the bug yet.
+a certificate that a replica with a wrong clock has signed.
+
+**Test.** `test_site_whose_clock_is_ahead_does_not_renew_a_new_certificate` is the expected failure, and showed the bug in 10 of 10 runs.

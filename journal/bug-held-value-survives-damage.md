@@ -33,4 +33,5 @@ ends only if the next file restores it, and such a day is dropped and counted. A
 
 **Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost file of only held tags is unknown.
 A missing file of only changes at varying times cannot be told from a period without a change. The expected failures are
-`a_corrupt_file_of_only_a_held_tag_ends_its_hold` and `a_missing_export_of_under_an_hour_ends_a_hold`.
+`a_corrupt_file_of_only_a_held_tag_ends_its_hold`, `a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
+The last has the same kind of input as `a_late_first_change_or_a_day_without_a_change_is_no_missing_file`, so a fix needs more than the rows, such as a declared export period.

@@ -1,4 +1,4 @@
-# A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
+# A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history, partly open)
 
 Found by a tester of the unreleased 0.3.0.
 
@@ -20,4 +20,6 @@ round, only a site that the restore still awaited can attest.
 **Tests.** `crates/ledger/tests/ledger/second_restore.rs`, `test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation`.
 
 **Cost.** A new command and table. Within a confirmed epoch, the second restore accepts a forgery with A's keys, as the first did.
-An epoch that at most half of the sites have seen is still refused. It has completed no round, but can hold a withdrawal or revocation.
+
+**Still open.** An epoch that at most half of the sites have seen is still refused. It has completed no round, but can hold a withdrawal or revocation.
+The expected failure is `newer_backup_recovers_a_revocation_that_half_of_the_sites_saw`.

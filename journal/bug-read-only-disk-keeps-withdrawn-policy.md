@@ -8,4 +8,6 @@
 **Cause.** The agent tells the other commands of a withdrawal only through files in `data_directory`.
 
 **Not attempted.** A copy of `release-state.json` in `credentials_directory`, as for a hold, would help where that is on another disk.
-No test shows the bug yet.
+
+**Test.** `test_alliances_withdrawal_applies_while_the_data_directory_is_read_only` is the expected failure. It removes the write
+permissions instead of remounting, and the withdrawn policy stayed installed in 10 of 10 runs.

@@ -1,4 +1,4 @@
-# The agent's own restart on a partly written site.toml widened `shared_columns`
+# The agent's own restart on a partly written site.toml widened `shared_columns` (partly open)
 
 **Found by** a tester of the site agent and connectors, as a lead from the code.
 
@@ -12,4 +12,7 @@ was rejected: the new process reads it again.
 
 **Test.** `test_own_restart_on_a_truncated_config_keeps_shared_columns`.
 
-**Cost.** Removing the key takes effect only at a start by the engineer or the service manager. Such a start cannot tell a truncated file from an edit.
+**Cost.** Removing the key takes effect only at a start by the engineer or the service manager.
+
+**Still open.** Such a start cannot tell a truncated file from an edit, so it uses the default and can upload a model that was trained on a
+removed column. The expected failure is `test_start_on_a_truncated_config_keeps_shared_columns`.

@@ -51,5 +51,5 @@ at the first row after a multiple would shift a gapless log whose controller sta
 A log that lacks the row at every quarter hour keeps 200 of 600 steps. It had 598, all off the multiples. Two interleaved exports in one file count as one fine export.
 
 **Still open.** A log that is off the multiples takes the phase of its first row after a gap of 12 steps, which is wrong if the controller kept running and each row repeats the setpoint.
-A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failure is
-`a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.
+A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failures are
+`a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap` and `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.

@@ -53,4 +53,5 @@ prediction, the bias takes the value that keeps it. Eight references of other pl
 
 **Still open.** The check needs an earlier reference in the supervisor's state, and a change above four hourly errors and 5% (about 20% with the template's reward).
 The budgets remain fractions of the reference's cost, so twice the price allows twice the loss (4.6% in 14 days).
-The expected failure is `a_loss_is_detected_while_the_first_reference_has_a_higher_price`.
+On the test plant, a reference price that was 8 to 12% higher hid the whole loss of 10%, and one that was 15% higher left 3%.
+The expected failures are `a_loss_is_detected_while_the_first_reference_has_a_higher_price` and `a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price`.

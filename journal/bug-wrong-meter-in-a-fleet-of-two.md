@@ -9,3 +9,4 @@ in the mirrored fleet. A meter that reads 20% too much gives exactly the log of 
 balance, which a task does not declare.
 
 **Test.** `a_reversed_meter_is_flagged_in_a_fleet_of_two` is an expected failure. No fix was attempted.
+The gain error has none: a test that requires a flag for its log would also require one for an honest plant with a higher price.

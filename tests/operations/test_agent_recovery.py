@@ -313,6 +313,24 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
         pytest.fail(f"advice uses the withdrawn policy: {advice}")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only data_directory records this withdrawal")
+def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster):
+    directory = cluster.root / "north/data"
+    cluster.command_prefix = DROP_CAPABILITIES
+    cluster.add_site("north")
+    install_next_version(cluster)
+    wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
+    with pause_agent(cluster):
+        subprocess.run(["chmod", "-R", "a-w", directory], check=True)
+    try:
+        cluster.run_command("releases", "withdraw")
+        cluster.wait_for_health("north", "problem", lambda problem: "release 2" in (problem or ""))
+        if show_policy(cluster)["has_policy"]:
+            pytest.fail("the plant has a policy after the agent received its withdrawal")
+    finally:
+        subprocess.run(["chmod", "-R", "u+w", directory], check=True)
+
+
 def test_alliances_withdrawal_outlasts_a_long_outage_of_the_site_directory(cluster):
     cluster.add_site("north")
     install_next_version(cluster)

@@ -97,6 +97,26 @@ def test_certificate_that_cannot_be_stored_is_reported_and_not_counted_as_renewe
     assert get_expiry() > expiry
 
 
+# Not strict, because a loaded machine can delay the second renewal beyond the deadline.
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="the site's clock decides when a renewal is due")
+def test_site_whose_clock_is_ahead_does_not_renew_a_new_certificate(deployment):
+    def count_renewals():
+        return deployment.read_output("north").count("renewed the certificate")
+
+    deployment.start_cluster(names="a")
+    deployment.prepare_site("north")
+    deployment.enrol_site("north").check_returncode()
+    set_clock_offset(deployment, "north", "+200d")
+    deployment.start_agent("north")
+    wait_until(count_renewals, "the first renewal")
+    # The agent checks its certificate every 10 s.
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        if count_renewals() > 1:
+            pytest.fail("the site renewed a certificate that is under 15 s old")
+        time.sleep(0.1)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two clocks that disagree have no majority")
 def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certificates(cluster):
     for name in "abc":

@@ -159,6 +159,31 @@ def test_own_restart_on_a_truncated_config_keeps_shared_columns(cluster):
     wait_until(is_refused, "the site's refusal")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a truncated site.toml looks like an edited one")
+def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
+    def is_refused():
+        if len(cluster.run_command("uploads", "--site", "north")) > 1:
+            pytest.fail("the site uploaded a model that was trained on the column level")
+        return "(level)" in (cluster.get_site("north")["health"]["problem"] or "")
+
+    path = cluster.root / "north/site.toml"
+    cluster.add_site("north")
+    cluster.complete_run(1)
+    cluster.stop_process("north")
+    path.write_text(SITE_CONFIG.replace('"level", ', ""))
+    cluster.start_agent("north")
+    cluster.wait_for_health("north", "problem", lambda problem: "(level)" in (problem or ""))
+    cluster.stop_process("north")
+
+    (cluster.root / "north.log").unlink()
+    path.write_text(SITE_CONFIG.partition("shared_columns")[0])
+    cluster.start_agent("north")
+    wait_until(lambda: "connected to the cluster" in cluster.read_output("north"), "the first poll")
+    cluster.start_run(1)
+    wait_until(lambda: "round=" in cluster.read_output("north"), "the site's part in the round")
+    wait_until(lambda: is_refused() and "(level)" in cluster.read_output("north"), "the new process's refusal")
+
+
 def test_later_task_cannot_observe_a_price_from_the_sites_constants(cluster):
     def install_task(table):
         text = TASK + f'[[{table}]]\nname = "price"\nmin = 0\nmax = 99\nexpression = "40"\n'

@@ -285,16 +285,21 @@ fn advice_resumes_after_a_price_that_decreased_returns_with_its_reference() {
     }
 }
 
+/// The live reward keeps the price 1 while a reference with `reference_price` replaces the first one.
+fn assert_loss_is_detected(reference_price: f64) {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
+    plant.run_days(2, &mut advisor);
+    set_policy(&mut advisor, &encode_policy_with_price(reference_price));
+    let loss = measure_fortnight_loss(&mut plant, &mut advisor);
+    assert!(loss < 0.04, "the loss exceeds 4% with reference_price {reference_price}: {loss}");
+}
+
 /// See `journal/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_while_only_the_reference_has_a_higher_price() {
     for reference_price in [1.0, 1.4] {
-        let mut plant = Plant::new("");
-        let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
-        plant.run_days(2, &mut advisor);
-        set_policy(&mut advisor, &encode_policy_with_price(reference_price));
-        let loss = measure_fortnight_loss(&mut plant, &mut advisor);
-        assert!(loss < 0.04, "the loss exceeds 4% with reference_price {reference_price}: {loss}");
+        assert_loss_is_detected(reference_price);
     }
 }
 
@@ -325,6 +330,15 @@ fn a_loss_is_detected_after_the_policy_file_of_a_higher_price_is_copied_back() {
         // The budgets are fractions of the reference's cost.
         let loss = price * measure_fortnight_loss(&mut plant, &mut advisor);
         assert!(loss < 0.03, "the loss is {loss} with price {price}");
+    }
+}
+
+/// See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 4% with reference_price 1.1:")]
+fn a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price() {
+    for reference_price in [1.0, 1.1] {
+        assert_loss_is_detected(reference_price);
     }
 }
 

@@ -102,3 +102,17 @@ fn only_an_unreported_site_attests_after_the_first_round() {
     attest_signer(&mut newer, [0], &create_documents(&older, 7, "operator victim")[1]);
     assert_eq!(list_revoked_identities(&newer), ["operator first"]);
 }
+
+/// Open: see `journal/bug-newer-backup-refuses-restored-history.md`.
+#[test]
+#[should_panic(expected = "the revocation is lost with attesting_site_count 2")]
+fn newer_backup_recovers_a_revocation_that_half_of_the_sites_saw() {
+    for attesting_site_count in [3, 2] {
+        let (older, mut newer) = create_backups();
+        let [_, list] = create_documents(&older, 7, "operator first");
+        attest_signer(&mut newer, 0..attesting_site_count, &list);
+        finish_restore(&mut newer, SITE_COUNT);
+        let is_revoked = list_revoked_identities(&newer) == ["operator first"];
+        assert!(is_revoked, "the revocation is lost with attesting_site_count {attesting_site_count}");
+    }
+}

@@ -180,6 +180,21 @@ fn a_missing_export_of_under_an_hour_ends_a_hold() {
     }
 }
 
+/// Open: see `journal/bug-held-value-survives-damage.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives its missing file with step_range 36")]
+fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
+    for step_range in [1, 36] {
+        let format_file = |day: i64| {
+            format!("timestamp,setpoint\n{},{}\n", get_seconds(288 * day + day * 11 % step_range), 70 + day).into()
+        };
+        let loads = list_loads_beside_sensors(16, (0..16).filter(|&day| day != 8).map(format_file));
+        assert!(loads.contains(&7.0) && loads.contains(&10.0), "{loads:?}");
+        let row_count = loads.iter().filter(|&&load| load == 8.0).count();
+        assert!(row_count < 36, "the setpoint outlives its missing file with step_range {step_range}: {row_count}");
+    }
+}
+
 /// Open: see `journal/bug-gaps-end-held-values.md`.
 #[test]
 #[should_panic(expected = "the setpoint outlives the missing days [7, 14, 21]")]

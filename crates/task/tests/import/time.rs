@@ -416,6 +416,22 @@ fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
     }
 }
 
+/// Open: see `journal/bug-short-gap-shifts-import-grid.md`.
+#[test]
+#[should_panic(expected = "the phase moved after gap_minutes 72")]
+fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap() {
+    for gap_minutes in [22, 72] {
+        // The controller keeps running, and changes the setpoint in every fifth minute.
+        let format_row =
+            |minute: i64| format!("{},1,{minute},{},-1\n", START_SECONDS + 30 + 60 * minute, 80 + minute / 5 % 7);
+        let rows: String = (0..50).chain(50 + gap_minutes..201).map(format_row).collect();
+        let loads = list_loads(&import_file(format!("{HEADER}\n{rows}"), "reward_aggregation = 'mean'").unwrap().0);
+        assert!(loads.len() >= 24, "{loads:?}");
+        let is_in_phase = loads.iter().all(|load| load % 5.0 == 0.0);
+        assert!(is_in_phase, "the phase moved after gap_minutes {gap_minutes}: {loads:?}");
+    }
+}
+
 #[test]
 fn rows_of_another_source_on_the_multiples_do_not_displace_an_export() {
     let task = TASK.replace("\n]", "\n{ name = 'wind', min = 0, max = 50, optional = true },\n]");
