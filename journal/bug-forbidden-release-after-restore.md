@@ -12,7 +12,7 @@ Cases: `narrower-limit-after-restore-keeps-release`, `task-change-after-restore-
 The release rule reads the columns from the released model itself.
 
 If the task itself was newer than the backup, the ledger had no text of it, and the next task started untrained. Sites now return their stored tasks during
-a restore, and the ledger keeps each whose hash a recovered version has. That hash covers the limits, so a site cannot falsify them.
+a restore, and the ledger keeps each whose hash a recovered version has. That hash covers the limits, [except `per_site`](bug-returned-task-forges-per-site.md).
 
 **Tests.** `test_release_of_a_task_that_is_newer_than_the_backup_is_compared`, `test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup`,
 `test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup`.

@@ -81,13 +81,18 @@ pub trait Queries: ReadStore {
         tables::RUN_SPECS.get_record(self, &run)
     }
 
-    /// Returns a text of the task `task_hash` from a run, the schedule or a site. It may read all runs.
+    /// Returns a text of the task `task_hash` from a run or the schedule. It may read all runs.
     fn find_task_text(&self, task_hash: Hash) -> StoreResult<Option<String>> {
         let spec = match self.list_runs(None, usize::MAX)?.iter().find(|run| run.task_hash == task_hash) {
             Some(run) => self.get_run_spec(run.run)?,
             None => self.get_schedule()?.map(|schedule| schedule.spec).filter(|spec| spec.task_hash == task_hash),
         };
-        spec.map_or_else(|| tables::RETURNED_TASKS.get_record(self, &task_hash), |spec| Ok(Some(spec.task_text)))
+        Ok(spec.map(|spec| spec.task_text))
+    }
+
+    /// Returns the text that a site returned for `task_hash`. Only the fields that the hash covers are authentic.
+    fn get_returned_task_text(&self, task_hash: Hash) -> StoreResult<Option<String>> {
+        tables::RETURNED_TASKS.get_record(self, &task_hash)
     }
 
     /// Tells whether `Command::AdoptTask` has an effect. A schedule can be replaced, so its task counts as lost.
@@ -447,8 +452,8 @@ pub(crate) fn find_attested_signer(
     let (Some(epoch), Some(keys)) = (epoch, Keyring::load_keys(store)?) else { return Ok(None) };
     let key_count = keys.count_valid_signatures(document.as_bytes());
     // Within the epoch of the first missing key, a document without it is older than this ledger or forged.
-    let key_epochs = tables::ROTATED_KEYS.get_record(store, &())?.unwrap_or_default().epochs;
-    let key_epoch = key_count.checked_sub(1).and_then(|index| key_epochs.get(index));
+    let Some(key_index) = (key_count as u64).checked_sub(1) else { return Ok(None) };
+    let key_epoch = tables::KEY_EPOCHS.get_record(store, &key_index)?;
     let is_foreign = key_epoch.is_some_and(|key_epoch| (key_epoch + 1..state.epoch).contains(&epoch));
     // Connected sites return their lists before the epoch's first round. Later, only a forger would return another.
     let precedes_rounds =

@@ -39,8 +39,6 @@ pub(crate) struct RotatedKeys {
     /// See `Command::RotateSigningKey`.
     pub(crate) access_hash: Option<Hash>,
     pub(crate) keys: Vec<SigningKey>,
-    /// The epoch in which each of `keys` was added.
-    pub(crate) epochs: Vec<u64>,
 }
 
 /// What the sites have returned of one epoch whose cluster lacked some of the keys.

@@ -75,6 +75,8 @@ pub const FIRST_RELEASES: Table<(), BTreeMap<u64, u64>> = Table::new(38);
 pub const DEFERRED_REVERSALS: Table<(), Vec<Release>> = Table::new(39);
 /// The texts of the tasks whose runs a restore lost, by their hashes. Sites returned them.
 pub const RETURNED_TASKS: Table<Hash, String> = Table::new(40);
+/// The epoch in which each key of `ROTATED_KEYS` was added, by its index. Earlier builds recorded none.
+pub const KEY_EPOCHS: Table<u64, u64> = Table::new(41);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

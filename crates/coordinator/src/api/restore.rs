@@ -1,15 +1,17 @@
 //! Routes by which sites return what a restored ledger has lost.
 
+use anyhow::ensure;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Hash, Queries, SiteHistory, SiteId, Upload, Version};
-use pessimist_protocol::runtime::get_now_ms;
+use pessimist_ledger::{Command, Hash, Queries, RunSpec, SiteHistory, SiteId, Upload, Version};
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{
     ErrorCode, FinishRestoreRequest, HistoryQuery, ManifestList, ReturnedTask, RevocationsRequest,
 };
 use pessimist_task::Task;
+use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, SiteCaller};
@@ -20,6 +22,8 @@ use crate::state::Coordinator;
 
 /// A site supplies the manifest that states a model's size, so that size needs a bound of its own.
 const MAX_MODEL_BYTES: u64 = 256 << 20;
+/// Bounds the threads and the memory that concurrent returns of tasks use.
+static TASK_PARSE_PERMITS: Semaphore = Semaphore::const_new(1);
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -167,12 +171,34 @@ async fn restore_task(
     Json(ReturnedTask { task_text }): Json<ReturnedTask>,
 ) -> Result<StatusCode> {
     require_restore(&coordinator)?;
-    let task = Task::parse_toml(&task_text).map_err(Error::from_invalid_input)?;
-    let task_hash = task.compute_hash().parse().map_err(Error::from_invalid_input)?;
-    if coordinator.read_ledger(|ledger| ledger.is_task_lost(task_hash))? {
-        coordinator.propose_command(Command::AdoptTask { task_hash, task_text }).await?;
+    let permit = TASK_PARSE_PERMITS.acquire().await.expect("the semaphore is never closed");
+    let reader = coordinator.clone();
+    let command = run_blocking(move || -> Result<_> {
+        let _permit = permit;
+        let task_hash = compute_task_hash(&task_text).map_err(Error::from_invalid_input)?;
+        if !reader.read_ledger(|ledger| ledger.is_task_lost(task_hash))? {
+            return Ok(None);
+        }
+        // This compiles the expressions, so it must follow the comparison of the hash.
+        Task::parse_toml(&task_text).map_err(Error::from_invalid_input)?;
+        Ok(Some(Command::AdoptTask { task_hash, task_text }))
+    });
+    if let Some(command) = command.await? {
+        coordinator.propose_command(command).await?;
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Hashes a task without validating it, at a cost that is linear in `RunSpec::MAX_TEXT_BYTES`.
+fn compute_task_hash(task_text: &str) -> anyhow::Result<Hash> {
+    let limit = RunSpec::MAX_TEXT_BYTES;
+    ensure!(task_text.len() <= limit, "task_text has {} bytes, but the limit is {limit}", task_text.len());
+    let task: Task = toml::from_str(task_text)?;
+    // The hashed bytes repeat a variable's name for each entry of its `requires`.
+    let variables = task.inputs.iter().chain(&task.observations).chain(&task.actions);
+    let name_bytes: usize = variables.map(|variable| variable.name.len() * variable.requires.len()).sum();
+    ensure!(name_bytes <= limit, "the entries of `requires` repeat {name_bytes} bytes, but the limit is {limit}");
+    Ok(task.compute_hash().parse()?)
 }
 
 /// Return the outcome of an upload during a restore

@@ -71,7 +71,14 @@ impl Driver {
             Some(spec) if spec.task_hash == manifest.task_hash => Ok(Some(spec.task_text)),
             _ => ledger.find_task_text(manifest.task_hash),
         })?;
-        Ok(text.and_then(|text| Task::parse_toml(&text).ok()))
+        if let Some(text) = text {
+            return Ok(Task::parse_toml(&text).ok());
+        }
+        let text = self.coordinator.read_ledger(|ledger| ledger.get_returned_task_text(manifest.task_hash))?;
+        let Some(mut task) = text.and_then(|text| Task::parse_toml(&text).ok()) else { return Ok(None) };
+        // The hash omits `per_site`, so a site can falsify it. With this value it makes no later task narrower.
+        task.constraints.iter_mut().for_each(|constraint| constraint.per_site = true);
+        Ok(Some(task))
     }
 
     pub(super) async fn score_baselines(&self, run: u64, previous: u64, best: u64) -> Result<Command> {

@@ -1,7 +1,7 @@
 //! Changing the cluster's version. It is an entry of the log, so all replicas change their rules at the same index.
 
 use super::{Ledger, Outcome, require};
-use crate::tables::{ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
+use crate::tables::{KEY_EPOCHS, ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
 use crate::{
     ClusterVersion, CommandError, FORMAT_VERSION, Hash, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
     StoreResult, UPGRADE_CANCELLATION_DETAIL,
@@ -43,8 +43,8 @@ impl Ledger<'_> {
     pub(super) fn rotate_signing_key(&mut self, key: SigningKey, access_hash: Hash) -> Outcome<()> {
         if self.store.is_key_rotation_due(access_hash)? {
             let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
+            KEY_EPOCHS.put_record(self.store, &(rotated.keys.len() as u64), &self.state.epoch)?;
             rotated.keys.push(key);
-            rotated.epochs.push(self.state.epoch);
             rotated.access_hash = Some(access_hash);
             ROTATED_KEYS.put_record(self.store, &(), &rotated)?;
         }

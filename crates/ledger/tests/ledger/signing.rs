@@ -105,3 +105,48 @@ fn backup_before_a_rotation_refuses_what_the_earlier_key_signed_after_it() {
     restored.apply_valid(revocations);
     assert!(restored.apply_command(forged_version).is_err(), "the older backup adopted a forged version");
 }
+
+/// Existing data directories and backups hold this layout. If this test fails, follow the rules in `codec.rs`.
+#[test]
+fn record_of_the_rotated_keys_is_unchanged() {
+    let mut ledger = create_ledger(true);
+    rotate_key(&mut ledger, 1);
+    let expected = encode_value(&(Some(Hash([1; 32])), vec![SigningKey([1; 32])]));
+    assert_eq!(ledger.store.get_value(&[0]).unwrap(), Some(expected));
+}
+
+/// See `journal/bug-second-restore-drops-late-sites-decisions.md`.
+#[test]
+#[should_panic(expected = "the late site's revocation is lost with restore_count 2")]
+fn late_site_returns_its_revocation_after_two_restores_and_a_rotation() {
+    let mut ledger = create_ledger(true);
+    let mut lost = ledger.clone();
+    lost.apply_valid(Command::RevokeIdentity { identity: "node c".into() });
+    let list = lost.store.get_signed_revocations().unwrap().unwrap();
+    for restore_count in [1, 2] {
+        ledger.apply_valid(Command::StartEpoch { epoch: restore_count.into(), now_ms: ledger.now_ms });
+        ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+        rotate_key(&mut ledger, restore_count);
+        let mut restored = ledger.clone();
+        restored.apply_valid(Command::AdoptLateDecisions { site: get_site_id(0), list: list.clone() });
+        let is_revoked = restored.store.list_revoked_identities().unwrap() == ["node c"];
+        assert!(is_revoked, "the late site's revocation is lost with restore_count {restore_count}");
+    }
+}
+
+/// See `journal/bug-revoked-site-counts-against-attestation.md`.
+#[test]
+#[should_panic(expected = "the revoked site prevents the attestation")]
+fn only_site_of_a_restored_cluster_attests_its_history() {
+    let mut older = create_ledger(true);
+    let mut newer = older.clone();
+    rotate_key(&mut newer, 1);
+    older.apply_valid(Command::StartEpoch { epoch: 7, now_ms: older.now_ms });
+    older.apply_valid(Command::FinishRestore { force: true, now_ms: older.now_ms });
+    older.set_site_status(1, SiteStatus::Revoked);
+    let document = older.store.get_signed_revocations().unwrap().unwrap();
+    newer.apply_valid(Command::StartEpoch { epoch: 9, now_ms: newer.now_ms });
+    newer.apply_valid(Command::AttestSigner { site: get_site_id(0), document });
+    let status = newer.store.get_site(&get_site_id(1)).unwrap().unwrap().status;
+    assert_eq!(status, SiteStatus::Revoked, "the revoked site prevents the attestation");
+}
