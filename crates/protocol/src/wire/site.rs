@@ -108,7 +108,8 @@ impl SiteView {
         let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
         // Only after a restore can the end of a hold change `is_release_withheld`.
         let hold = if state.epoch > 0 && state.release_held { "held" } else { "" };
-        let text = format!("{fields:?}{site_status:?}{}{hold}", state.revocation_count);
+        // A poll carries the signed list only with a new revision, and an upgrade adds to that list.
+        let text = format!("{fields:?}{site_status:?}{}{hold} {}", state.revocation_count, state.version.ledger);
         format!("{:.16}", Hash::digest_bytes(text.as_bytes()))
     }
 }
@@ -245,4 +246,18 @@ pub fn decode_upload_header(metadata: &BTreeMap<String, String>) -> Result<Uploa
         base_hash: parse_field(metadata, "base_hash")?,
         task_hash: parse_field(metadata, "task_hash")?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn upgrade_of_the_ledger_changes_the_revision() {
+        let [previous, upgraded] = [2, 3].map(|ledger| {
+            let version = pessimist_ledger::ClusterVersion { ledger, learner: None };
+            SiteView::compute_revision(&LedgerState { version, ..LedgerState::default() }, SiteStatus::Active)
+        });
+        assert_ne!(previous, upgraded);
+    }
 }
