@@ -142,17 +142,9 @@ fn offer_only_reversals(
         Some(installed) if !installed.is_withdrawal => release.undoes_release(installed),
         _ => release.is_withdrawal || release.restored_release.is_some(),
     };
-    let mut offered = releases.iter().copied().find(|release| {
+    let offered = releases.into_iter().find(|release| {
         release.release == installed_release || release.release > installed_release && is_reversal(release)
     });
-    // A held agent applies a rollback only if the last release that it stored has the installed version, and it may
-    // have missed that one. It always applies a withdrawal.
-    if let Some(reversal) = offered.as_mut().filter(|_| is_held && installed.is_some_and(|known| !known.is_withdrawal))
-    {
-        let mut later =
-            releases.iter().filter(|release| (installed_release + 1..reversal.release).contains(&release.release));
-        reversal.is_withdrawal |= later.any(|release| Some(release.version) != installed.map(|known| known.version));
-    }
     let has_reversal = offered.is_some_and(|release| release.release > installed_release);
     if is_held && !has_reversal {
         // If it has stored no release since the installed one, it takes any rollback for the end of that one.

@@ -1,6 +1,6 @@
 //! The releases that a site's poll offers.
 
-use pessimist_protocol::wire::{PollRequest, SiteHealth};
+use pessimist_protocol::wire::{PollRequest, SiteHealth, SiteView};
 
 use crate::harness::Cluster;
 
@@ -49,16 +49,44 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     cluster.operator.withdraw_release().await.unwrap();
     cluster.operator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
+}
 
-    for version in [2, 3] {
+/// Returns the last view of a held agent of an earlier learner, after two rollbacks of which the second undoes its release.
+async fn poll_after_two_rollbacks(is_online: bool) -> SiteView {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let run = cluster.start_run(3).await.run;
+    for (round, score) in [(1, 101), (2, 105), (3, 104)] {
+        cluster.wait_until_opened(round).await;
+        cluster.set_check_behavior(&format!("echo {score}"));
+        cluster.complete_round(round).await;
+    }
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(2));
+    let health = SiteHealth { learner_version: Some(2), release: Some(2), is_held: true, ..SiteHealth::default() };
+    let request = PollRequest { health, ..PollRequest::default() };
+    for version in [3, 2] {
         cluster.operator.release_version(version).await.unwrap();
     }
-    for _ in 0..2 {
+    for is_polling in [true, is_online] {
+        if is_polling {
+            cluster.sites[0].poll_cluster(&request).await.unwrap();
+        }
         cluster.operator.roll_back_release().await.unwrap();
     }
-    // An agent that stored release 9 but not 10 would take rollback 11 for the end of release 9 only.
-    assert_eq!(poll_while_held(Some(8)).await, [None, Some(11)]);
-    assert_eq!(poll_with(2, Some(8)).await, [Some(11), None]);
+    cluster.sites[0].poll_cluster(&request).await.unwrap()
+}
+
+#[tokio::test]
+async fn held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged() {
+    let view = poll_after_two_rollbacks(true).await;
+    assert_eq!((view.release.map(|release| release.release), view.withdrawal), (Some(5), None));
+}
+
+/// See `journal/bug-old-held-agent-misses-second-rollback.md`.
+#[tokio::test]
+#[should_panic(expected = "the agent applies rollback 5 to release 3 only")]
+async fn held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback() {
+    let release = poll_after_two_rollbacks(false).await.release;
+    assert_ne!(release.map(|release| release.release), Some(5), "the agent applies rollback 5 to release 3 only");
 }
 
 /// A policy keeps the quality that was current at its first call, and scores that times `factor`.
