@@ -256,3 +256,27 @@ def test_directory_with_backups_of_a_cluster_and_a_site_restores_both(cluster):
         shutil.rmtree(cluster.root / machine / "data")
     assert cluster.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")["epoch"] > 0
     assert cluster.run_command("restore", "../backup", *CONFIG, machine="north")["site"] == "north"
+
+
+def test_refused_restore_writes_no_config(cluster):
+    cluster.prepare_site("north")
+    cluster.enrol_site("north").check_returncode()
+    write_log(cluster.root / "north/data/recorded/today.csv", create_rows("today"))
+    cluster.run_command("backup", "../backup", *CONFIG, machine="north")
+    (cluster.root / "north/site.toml").unlink()
+    assert "is not empty" in get_error(cluster, "restore", "../backup")
+    assert not (cluster.root / "north/site.toml").exists()
+
+
+def test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site(cluster):
+    cluster.prepare_site("north")
+    cluster.enrol_site("north").check_returncode()
+    (cluster.root / "north/data").mkdir()
+    for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
+        cluster.run_command("backup", "../backup", "--config", config, machine=machine)
+    directory = cluster.root / "new"
+    directory.mkdir()
+    result = cluster.run_process("restore", "../backup", "--config", "coordinator.toml", machine="new")
+    assert result.returncode == 1 and "coordinator.toml does not exist" in result.stderr
+    assert list(directory.iterdir()) == []
+    assert cluster.run_command("restore", "../backup", *CONFIG, machine="new")["site"] == "north"

@@ -105,6 +105,16 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 if is_site_config(&machine.config).unwrap_or_else(|| site_backup::is_site_backup(&directory)) =>
             {
                 ensure!(site_backup::is_site_backup(&directory), "{} is not the backup of a site", directory.display());
+                // A replica's config may be absent or mistyped, so only the conventional name selects the site.
+                ensure!(
+                    machine.config.exists()
+                        || machine.config.ends_with("site.toml")
+                        || ClusterBackup::load_authority(&directory).is_err(),
+                    "{} does not exist, and {} holds the backups of a cluster and of a site; set --config to a \
+                     replica's existing config, or to a file named site.toml",
+                    machine.config.display(),
+                    directory.display()
+                );
                 restore_site(&directory, &machine)
             }
             Command::Backup { directory, machine } => {

@@ -91,27 +91,21 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
     let (config_path, archive_path) = (&std::path::absolute(config_path)?, directory.join(ARCHIVE_FILE));
     let (mut archive, header) =
         open_verified_archive(&archive_path).with_context(|| format!("cannot read {}", archive_path.display()))?;
+    let is_config_new = !config_path.try_exists()?;
     extract_file(&mut archive, CONFIG_ENTRY, config_path)?;
-    let config = SiteConfig::load_file(config_path)?;
-    ensure!(
-        !has_files(&config.data_directory),
-        "data_directory {} is not empty; stop the agent and `control`, and move it away",
-        config.data_directory.display()
-    );
-    // A later enrolment has invalidated the archive's key.
-    let enrolled_site =
-        Credentials::load_directory(&config.credentials_directory).ok().map(|own| own.get_identity().name);
-    ensure!(
-        enrolled_site.as_ref().is_none_or(|site| *site == header.site),
-        "the backup is of site {}, but {} holds other credentials",
-        header.site,
-        config.credentials_directory.display()
-    );
+    let target = check_restore_target(config_path, &header.site);
+    if target.is_err() && is_config_new {
+        fs::remove_file(config_path)?;
+    }
+    let (config, is_enrolled) = target?;
+    // The archive has no entry for an empty data directory.
+    fs::create_dir_all(&config.data_directory)
+        .with_context(|| format!("cannot create {}", config.data_directory.display()))?;
 
     let mut targets =
         vec![(DATA_ENTRY, config.data_directory.as_path()), (FILES_ENTRY, get_base_directory(config_path))];
     // The credentials come last, so that no agent starts from an interrupted restore.
-    targets.extend(enrolled_site.is_none().then_some((CREDENTIALS_ENTRY, config.credentials_directory.as_path())));
+    targets.extend((!is_enrolled).then_some((CREDENTIALS_ENTRY, config.credentials_directory.as_path())));
     for (prefix, target_directory) in targets {
         for index in 0..archive.len() {
             let (path, is_directory) = archive.by_index(index).map(|entry| (entry.enclosed_name(), entry.is_dir()))?;
@@ -130,6 +124,25 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
         inherit_owner(&path)?;
     }
     Ok(header)
+}
+
+/// Returns the config, and whether its credentials directory already holds credentials of `backup_site`.
+fn check_restore_target(config_path: &Path, backup_site: &str) -> Result<(SiteConfig, bool)> {
+    let config = SiteConfig::load_file(config_path)?;
+    ensure!(
+        !has_files(&config.data_directory),
+        "data_directory {} is not empty; stop the agent and `control`, and move it away",
+        config.data_directory.display()
+    );
+    // A later enrolment has invalidated the archive's key.
+    let enrolled_site =
+        Credentials::load_directory(&config.credentials_directory).ok().map(|own| own.get_identity().name);
+    ensure!(
+        enrolled_site.as_ref().is_none_or(|site| site == backup_site),
+        "the backup is of site {backup_site}, but {} holds other credentials",
+        config.credentials_directory.display()
+    );
+    Ok((config, enrolled_site.is_some()))
 }
 
 fn get_base_directory(config_path: &Path) -> &Path {
