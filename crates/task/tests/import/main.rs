@@ -5,6 +5,7 @@ mod bad_values;
 mod expressions;
 mod frozen;
 mod headers;
+mod irregular_exports;
 mod live_feeds;
 mod lost_updates;
 mod meter_updates;

@@ -1,0 +1,38 @@
+//! Exports whose files or rows deviate from a fixed interval.
+
+use crate::support::*;
+
+/// Open: see `journal/bug-missing-file-at-daylight-saving.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives the missing file of day 16")]
+fn a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold() {
+    // Day 0 is 15 March 2025, and day 15 has 23 hours.
+    let get_start_step = |day: i64| 288 * day - if day > 15 { 12 } else { 0 };
+    let get_seconds = |step: i64| 1_741_993_200 + 300 * step;
+    let lines: String = (0..20 * 288).map(|step| format!("{},3,{},-1\n", get_seconds(step), step / 12)).collect();
+    let sensors = format!("timestamp,outdoor_temperature,load,reward\n{lines}");
+    let format_day = |day: i64| format!("timestamp,setpoint\n{},{}\n", get_seconds(get_start_step(day)), 70 + day % 5);
+    let format = "time_zone = 'Europe/Copenhagen'\nkeep_suspect_values = true\ncolumns.setpoint.hold_seconds = 864000";
+    for missing_day in [10, 16] {
+        let files: Vec<_> =
+            (0..20).filter(|&day| day != missing_day).map(format_day).chain([sensors.clone()]).collect();
+        let loads = list_loads(&import_files(TASK, &files, format).unwrap().0);
+        let has_noon_row = |day: i64| loads.contains(&((get_start_step(day) / 12 + 12) as f32));
+        assert!(has_noon_row(missing_day - 1) && has_noon_row(missing_day + 1));
+        assert!(!has_noon_row(missing_day), "the setpoint outlives the missing file of day {missing_day}");
+    }
+}
+
+/// Open: see `journal/bug-extra-rows-disable-phase-search.md`.
+#[test]
+#[should_panic(expected = "the phase moved with has_extra_rows = true")]
+fn a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row() {
+    for has_extra_rows in [false, true] {
+        let is_logged =
+            |seconds: &i64| (seconds % 60 == 0 && seconds / 60 != 50) || (has_extra_rows && seconds % 420 == 205);
+        let format_row = |seconds| format!("{},1,{seconds},80,-1\n", START_SECONDS + seconds);
+        let lines: String = (0..5000).filter(is_logged).map(format_row).collect();
+        let loads = list_loads(&import_file(format!("{HEADER}\n{lines}"), "reward_aggregation = 'mean'").unwrap().0);
+        assert!(loads.iter().all(|load| load % 300.0 == 0.0), "the phase moved with has_extra_rows = {has_extra_rows}");
+    }
+}
