@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_advice::{TrialConfig, fit_site_model};
+use pessimist_protocol::files::resolve_config_path;
 use pessimist_safety::SiteModel;
 use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
@@ -139,6 +140,7 @@ impl SiteConfig {
     pub fn load_partial(path: &Path) -> anyhow::Result<Self> {
         let text = read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+        let path = resolve_config_path(path, &text)?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         let paths = config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]);
         for path in paths.filter(|path| !path.as_os_str().is_empty()) {
@@ -164,6 +166,16 @@ mod tests {
         let paths = ["north.toml", "north.csv.gz", "south.csv"].map(|name| directory.path().join(name));
         paths.iter().for_each(|path| std::fs::write(path, "").unwrap());
         assert_eq!(SiteConfig::load_partial(&paths[0]).unwrap().get_plant().logs, paths[1..2]);
+    }
+
+    #[test]
+    fn paths_in_a_linked_config_of_a_user_start_at_the_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let (target, link) = (directory.path().join("shared/site.toml"), directory.path().join("site.toml"));
+        std::fs::create_dir_all(directory.path().join("shared/data")).unwrap();
+        std::fs::write(&target, "data_directory = 'data'").unwrap();
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        assert_eq!(SiteConfig::load_partial(&link).unwrap().data_directory, directory.path().join("data"));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_protocol::files::{LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site::{PolicyStore, SiteConfig, SiteLog, share_task_columns};
@@ -119,10 +119,7 @@ impl LayoutWriter<'_> {
         self.authority.save_files(&config.credentials_directory)?;
         let config_path = directory.join("coordinator.toml");
         let (data_directory, credentials_directory) = (DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
-        fs::write(
-            &config_path,
-            toml::to_string(&CoordinatorConfig { data_directory, credentials_directory, ..config })?,
-        )?;
+        write_config(&config_path, &CoordinatorConfig { data_directory, credentials_directory, ..config })?;
         let kind = ProcessKind::Replica {
             address: node.api_address.clone(),
             data_directory: config.data_directory,
@@ -147,7 +144,7 @@ impl LayoutWriter<'_> {
         let config_path = directory.join("site.toml");
         let (policy_store, data_directory, credentials_directory) =
             (PolicyStore::new(&config), DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
-        fs::write(&config_path, toml::to_string(&SiteConfig { data_directory, credentials_directory, ..config })?)?;
+        write_config(&config_path, &SiteConfig { data_directory, credentials_directory, ..config })?;
         let log_path = get_agent_log_path(&self.log_directory, site);
         let process = ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path };
         Ok((process, (site.clone(), policy_store)))
@@ -180,6 +177,10 @@ impl LayoutWriter<'_> {
         // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
         share_task_columns(config, task)
     }
+}
+
+fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
+    Ok(fs::write(path, format!("{LOCAL_CONFIG_HEADER}\n{}", toml::to_string(config)?))?)
 }
 
 /// The membership file is written last, so its presence means that the authority is complete.
