@@ -65,7 +65,8 @@ impl LimitsWatcher {
         ensure!(format == self.site.format, "[format], which gives their units, has changed too; restart this process");
         ensure!(
             !self.is_possibly_truncated(text, &limits),
-            "the end of the file is missing, with a limit that is in force; if that is intended, restart this process"
+            "the end of the file is missing, or its last limit was deleted, which needs a restart; [limits] now has {:?}",
+            limits.0.keys()
         );
         let site = SiteConfig { limits, ..self.site.clone() };
         let result = apply_limits(&site)?;
