@@ -1,4 +1,4 @@
-# Some changes of a command's inputs kept the baselines
+# Some changes of a command's inputs kept the baselines (partly open)
 
 Cases: `renamed-check-input-keeps-baselines` and `failover-mixes-check-scores`. **Found by** two testers of the unreleased 0.3.0.
 
@@ -12,12 +12,20 @@ was 8% worse was released.
 **Fix.** The ID covers the paths within the task directory. A file that appears during a call is a change, within the existing limit of ten such calls.
 
 No watch covers every input: watching subdirectories would hash every site's log, and still miss packages and databases. So the leader scores the
-parent again after each candidate that passes. If that score has changed and repeats, the best and released versions are scored too. If the candidate passes or
-overtakes only an earlier score, the check gets a new ID, and the step is repeated on new baselines. After ten repeats in a run, such a round is refused.
+parent again after each candidate that passes. If that score has changed and repeats, the best and released versions are scored too. If a changed score
+exceeds the candidate's, the check gets a new ID, and the step is repeated on new baselines. After ten repeats in a run, such a round is refused.
 
 A tester of the first version found two faults. It tested only the 2%, so a slightly worse version replaced the release (`higher-scores-replace-better-release`).
 And noise gave the check a new ID, which failed 4 of 50 runs at their finish-by time (`noisy-check-fails-run-at-deadline`). A score that does not repeat now
-keeps the ID, and refuses only a candidate that is over 2% below both new scores. Under a noisy command, an edit can therefore still replace a slightly better release.
+keeps the ID, and refuses only a candidate that is over 2% below both new scores.
+
+A second tester showed that noise of 0.01% hid a rise of 10% (`tiny-noise-hides-higher-scores`), and that a rise of 1% kept the release's earlier score until a later
+candidate overtook it (`small-rise-replaces-better-release`). A change now counts if it is 100 times the difference of two calls, and every changed score above the
+candidate's gives new baselines. `small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines` shows both.
+
+**Open.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
+an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failure is
+`noisy_scores_that_are_equal_by_chance_keep_the_baselines`.
 
 **Tests.** `input_that_is_renamed_or_added_during_a_call_scores_the_parent_again`, `input_in_a_subdirectory_scores_the_parent_again`,
 `unwatched_edit_scores_the_best_version_again`, `unwatched_rise_of_all_scores_does_not_replace_a_better_release`,

@@ -11,6 +11,8 @@ Case: `partial-config-lifts-limits`. **Found by** a tester of the site agent and
 **Failed attempt (deleted-override-keeps-wider-bound).** Every missing bound stayed in force. A tester of that fix deleted an override that was wider than
 the task's bound, and `control` kept acting beyond the task's.
 
+A second tester deleted a trailing comment, after which no bound could be deleted (`deleted-comment-blocks-limit-edit`). Every accepted text now counts as the earlier one.
+
 **Limit.** A file that is both edited and cut inside its last number, or cut when a process starts, looks complete.
 
 **Tests.** `no_part_of_a_file_changes_a_limit` and `a_bound_is_deleted_only_if_the_file_keeps_its_end`. `test_edited_limits_apply_to_the_next_row` required that a

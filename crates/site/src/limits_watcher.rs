@@ -15,7 +15,7 @@ pub struct LimitsWatcher {
     site: SiteConfig,
     /// The file's text at the latest check, unless that failed. An error can end without an edit, once a task is known.
     checked_text: Option<String>,
-    /// The latest valid text that was not just the start of an earlier one.
+    /// The latest text that was accepted.
     complete_text: String,
     error: Option<String>,
 }
@@ -40,9 +40,7 @@ impl LimitsWatcher {
         self.checked_text = None;
         let result = text.map_err(anyhow::Error::from).and_then(|text| {
             let result = self.apply_text(&text, apply_limits)?;
-            if !self.complete_text.starts_with(&text) {
-                self.complete_text.clone_from(&text);
-            }
+            self.complete_text.clone_from(&text);
             self.checked_text = Some(text);
             Ok(result)
         });
@@ -123,6 +121,10 @@ mod tests {
     fn a_bound_is_deleted_only_if_the_file_keeps_its_end() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut watcher = start_watcher(file.path());
+        for text in [format!("{TEXT}# A comment that is deleted again.\n"), TEXT.into()] {
+            std::fs::write(file.path(), text).unwrap();
+            watcher.reload_limits(|_| Ok(()));
+        }
         let edited = TEXT.replace("max = 105\n", "");
         std::fs::write(file.path(), edited.replace("min = 92\n", "").replace("Agreed", "Edited")).unwrap();
         assert_eq!(watcher.reload_limits(|_| Ok(())), None);

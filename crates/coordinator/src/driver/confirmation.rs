@@ -13,20 +13,15 @@ use super::Driver;
 
 /// The rounding error of a deterministic command, relative to the score or to 1.
 const ROUNDING_TOLERANCE: f64 = 1e-6;
+/// A score that moves this many times further than between two consecutive calls has not moved by noise.
+const MIN_CHANGE_TO_NOISE_RATIO: f64 = 100.0;
 
 fn is_reproduced(left: f64, right: f64) -> bool {
     (left - right).abs() <= ROUNDING_TOLERANCE * left.abs().max(1.0)
 }
 
-/// Returns whether a candidate with `score` passes or overtakes only a version's `earlier` score.
-fn is_comparison_outdated(score: f64, earlier: f64, current: f64) -> bool {
-    let is_overtaken = |other: f64| score >= other || is_reproduced(score, other);
-    (is_within_tolerance(score, earlier) && !is_within_tolerance(score, current))
-        || (is_overtaken(earlier) && !is_overtaken(current))
-}
-
 impl Driver {
-    /// Scores the parent again, and outdates `check` if a change of its scores favors the candidate's `score`.
+    /// Scores the parent again, and outdates `check` if a changed score of an earlier version exceeds the candidate's `score`.
     /// Returns why the candidate must be refused, if the command is not deterministic.
     pub(super) async fn confirm_baselines(
         &self,
@@ -49,7 +44,9 @@ impl Driver {
         }
         // New baselines would be as noisy as the stored ones.
         let repeated_score = score_again(parent).await?;
-        if !is_reproduced(parent_score, repeated_score) {
+        if MIN_CHANGE_TO_NOISE_RATIO * (parent_score - repeated_score).abs()
+            > (parent_score - baselines.previous_score).abs()
+        {
             return Ok((!is_within_tolerance(score, parent_score.min(repeated_score))).then(|| {
                 anyhow!(
                     "the reference command scored the candidate {score}, and then version {parent} {parent_score} and \
@@ -62,7 +59,8 @@ impl Driver {
             others.chain([(best, baselines.best_score), (parent, baselines.previous_score)]).collect();
         for (version, earlier) in earlier_scores.into_iter().rev() {
             let current = if version == parent { parent_score } else { score_again(version).await? };
-            if is_comparison_outdated(score, earlier, current) {
+            // A version that the candidate does not overtake is compared with later candidates too.
+            if current > score && !is_reproduced(current, score) && !is_reproduced(current, earlier) {
                 let cause = format!("the reference command scored version {version} {earlier}, and now {current}");
                 return Ok(check.record_unwatched_change().context(cause).err());
             }

@@ -113,6 +113,29 @@ async fn unwatched_rise_of_all_scores_does_not_replace_a_better_release() {
     assert_eq!(cluster.wait_until_finished(run).await.released_version, None);
 }
 
+#[tokio::test]
+async fn small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines() {
+    for (candidate_score, parent_score) in [("99.9", "101"), ("108", "110.00$(($(wc -l < state/calls) % 2))")] {
+        let (round, is_same_check) = complete_round_with_script(&format!(
+            "grep -q coverage \"$1\" && echo {candidate_score} && exit; echo >> state/calls; echo {parent_score}"
+        ))
+        .await;
+        assert_eq!((round.version, is_same_check), (Some(1), false), "{parent_score}");
+    }
+}
+
+/// See `journal/bug-check-input-change-unnoticed.md`.
+#[tokio::test]
+#[should_panic(expected = "noise gave the check a new ID")]
+async fn noisy_scores_that_are_equal_by_chance_keep_the_baselines() {
+    let (_, is_same_check) = complete_round_with_script(
+        "grep -q coverage \"$1\" && echo 100 && exit
+        echo >> state/calls; echo $((100 + 3 * ($(wc -l < state/calls) <= 2)))",
+    )
+    .await;
+    assert!(is_same_check, "noise gave the check a new ID");
+}
+
 /// Returns the round after `script` has replaced a constant score of 100, and whether the check has kept its ID.
 async fn complete_round_with_script(script: &str) -> (pessimist_ledger::Round, bool) {
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
