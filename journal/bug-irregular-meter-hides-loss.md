@@ -52,6 +52,12 @@ which were not used for tuning, of the plant in `crates/advice/tests/plant/meter
 
 The repair was withdrawn once for those rows, and then restored, since the old bug was worse in far more of them.
 
+**Further costs.** A tester of the supervisor's fixes measured these with the template, on one seed each unless stated:
+
+- With an hourly or two-hourly meter and 2 to 3% missing rows, a trial gets 17 to 41% fewer advised steps.
+- A peak boiler with hourly meters paused a trial for 2 to 3 days in 2 of 6 seeds, against none before.
+- With a four-hourly second meter, the worst loss in six seeds was 9.3%, against 6.0% before.
+
 **Failed attempts.** Ending an interval at every update gave false alarms when readings fall between rows, which stopped the trial. Updates are therefore compared in the same phase.
 Choosing the hourly window from the averaged rewards inflated a coarse meter's mean cost by up to half. A fit without clipping did not help. A timeout from the count of intervals
 cannot tell a rest from a stall, but their consumption can.

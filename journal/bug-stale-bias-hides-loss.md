@@ -55,3 +55,21 @@ prediction, the bias takes the value that keeps it. Eight references of other pl
 The budgets remain fractions of the reference's cost, so twice the price allows twice the loss (4.6% in 14 days).
 On the test plant, a reference price that was 8 to 12% higher hid the whole loss of 10%, and one that was 15% higher left 3%.
 The expected failures are `a_loss_is_detected_while_the_first_reference_has_a_higher_price` and `a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price`.
+
+## A loss that starts with the higher price defeats the check (open)
+
+Found by a tester of the supervisor's fixes, who also measured the cost of the fix above, with one seed: restarting `advise` ten hours after the agent's price change
+pauses advice for 15 to 34 hours.
+
+**Symptom.** Only the agent has a 40% higher price, and its new policy file burns 2% more fuel from its start. With the district-heating template, advice loses 25.6% of the cost
+in 14 days and is never paused, as before that fix. It loses 4.7% if the extra fuel starts a day later, and 3.7% without a price change. Extra fuel of 1% and 1.5% is detected (5.7%, 5.0%).
+
+**Cause.** `check_price` in `crates/advice/src/supervisor/loss.rs` also sums advised steps, decides once after six hours, and discards the check. A loss that is a large part of the
+price difference looks like the live reward's new price. Without a trial, no steps of the own controller follow that would correct the bias.
+
+**Possible repair, not tried.** Advised steps cannot tell the two apart, so they should only be able to restore the earlier cost, never to confirm the new one. If they look like the new price,
+keep the check, return control until the own controller has settled, and decide on its steps. Charge the advised hours at the resulting bias. That would cost a pause of six hours and the settling time at each real price
+increase, which `advice_continues_while_only_the_reference_has_a_higher_price_and_after_the_live_reward_gets_it` now excludes.
+
+**Test.** The expected failure is `a_loss_is_detected_if_it_starts_with_the_reference_of_a_higher_price`. With a reference price that is 30% higher, the whole loss of 30% stays hidden,
+against 3.4% if it starts a day later. With one that is 40% higher, that plant's loss of 25% is detected and one of 35% is not.

@@ -351,3 +351,20 @@ fn a_loss_is_detected_while_the_first_reference_has_a_higher_price() {
     let loss = measure_fortnight_loss(&mut plant, &mut advisor);
     assert!(loss < 0.04, "the loss exceeds 4%: {loss}");
 }
+
+/// Advice costs 30% more, which looks like the new price. See `journal/bug-stale-bias-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 4% with delay_day_count 0:")]
+fn a_loss_is_detected_if_it_starts_with_the_reference_of_a_higher_price() {
+    for delay_day_count in [1, 0] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
+        plant.run_days(2, &mut advisor);
+        set_policy(&mut advisor, &encode_policy_with_price(1.3));
+        plant.run_days(delay_day_count, &mut advisor);
+        (plant.advice_cost, plant.true_saving) = (1.8, 0.0);
+        plant.run_days(14, &mut advisor);
+        let loss = -plant.true_saving / (14.0 * MEAN_DAILY_COST);
+        assert!(loss < 0.04, "the loss exceeds 4% with delay_day_count {delay_day_count}: {loss}");
+    }
+}

@@ -83,6 +83,27 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(shut_down), None);
 }
 
+/// See `journal/bug-standby-boiler-stops-advice.md`.
+#[test]
+#[should_panic(expected = "with switch_step 200: meter is frozen")]
+fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
+    let task = METER_TASK
+        .replace("inputs = [", r#"inputs = [{ name = "second_meter", min = 0, max = 1e9 }, "#)
+        .replace("next(meter)", "next(meter) + second_meter - next(second_meter)");
+    // With the first `switch_step`, the second boiler never starts.
+    for switch_step in [400, 200] {
+        let log = format_log(0..400, |step, values| values[METER] = 1000.0 + step.min(switch_step as f64));
+        let readings = (0..400_usize).map(|step| (1000 + step.saturating_sub(switch_step)).to_string());
+        let cells = std::iter::once("second_meter".to_string()).chain(readings);
+        let text: String = log.lines().zip(cells).map(|(line, cell)| format!("{line},{cell}\n")).collect();
+        let rows = read_rows(&create_reader(&task, ""), &text);
+        if let Some(problem) = rows.iter().find_map(|row| row.problem.as_ref()) {
+            panic!("a row is declined with switch_step {switch_step}: {problem}");
+        }
+        assert!(rows[1..].iter().all(|row| row.previous_reward == -40.0), "switch_step {switch_step}");
+    }
+}
+
 #[test]
 fn no_reward_is_computed_from_a_meter_that_is_frozen_catches_up_or_is_replaced() {
     let text = format_log(0..400, |step, values| match step {
