@@ -252,9 +252,11 @@ impl Advisor {
     }
 
     /// Continues from `earlier`, the copy of this advisor from before it decided `row`, as if `row` was only observed.
-    pub(crate) fn revoke_decision(&mut self, earlier: Self, row: &Row, is_current: bool) {
+    /// With `suspends_trial`, a block that the decision began suspends the trial.
+    pub(crate) fn revoke_decision(&mut self, earlier: Self, row: &Row, is_current: bool, suspends_trial: bool) {
         let list_blocks = |advisor: &Self| advisor.trial_state.as_ref().map(TrialState::list_block_end_times);
-        let is_trial_suspended = earlier.is_trial_suspended || list_blocks(self) != list_blocks(&earlier);
+        let is_trial_suspended =
+            earlier.is_trial_suspended || suspends_trial && list_blocks(self) != list_blocks(&earlier);
         *self = Self { is_trial_suspended, event_count: self.event_count + 1, ..earlier };
         self.observe_timed_row(row, is_current);
     }

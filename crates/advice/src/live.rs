@@ -148,15 +148,15 @@ impl LiveAdvisor {
     /// Takes back the preceding [`Self::decide_revocable_row`], whose advice has certainly not reached the plant.
     pub fn revoke_decision(&mut self) {
         if self.checkpoint.is_some() {
-            self.restore_checkpoint();
+            self.restore_checkpoint(true);
             // The save stays due after a failure.
             self.save_state_if_due(false).ok();
         }
     }
 
-    fn restore_checkpoint(&mut self) {
+    fn restore_checkpoint(&mut self, suspends_trial: bool) {
         if let Some(Checkpoint { advisor, row, is_current }) = self.checkpoint.take() {
-            self.advisor.revoke_decision(advisor, &row, is_current);
+            self.advisor.revoke_decision(advisor, &row, is_current, suspends_trial);
         }
     }
 
@@ -192,7 +192,8 @@ impl LiveAdvisor {
             merge_result.and_then(|_| self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none()));
         self.has_storage_failed = result.is_err();
         if self.has_storage_failed {
-            self.restore_checkpoint();
+            // Each decision is revoked until a save succeeds, in either kind of block, so a suspension is unnecessary.
+            self.restore_checkpoint(false);
         }
         match result {
             Err(error) => Decision {
@@ -240,8 +241,8 @@ impl LiveAdvisor {
     }
 
     /// The lock's holder can find other states too, as on a disk that is mounted late, or after a copy from a backup.
-    /// Returns the result of [`Self::merge_stored_states`].
-    fn follow_replaced_files(&mut self) -> anyhow::Result<Option<String>> {
+    /// Describes a sensor that only those states show to be frozen.
+    pub fn follow_replaced_files(&mut self) -> anyhow::Result<Option<String>> {
         let Some(lock) = &self.lock else { return Ok(None) };
         // The handle of a file system that was mounted again may have no metadata, and then holds no lock.
         let files = lock.metadata().ok().zip(fs::metadata(get_lock_path(&self.policy_path)).ok());

@@ -239,6 +239,32 @@ fn a_trial_records_no_block_while_its_states_cannot_be_stored() {
 }
 
 #[test]
+fn a_failed_save_at_the_start_of_each_block_drops_no_block() {
+    let [expected, actual] = [false, true].map(|has_failures| {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let config = TrialConfig { block_hours: Some(6.0), ..create_trial_config() };
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path).unwrap();
+        let (state_path, steps_per_block) = (SupervisorState::get_path(&path), STEPS_PER_DAY / 4);
+        plant.run_steps(steps_per_block, |row| advisor.decide_row_at(row, row.timestamp));
+        for _ in 0..8 {
+            if has_failures {
+                fs::remove_file(&state_path).unwrap();
+                fs::create_dir(&state_path).unwrap();
+            }
+            plant.run_steps(1, |row| advisor.decide_revocable_row(row));
+            if has_failures {
+                fs::remove_dir(&state_path).unwrap();
+            }
+            plant.run_steps(steps_per_block - 1, |row| advisor.decide_revocable_row(row));
+        }
+        TrialState::load_file(&path).unwrap().unwrap().list_block_end_times()
+    });
+    assert!(expected.len() >= 8, "{expected:?}");
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn history_before_the_first_current_row_is_no_part_of_the_trial() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let path = directory.path().join("policy.onnx");
