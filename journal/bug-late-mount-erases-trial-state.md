@@ -32,3 +32,15 @@ From reading the code, the tester also expected a lasting error from the lock's 
 
 **Not merged.** The list of columns that have ever reported, since an earlier copy would make a removed optional sensor missing for good. So after a late mount,
 `advise --live` takes an optional sensor that failed before the reboot for an absent one. `control` declines any failed read.
+
+## A restart in the step after the mount
+
+Case: `restart-after-late-mount-accepts-frozen-sensor`. **Found by** a tester of the second fix.
+
+**Symptom.** After a restart of `control` exactly one step after the mount, 200 of 200 steps got setpoints on a frozen sensor.
+
+**Cause.** `control` copied the sensor history into `pending-row.json` before the decision merged the stored one, and a restart continues from that copy.
+
+**Fix.** It merges before it takes the copy. That costs four more file status calls a step. A mount between that merge and the decision's still leaves one unmerged copy.
+
+**Test.** `restart_in_the_step_after_a_late_mount_keeps_a_frozen_sensor`.

@@ -167,6 +167,8 @@ impl Controller {
         let is_enabled = disable_cause.is_none();
         // Every tag counts, since the advisor cannot see a loss without the reward's meters and the setpoints.
         let fault = describe_faults(disable_cause, &readings);
+        // A restart continues from this copy, so it must include the stored history. The decision reports an error.
+        self.advisor.follow_replaced_files().ok();
         let sensor_history = self.reader.get_sensor_history();
         let mut row = self.reader.push_values(step_start, &self.series, &values);
         let poll_time = PollTime { step_start, now, read_duration };
@@ -318,7 +320,8 @@ mod tests {
         let policy_path = &directory.join("policy.onnx");
         let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
         std::fs::create_dir_all(inputs.get_state_directory()).unwrap();
-        Controller::new(&inputs, Mode::Control, None, [].iter()).unwrap()
+        let tags = ["flow", "burner", "setpoint", "reward"].map(String::from);
+        Controller::new(&inputs, Mode::Control, None, tags.iter()).unwrap()
     }
 
     /// The poll starts `seconds` after the first step, and its reads take `read_seconds`.
@@ -332,6 +335,33 @@ mod tests {
     fn describe_fallbacks(controller: &Controller) -> String {
         let state = serde_json::to_value(controller.advisor.get_advisor().get_supervisor_state()).unwrap();
         state["series"][""]["supervisor"]["fallbacks"].to_string()
+    }
+
+    #[test]
+    fn restart_in_the_step_after_a_late_mount_keeps_a_frozen_sensor() {
+        let [disk, mount_point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let compute_flow = |step: i64| if step < 80 { 0.8 + 0.01 * (step % 23) as f64 } else { 0.905 };
+        let run_steps = |controller: &mut Controller, steps: std::ops::Range<i64>| {
+            for step in steps {
+                send_poll(controller, [300 * step, 0], compute_flow(step), 1.0);
+            }
+        };
+        let mut controller = create_controller(TASK_TEXT, disk.path());
+        run_steps(&mut controller, 0..160);
+        controller.save_state().unwrap();
+
+        let mut controller = create_controller(TASK_TEXT, mount_point.path());
+        run_steps(&mut controller, 160..162);
+        let [source, destination] = [&disk, &mount_point].map(|root| root.path().join("policy.supervisor.json"));
+        std::fs::rename(source, destination).unwrap();
+        run_steps(&mut controller, 162..163);
+        controller.save_state().unwrap();
+        drop(controller);
+
+        let mut controller = create_controller(TASK_TEXT, mount_point.path());
+        let timestamp = controller.record.get_pending_row().unwrap().timestamp + controller.step;
+        let row = controller.reader.push_values(timestamp, "", &[("flow", 0.905), ("burner", 1.0), ("setpoint", 90.0)]);
+        assert_eq!(row.problem.as_deref(), Some("flow is frozen at 0.905"));
     }
 
     #[test]
