@@ -369,3 +369,31 @@ fn a_signed_input_may_rest_at_zero() {
 fn equipment_that_was_never_off_in_the_log_may_be_off() {
     assert_never_declined("boiler never off in the log");
 }
+
+/// See `journal/bug-resting-constraint-declined.md`.
+#[test]
+#[should_panic(expected = "a working sensor is declined")]
+fn a_signed_pressure_may_be_zero_every_weekend() {
+    let generate_reading = |step: usize| {
+        let is_weekend = step / STEPS_PER_DAY % 7 >= 5;
+        (if is_weekend { 0.0 } else { 1.2 + 0.01 * (step % 11) as f64 }, 0.0)
+    };
+    let readings: Vec<_> = (0..13 * 7 * STEPS_PER_DAY).map(generate_reading).collect();
+    let is_declined_in_last_week = |min: f64| {
+        let text = format!(
+            r#"
+            name = "test"
+            step_seconds = 300
+            discount = 0.9
+            observations = [
+                {{ name = "sensor", min = {min}, max = 16, unit = "bar" }},
+                {{ name = "load", min = 0, max = 100 }},
+            ]
+            actions = [{{ name = "setpoint", min = 60, max = 120 }}]
+            "#
+        );
+        list_declines(&Task::parse_toml(&text).unwrap(), None, &readings)[12 * 7 * STEPS_PER_DAY..].contains(&true)
+    };
+    assert!(!is_declined_in_last_week(0.0), "the control case with min = 0 fails");
+    assert!(!is_declined_in_last_week(-1.0), "a working sensor is declined");
+}
