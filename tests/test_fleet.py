@@ -1,10 +1,12 @@
 """The generators, `evaluate` and `compare`, through their command lines."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet
 import pytest
 from local_night import run_night
@@ -89,3 +91,20 @@ def test_fleet_check_releases_a_version_that_beats_the_best_operator(binary):
 def test_fleet_check_publishes_most_rounds_of_an_honest_night(binary):
     arguments = ["--fleet-check", "--sites=12", "--scale=0.2", "--seed=403", "--rounds=20", "--json"]
     assert json.loads(subprocess.check_output([binary, "compare", *arguments]))["rounds_refused"] < 10
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-one-noisy-site-disputes-action.md")
+def test_one_site_with_noisy_setpoints_disputes_no_action(binary, tmp_path):
+    subprocess.run([binary, "generate", tmp_path, "--sites=8", "--scale=0.1", "--seed=52001"], check=True)
+    sites = json.loads((tmp_path / "ground-truth.json").read_text())["fleet"]["sites"]
+    site_id = next(site["id"] for site in sites if site["operator"]["quality"] == "average")
+    path, generator = tmp_path / f"sites/{site_id}.parquet", np.random.default_rng(0)
+    table = pyarrow.parquet.read_table(path)
+    for name, deviation, bounds in [("supply_offset", 9, (-5, 45)), ("pressure_offset", 0.25, (-0.2, 1.2))]:
+        values = table[name].to_numpy()
+        noisy_values = np.clip(values + deviation * generator.normal(size=len(values)), *bounds).astype(values.dtype)
+        table = table.set_column(table.column_names.index(name), name, pyarrow.array(noisy_values))
+    pyarrow.parquet.write_table(table, path)
+    command = [binary, "compare", "--json", "--no-check", "--seed=52001", tmp_path]
+    log = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+    assert set(re.findall(r"disputed_actions=(\[.*?\])", log)) == {"[]"}

@@ -59,6 +59,14 @@ mod tests {
         assert_eq!(counts, [3, 0, 0, 0]);
     }
 
+    /// See `journal/bug-absent-site-disables-shared-range.md`.
+    #[test]
+    #[should_panic(expected = "no site counts as wide")]
+    fn a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent() {
+        let variations = [vec![Some(3.0); 3], vec![Some(1.0); 8]].concat();
+        assert!(find_wide_minority(&variations).contains(&true), "no site counts as wide");
+    }
+
     #[test]
     fn the_range_ends_where_the_other_sites_are_outweighed() {
         let create_vote = |offset, standard_deviation| Vote {
