@@ -23,6 +23,9 @@ A second tester showed that noise of 0.01% hid a rise of 10% (`tiny-noise-hides-
 candidate overtook it (`small-rise-replaces-better-release`). A change now counts if it is 100 times the difference of two calls, and every changed score above the
 candidate's gives new baselines. `small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines` shows both.
 
+A third tester showed that a drift of 0.001% a round then spent the ten repeats, and refused 40 of 50 rounds (`drifting-score-refuses-rounds`). With the repeats spent,
+only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`.
+
 **Open.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
 an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failure is
 `noisy_scores_that_are_equal_by_chance_keep_the_baselines`.

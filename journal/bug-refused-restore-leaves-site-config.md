@@ -7,6 +7,8 @@ which selected the site's backup in later attempts too.
 
 **Cause.** Without a config, `restore` preferred the site's backup. It also extracted the config before its checks.
 
+A tester of the fix showed that it also deleted a `site.toml` link whose target was absent (`refused-restore-deletes-link`). Such a link now counts as an existing config.
+
 **Fix.** With both backups and no config, only the name `site.toml` selects the site, and another name gets an error. A refused restore removes the config that it extracted.
 
 **Tests.** `test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site` and `test_refused_restore_writes_no_config`.

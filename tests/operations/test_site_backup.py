@@ -266,6 +266,9 @@ def test_refused_restore_writes_no_config(cluster):
     (cluster.root / "north/site.toml").unlink()
     assert "is not empty" in get_error(cluster, "restore", "../backup")
     assert not (cluster.root / "north/site.toml").exists()
+    (cluster.root / "north/site.toml").symlink_to("unmounted/site.toml")
+    assert "site.toml" in get_error(cluster, "restore", "../backup")
+    assert (cluster.root / "north/site.toml").is_symlink()
 
 
 def test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site(cluster):

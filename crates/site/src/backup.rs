@@ -91,8 +91,10 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
     let (config_path, archive_path) = (&std::path::absolute(config_path)?, directory.join(ARCHIVE_FILE));
     let (mut archive, header) =
         open_verified_archive(&archive_path).with_context(|| format!("cannot read {}", archive_path.display()))?;
-    let is_config_new = !config_path.try_exists()?;
-    extract_file(&mut archive, CONFIG_ENTRY, config_path)?;
+    let is_config_new = !config_path.try_exists()? && !config_path.is_symlink();
+    if is_config_new {
+        extract_file(&mut archive, CONFIG_ENTRY, config_path)?;
+    }
     let target = check_restore_target(config_path, &header.site);
     if target.is_err() && is_config_new {
         fs::remove_file(config_path)?;

@@ -62,7 +62,11 @@ impl Driver {
             // A version that the candidate does not overtake is compared with later candidates too.
             if current > score && !is_reproduced(current, score) && !is_reproduced(current, earlier) {
                 let cause = format!("the reference command scored version {version} {earlier}, and now {current}");
-                return Ok(check.record_unwatched_change().context(cause).err());
+                let error = check.record_unwatched_change().context(cause).err();
+                // Once the repeats are spent, a drift that changes no comparison must not refuse every round.
+                if error.is_none() || score >= earlier || !is_within_tolerance(score, current) {
+                    return Ok(error);
+                }
             }
         }
         Ok(None)

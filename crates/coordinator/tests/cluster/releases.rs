@@ -51,8 +51,8 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
 }
 
-/// Returns the last view of a held agent of an earlier learner, after two rollbacks of which the second undoes its release.
-async fn poll_after_two_rollbacks(is_online: bool) -> SiteView {
+/// Returns the last view of an agent of an earlier learner, after two rollbacks of which the second undoes its release.
+async fn poll_after_two_rollbacks(is_online: bool, is_held: bool) -> SiteView {
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     let run = cluster.start_run(3).await.run;
     for (round, score) in [(1, 101), (2, 105), (3, 104)] {
@@ -61,7 +61,7 @@ async fn poll_after_two_rollbacks(is_online: bool) -> SiteView {
         cluster.complete_round(round).await;
     }
     assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(2));
-    let health = SiteHealth { learner_version: Some(2), release: Some(2), is_held: true, ..SiteHealth::default() };
+    let health = SiteHealth { learner_version: Some(2), release: Some(2), is_held, ..SiteHealth::default() };
     let request = PollRequest { health, ..PollRequest::default() };
     for version in [3, 2] {
         cluster.operator.release_version(version).await.unwrap();
@@ -77,15 +77,17 @@ async fn poll_after_two_rollbacks(is_online: bool) -> SiteView {
 
 #[tokio::test]
 async fn held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged() {
-    let view = poll_after_two_rollbacks(true).await;
-    assert_eq!((view.release.map(|release| release.release), view.withdrawal), (Some(5), None));
+    for (is_online, is_held) in [(true, true), (false, false)] {
+        let view = poll_after_two_rollbacks(is_online, is_held).await;
+        assert_eq!((view.release.map(|release| release.release), view.withdrawal), (Some(5), None));
+    }
 }
 
 /// See `journal/bug-old-held-agent-misses-second-rollback.md`.
 #[tokio::test]
 #[should_panic(expected = "the agent applies rollback 5 to release 3 only")]
 async fn held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback() {
-    let release = poll_after_two_rollbacks(false).await.release;
+    let release = poll_after_two_rollbacks(false, true).await.release;
     assert_ne!(release.map(|release| release.release), Some(5), "the agent applies rollback 5 to release 3 only");
 }
 
@@ -159,6 +161,16 @@ async fn noisy_command_keeps_its_baselines_and_refuses_only_below_both_new_score
         .await;
         assert_eq!((round.version, is_same_check), (expected_version, true), "{parent_scores}");
     }
+}
+
+#[tokio::test]
+async fn drift_that_changes_no_comparison_refuses_no_round() {
+    let (round, _) = complete_round_with_script(
+        "touch state/calls; grep -q coverage \"$1\" && echo >> state/calls && echo 99.5 && exit
+        echo 100.$((100 + $(wc -l < state/calls)))",
+    )
+    .await;
+    assert_eq!(round.version, Some(1), "{:?}", round.detail);
 }
 
 #[tokio::test]
