@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -181,6 +181,13 @@ impl Cluster {
         if let Some((sender, thread)) = self.running_nodes[index].take() {
             drop(sender);
             assert!(thread.join().is_ok() || std::thread::panicking(), "node {index} failed");
+            // A listener outlives the node in a child that another test has just forked, or in a runtime thread that ends late.
+            let (config, start) = (&self.configs[index], Instant::now());
+            for address in [config.api_listen_address, config.raft_listen_address] {
+                while TcpStream::connect_timeout(&address, TEST_TIMEOUT).is_ok() && start.elapsed() < TEST_TIMEOUT {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+            }
         }
     }
 
