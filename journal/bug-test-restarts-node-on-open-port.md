@@ -7,4 +7,4 @@
 **Cause, by reading.** The tests' nodes share one process. A stopped node's listener stays open in a child that another test has forked but not yet
 executed, or in a runtime thread that outlasts the 500 ms of the shutdown. A real node's exit closes it. The failure was not reproduced.
 
-**Fix.** `stop_node` waits until both of the node's ports refuse connections. No assertion or limit has changed.
+**Fix.** `stop_node` waits until both of the node's ports refuse connections, and fails if they stay open. No assertion or limit has changed.

@@ -15,6 +15,7 @@ use pessimist_consensus::{apply_archived_log, download_ledger, open_ledger_file,
 use pessimist_ledger::{
     BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, Upload, Version,
 };
+use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::files::{PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
@@ -55,8 +56,8 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
         directory.display()
     );
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let lock = File::open(directory)?;
-    lock.try_lock().with_context(|| format!("another backup is writing to {}", directory.display()))?;
+    let _lock = FileLock::try_acquire(File::open(directory)?)
+        .with_context(|| format!("another backup is writing to {}", directory.display()))?;
     let blobs = BlobStore::open_directory(directory, 0)?;
     // Opening the store empties its staging directory, which also removes the ledger of an interrupted backup.
     let staged_path = directory.join(STAGING_DIRECTORY).join(LEDGER_FILE);
@@ -82,7 +83,7 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     fs::set_permissions(&staged_path, Permissions::from_mode(PRIVATE_MODE)).ok();
     // Every model of the previous backup is still here, so the new ledger is no worse even if a new model is missing.
     fs::rename(staged_path, directory.join(LEDGER_FILE))?;
-    lock.sync_all()?;
+    sync_directory(directory)?;
     Ok(summary)
 }
 

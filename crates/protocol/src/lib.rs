@@ -4,6 +4,7 @@
 
 mod administration;
 mod client;
+pub mod file_lock;
 pub mod files;
 pub mod pki;
 pub mod runtime;

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use pessimist_ledger::NodeId;
+use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::files::{PUBLIC_MODE, sync_directory, write_atomically};
 
 pub use self::archive::apply_archived_log;
@@ -42,7 +43,7 @@ const TEMPORARY_PREFIX: &str = "incoming-";
 /// Exclusive access to the Raft state in a data directory.
 pub struct DataDirectory {
     path: PathBuf,
-    lock: File,
+    lock: FileLock,
     pub runtime_record: Arc<RuntimeRecord>,
 }
 
@@ -64,9 +65,8 @@ impl DataDirectory {
         let describe_error = |error| Error::Storage(format!("cannot open {}: {error}", path.display()));
         fs::create_dir_all(path).map_err(describe_error)?;
         // Locking the directory itself needs no free space.
-        let lock = File::open(path).map_err(describe_error)?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), lock, runtime_record: Arc::default() }),
+        match FileLock::try_acquire(File::open(path).map_err(describe_error)?) {
+            Ok(lock) => Ok(Self { path: path.into(), lock, runtime_record: Arc::default() }),
             Err(TryLockError::Error(error)) => Err(describe_error(error)),
             Err(TryLockError::WouldBlock) => {
                 Err(Error::InvalidRequest(format!("a running replica uses {}; stop it first", path.display())))
@@ -75,8 +75,7 @@ impl DataDirectory {
     }
 
     pub fn release_lock(&self) {
-        // On failure, the lock is released when the process exits.
-        self.lock.unlock().ok();
+        self.lock.release_lock();
     }
 
     /// Withdraws the proof that the disk is current.

@@ -184,7 +184,8 @@ impl Cluster {
             // A listener outlives the node in a child that another test has just forked, or in a runtime thread that ends late.
             let (config, start) = (&self.configs[index], Instant::now());
             for address in [config.api_listen_address, config.raft_listen_address] {
-                while TcpStream::connect_timeout(&address, TEST_TIMEOUT).is_ok() && start.elapsed() < TEST_TIMEOUT {
+                while TcpStream::connect_timeout(&address, TEST_TIMEOUT).is_ok() && !std::thread::panicking() {
+                    assert!(start.elapsed() < TEST_TIMEOUT, "node {index} still listens on {address}");
                     std::thread::sleep(Duration::from_millis(20));
                 }
             }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_ledger::SiteId;
+use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::files::{LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
@@ -70,13 +71,12 @@ impl Layout {
     }
 }
 
-/// Excludes a second `local` from `output_directory` while the returned file is open.
-pub fn lock_output_directory(output_directory: &Path) -> Result<File> {
+/// Excludes a second `local` from `output_directory` until the returned lock is dropped.
+pub fn lock_output_directory(output_directory: &Path) -> Result<FileLock> {
     let state_directory = output_directory.join("state");
     fs::create_dir_all(&state_directory).with_context(|| format!("cannot create {}", state_directory.display()))?;
-    let lock = File::create(state_directory.join("lock"))?;
-    lock.try_lock().with_context(|| format!("another run is using {}", output_directory.display()))?;
-    Ok(lock)
+    FileLock::try_acquire(File::create(state_directory.join("lock"))?)
+        .with_context(|| format!("another run is using {}", output_directory.display()))
 }
 
 pub fn get_agent_log_path(log_directory: &Path, site: &SiteId) -> PathBuf {
