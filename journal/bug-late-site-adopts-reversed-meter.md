@@ -1,4 +1,4 @@
-# A plant with a reversed meter adopts a release before its first merge (open)
+# A plant with a reversed meter adopts a release before its first merge
 
 **Found by** the [second reader](second-reading.md) of the changed tests, and reproduced by a developer. It is a regression from 0.2.0.
 
@@ -16,20 +16,18 @@ theirs. Each plant has 6,000 rows, and its true cost rises by 0.05 per kelvin. R
 So the harm needs a shared policy that points the way in which the wrong meter shows a saving. The supervisor reads the same meter, so by the code
 it sees no loss. 0.2.0 was not safe either: on a task without declared roles, with four honest plants and minimal networks, its late plant adopted in the one run.
 
-**Cause.** In 0.2.0 each version carried the [fleet's prior](own-log-policies.md), with which the derivation compared the plant's effects. Now only a
-merge compares them (`EffectDirections`, in `crates/round/src/decision.rs`). The site view's `diagnosis` is `None` both for a site that a merge found
-sound and for one that none has seen, and `Verdict::apply_diagnosis` accepts both. By the code, the same holds for a site whose uploads miss
+**Cause.** In 0.2.0 each version carried the [fleet's prior](own-log-policies.md), with which the derivation compared the plant's effects. Then only a
+merge compared them (`EffectDirections`, in `crates/round/src/decision.rs`). The site view's `diagnosis` is `None` both for a site that a merge found
+sound and for one that none has seen, and `Verdict::apply_diagnosis` accepts both. By the code, the same held for a site whose uploads miss
 every round, and for a meter that is reversed after the site's last merge.
 
-**State.** No fix was attempted: it was found too late to test a change of every plant's adoption.
+**Fix.** Each merge stores its `EffectDirections` in the model's header, as `effect_signs`. That is one sign per action, and discloses no plant's curves. Every derivation,
+in the agent and in `local`, compares the plant's own effects with them, and applies `opposite_effect` as the merge does. An honest late plant still adopts at once.
+The field is optional, so the format's version is unchanged. The first version of a changed task has no signs, since its reward may differ.
 
-**Best repair.** Publish `EffectDirections` with each version. It is one sign per action, and discloses no plant's curves. The derivation then calls
-`is_opposed` on its own effects, and applies `opposite_effect`. Honest late plants still adopt at once, and the other two cases are covered. It
-changes the model's format, and stored versions have no directions.
+**Rejected.** A site view that says whether a merge has judged the site would delay each honest late plant by a night, and keep a site that always misses the rounds from adopting.
 
-The smaller alternative is a site view that says whether a merge has judged the site, with `InsufficientEvidence` until then. It delays each honest late plant by a
-night, would keep a site that always misses the rounds from adopting, and must not end the policies of upgraded or restored clusters.
+**Cost.** A late plant that is [beyond its optimum](bug-honest-plant-counts-as-opposed.md) counts as opposed at once, and no longer only from its first merge. Versions that
+earlier releases published have no signs, and are derived as before, so the check starts with the first release after the upgrade.
 
-**Expected failures.** `test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge`, which passes on 0.2.0, and
-`reversed_meter_is_refused_without_a_diagnosis`, which is 0.2.0's `reversed_meter_vetoes`. The repair must pass the directions to the latter, and
-change the row for `None` in `reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes`.
+**Tests.** `test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge`, which also enrols an honest plant, and `reversed_meter_is_refused_without_a_diagnosis`.

@@ -2,7 +2,6 @@
 
 import random
 
-import pytest
 from deployment import TASK, create_rows, write_log
 
 from tools.harness.cluster import wait_until
@@ -23,9 +22,11 @@ def add_metered_site(cluster, name, mean_inflow, meter_gain):
     cluster.start_agent(name)
 
 
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="only a merge detects a reversed meter")
+def wait_for_derivation(cluster, name):
+    return wait_until(lambda: cluster.run_command("policy", "show", machine=name)["latest"], f"a derivation at {name}")
+
+
 def test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge(deployment):
-    """Not strict, since the uploads that each round merges determine the policy's direction."""
     task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
     (deployment.root / "task/task.toml").write_text(task_text)
     deployment.start_cluster()
@@ -33,6 +34,7 @@ def test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge(dep
         add_metered_site(deployment, name, mean_inflow=600, meter_gain=1)
     deployment.complete_run()
     add_metered_site(deployment, "late", mean_inflow=400, meter_gain=-1)
-    latest = wait_until(lambda: deployment.run_command("policy", "show", machine="late")["latest"], "a derivation")
-    if latest["adopted"]:
-        pytest.fail(f"the site adopted a policy with an estimated gain of {latest['estimated_gain_percent']}")
+    add_metered_site(deployment, "honest", mean_inflow=800, meter_gain=1)
+    latest = wait_for_derivation(deployment, "late")
+    assert not latest["adopted"] and "opposite way" in latest["reason"], latest
+    assert wait_for_derivation(deployment, "honest")["adopted"]

@@ -109,7 +109,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         ..MergeInput::new(input.probes, &contributions, position)
     };
     // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
+    let Candidate { mut model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
         rayon::scope(|_| merge_contributions(merge_input))
             .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
@@ -121,6 +121,8 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     let directions = EffectDirections::new(
         usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged)),
     );
+    // A site can receive this version without any merge having seen its current log.
+    model.set_effect_signs(directions.get_signs());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
         let is_opposed = directions.is_opposed(&upload.mean_effects);
         UsedUpload {

@@ -6,6 +6,7 @@ use pessimist_learn::GlobalModel;
 use pessimist_ledger::Release;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::GainInterval;
+use pessimist_safety::EffectDirections;
 use pessimist_task::{Columns, ImportError, ImportErrorKind, Task};
 
 use crate::background::Problem;
@@ -105,8 +106,10 @@ impl ReleaseContents {
         let analysis = source.analyze_log(task)?;
         let train_policy =
             if self.release.restored_release.is_some() { train_policy_from_log } else { train_site_policy };
-        let policy = analysis.get_site_model()?.derive_site_policy(&train_policy(source, task, model)?);
+        let site_model = analysis.get_site_model()?;
+        let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
         let mut policy = policy.map_err(Problem::from_training_error)?;
+        site_model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
         policy.verdict.apply_diagnosis(diagnosis);
         policy.metadata.insert("site_id".into(), source.site.to_string());
         policy.metadata.insert("version".into(), self.release.version.to_string());

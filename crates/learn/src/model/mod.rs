@@ -57,6 +57,9 @@ pub(crate) struct Header {
     pub site_constants: Vec<usize>,
     /// The standard deviation of each logged action at a typical site, in raw units.
     pub action_variations: Option<Vec<f32>>,
+    /// See [`GlobalModel::get_effect_signs`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub effect_signs: Vec<f32>,
     /// The settings of the last merge, with which sites adapt the policy.
     #[serde(default)]
     pub settings: Settings,
@@ -83,6 +86,7 @@ impl GlobalModel {
             coverage: None,
             site_constants: Vec::new(),
             action_variations: None,
+            effect_signs: Vec::new(),
             settings: settings.clone(),
         };
         let architecture = create_architecture(header.count_inputs(), &settings.policy_widths, task.actions.len());
@@ -94,7 +98,8 @@ impl GlobalModel {
     /// has this model's observations at `indices`. The policy ignores the others until it is trained further.
     pub fn convert_to_task(&self, task: &Task, indices: &[usize]) -> Result<Self, Error> {
         let (task_hash, observations, actions) = (task.compute_hash(), task.observations.clone(), task.actions.clone());
-        let mut header = Header { task_hash, observations, actions, ..self.header.clone() };
+        // `task` may have another reward, so its first merge measures `effect_signs` again.
+        let mut header = Header { task_hash, observations, actions, effect_signs: Vec::new(), ..self.header.clone() };
         let intersect_ranges = |(earlier, current): (Variable, &Variable)| {
             let [min, max] = [earlier.min.max(current.min), earlier.max.min(current.max)];
             if min < max && self.is_trained() { [min, max] } else { [current.min, current.max] }
@@ -151,6 +156,16 @@ impl GlobalModel {
     /// Returns [`Task::compute_hash`] of the task that the model is for.
     pub fn get_task_hash(&self) -> &str {
         &self.header.task_hash
+    }
+
+    /// Returns, for each action, the sign of its effect on the reward at most sites of the last merge, or 0. It is empty
+    /// if no merge has recorded them.
+    pub fn get_effect_signs(&self) -> &[f32] {
+        &self.header.effect_signs
+    }
+
+    pub fn set_effect_signs(&mut self, signs: &[f32]) {
+        self.header.effect_signs = signs.to_vec();
     }
 
     /// Returns the shared policy in raw units, for a plant of any size that has every observation. Its metadata holds

@@ -48,6 +48,7 @@ pub fn parse_description(json: &str) -> serde_json::Result<(Architecture, Header
         coverage: stored.coverage,
         site_constants: Vec::new(),
         action_variations: None,
+        effect_signs: Vec::new(),
         settings: Settings::default(),
     };
     Ok((architecture, header))

@@ -14,7 +14,7 @@ use pessimist_import::{PlantConfig, import_log};
 use pessimist_learn::{GlobalModel, SiteProfile};
 use pessimist_nn::Policy;
 use pessimist_plant::Evaluator;
-use pessimist_safety::{EffectDirections, FleetCheck, SiteModel, SitePolicy, Verdict, VerdictKind};
+use pessimist_safety::{EffectDirections, FleetCheck, SiteModel, SitePolicy, VerdictKind};
 use pessimist_task::Task;
 use rayon::prelude::*;
 use serde_json::json;
@@ -70,12 +70,11 @@ fn main() -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
 
     let check = FleetCheck::new(sites.iter().map(|site| site.model.get_evaluator().clone()).collect())?;
-    let list_effects = |site: &Site| site.model.get_evaluator().list_mean_effects();
-    let effects: Vec<_> = sites.iter().map(list_effects).collect();
+    let effects: Vec<_> = sites.iter().map(|site| site.model.get_evaluator().list_mean_effects()).collect();
     let directions = EffectDirections::new(effects.iter().map(|effects| (&effects[..], false)));
     let derive_policy = |site: &Site| {
         let mut policy = site.model.derive_site_policy(&site.proposal)?;
-        policy.verdict.apply_diagnosis(directions.is_opposed(&list_effects(site)).then_some(Verdict::OPPOSITE_EFFECT));
+        site.model.apply_effect_directions(&mut policy.verdict, &directions);
         anyhow::Ok(policy)
     };
     let mut policies: Vec<SitePolicy> = sites.par_iter().map(derive_policy).collect::<Result<_, _>>()?;

@@ -40,6 +40,15 @@ impl EffectDirections {
         Self((0..sites.first().map_or(0, |effects| effects.len())).map(find_direction).collect())
     }
 
+    /// Returns the directions of the merge that built `model`. No site opposes those of a model that has none.
+    pub fn from_model(model: &GlobalModel) -> Self {
+        Self(model.get_effect_signs().to_vec())
+    }
+
+    pub fn get_signs(&self) -> &[f32] {
+        &self.0
+    }
+
     /// Returns whether the moves that gain at most sites lose at a site with `mean_effects`, as with a reversed meter.
     pub fn is_opposed(&self, mean_effects: &[f32]) -> bool {
         self.0.iter().zip(mean_effects).map(|(sign, effect)| sign * effect).sum::<f32>() < 0.0

@@ -33,7 +33,7 @@ use self::evidence::{find_missing_evidence, screen_effects};
 use self::region::TrustRegion;
 use self::sample::Sample;
 pub use self::variation::{Variation, measure_variation};
-use crate::fleet::Evaluator;
+use crate::fleet::{EffectDirections, Evaluator};
 use crate::policy::{Parameters, SitePolicy, Verdict, VerdictKind, compute_baseline};
 use crate::statistics::compute_mean;
 use crate::{Error, check_shape};
@@ -160,6 +160,12 @@ impl SiteModel {
             self.judge_policy(&mut policy);
         }
         Ok(policy)
+    }
+
+    /// Ends the adoption in `verdict` if this log's effects oppose the fleet's `directions`, as a merge would.
+    pub fn apply_effect_directions(&self, verdict: &mut Verdict, directions: &EffectDirections) {
+        let is_opposed = directions.is_opposed(&self.evaluator.list_mean_effects());
+        verdict.apply_diagnosis(is_opposed.then_some(Verdict::OPPOSITE_EFFECT));
     }
 
     fn judge_policy(&self, policy: &mut SitePolicy) {

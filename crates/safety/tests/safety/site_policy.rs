@@ -1,5 +1,6 @@
 //! The gain estimate, the veto, the trust region and the familiar states.
 
+use pessimist_learn::{GlobalModel, Settings};
 use pessimist_nn::Matrix;
 use pessimist_safety::{EffectDirections, SiteModel, Verdict, VerdictKind, measure_variation};
 use pessimist_task::{Bounds, Log, LoggedConstraint, Segment};
@@ -71,11 +72,22 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 }
 
 #[test]
-#[should_panic(expected = "a reversed meter was adopted")]
 fn reversed_meter_is_refused_without_a_diagnosis() {
-    let mut verdict = derive_policy(&Plant { meter_gain: -1.0, ..Plant::default() }.fit_model(), 2.0).verdict;
-    verdict.apply_diagnosis(None);
+    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
+    let initial = GlobalModel::create_initial(&TASK, None, &Settings::default()).unwrap();
+    let mut merged = initial.clone();
+    merged.set_effect_signs(EffectDirections::new(sites.iter().map(|effects| (&effects[..], false))).get_signs());
+    let derive_verdict = |model: &SiteModel, margin, version: &GlobalModel| {
+        let directions = EffectDirections::from_model(&GlobalModel::from_bytes(&version.to_bytes()).unwrap());
+        let mut verdict = derive_policy(model, margin).verdict;
+        model.apply_effect_directions(&mut verdict, &directions);
+        verdict.apply_diagnosis(None);
+        verdict
+    };
+    let verdict = derive_verdict(&Plant { meter_gain: -1.0, ..Plant::default() }.fit_model(), 2.0, &merged);
     assert_eq!((verdict.is_adopted(), verdict.estimated_gain), (false, None), "a reversed meter was adopted");
+    // Like the versions of earlier releases, `initial` has no directions.
+    assert!([merged, initial].iter().all(|version| derive_verdict(&MODELS[0], -2.0, version).is_adopted()));
 }
 
 #[test]
