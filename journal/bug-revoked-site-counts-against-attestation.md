@@ -10,6 +10,9 @@ instead recovers the versions.
 for that majority.
 
 **Rejected on paper.** Leaving out the sites that the unconfirmed list revokes: one site with a revoked node's keys could revoke all others and
-then be the majority. No other fix was tried.
+then be the majority. Counting only the sites that have reported at `finish-restore --force` has the same flaw if the others are merely late.
+
+No rule in the ledger can separate the two cases. Whoever holds backup A's keys and one site's credentials can restore A, revoke the other site and
+return that list, which is exactly the input of the test below. Only the operator knows more, and `sites revoke` is how the ledger learns it.
 
 **Test.** The expected failure is `only_site_of_a_restored_cluster_attests_its_history`.

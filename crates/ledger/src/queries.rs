@@ -346,7 +346,7 @@ pub trait Queries: ReadStore {
         Ok(find_attested_signer(self, site, document)?.is_some())
     }
 
-    /// Tells whether the last restore ended without `site`, which has returned no list since.
+    /// Tells whether a restore ended without `site`, which has returned no list since.
     fn is_site_unreported(&self, site: &SiteId) -> StoreResult<bool> {
         let (_, sites) = tables::UNREPORTED_SITES.get_record(self, &())?.unwrap_or_default();
         Ok(sites.contains(site) && self.get_state()?.restore.is_none())

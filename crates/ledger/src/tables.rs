@@ -65,7 +65,8 @@ pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
 pub const RESTORE_WITHDRAWAL: Table<(), u64> = Table::new(34);
 /// The withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
 pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
-/// The number of signing keys at the end of the last restore, and the awaited sites that have returned no list since.
+/// The number of signing keys at the end of the last restore, and the sites that a restore awaited at its end and that
+/// have returned no list outside a restore since.
 pub const UNREPORTED_SITES: Table<(), (usize, BTreeSet<SiteId>)> = Table::new(36);
 /// Keyed by the attested epoch.
 pub const ATTESTATIONS: Table<u64, Attestations> = Table::new(37);
@@ -77,6 +78,8 @@ pub const DEFERRED_REVERSALS: Table<(), Vec<Release>> = Table::new(39);
 pub const RETURNED_TASKS: Table<Hash, String> = Table::new(40);
 /// The epoch in which each key of `ROTATED_KEYS` was added, by its index. Earlier builds recorded none.
 pub const KEY_EPOCHS: Table<u64, u64> = Table::new(41);
+/// Overrides the number of keys in `UNREPORTED_SITES` for the sites that have been in it since an earlier restore.
+pub const EARLIER_KEY_COUNTS: Table<(), BTreeMap<SiteId, usize>> = Table::new(42);
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {

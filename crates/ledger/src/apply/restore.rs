@@ -5,10 +5,8 @@
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::signing::Keyring;
 use crate::tables::{
-    FINISHED_RESTORE, MANIFESTS, RESTORE_WITHDRAWAL, RETURNED_TASKS, ROUNDS, SITES, UNREPORTED_SITES, WITHHELD_RELEASE,
-    get_blob_table,
+    FINISHED_RESTORE, MANIFESTS, RESTORE_WITHDRAWAL, RETURNED_TASKS, ROUNDS, SITES, WITHHELD_RELEASE, get_blob_table,
 };
 use crate::{
     Blob, BlobKind, CommandError, Hash, HoldReason, Manifest, Queries, ReadStore, Restore, Round, RunStatus,
@@ -282,9 +280,7 @@ impl Ledger<'_> {
             if !is_repeated {
                 self.record_first_release()?;
             }
-            let key_count = Keyring::load_keys(self.store)?.map_or(0, |keys| keys.count_keys());
-            let unreported_sites = restore.awaited_sites.iter().cloned().collect();
-            UNREPORTED_SITES.put_record(self.store, &(), &(key_count, unreported_sites))?;
+            self.record_unreported_sites(&restore.awaited_sites)?;
             match gap {
                 Some(_) => FINISHED_RESTORE.delete_record(self.store, &())?,
                 None => FINISHED_RESTORE.put_record(self.store, &(), &restore)?,

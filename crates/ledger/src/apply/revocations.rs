@@ -1,9 +1,11 @@
 //! The grow-only revocation list.
 
+use std::collections::BTreeMap;
+
 use super::{Ledger, Outcome, require};
 use crate::queries::verify_lost_decisions;
 use crate::signing::Keyring;
-use crate::tables::{ENROLMENT_EPOCHS, RETAINED_SUSPENSIONS, REVOCATIONS, UNREPORTED_SITES};
+use crate::tables::{EARLIER_KEY_COUNTS, ENROLMENT_EPOCHS, RETAINED_SUSPENSIONS, REVOCATIONS, UNREPORTED_SITES};
 use crate::{CommandError, Queries, Revocation, RunSpec, SignedDecisions, Site, SiteId, SiteStatus};
 
 impl Ledger<'_> {
@@ -45,20 +47,39 @@ impl Ledger<'_> {
         self.adopt_decisions(text)
     }
 
+    /// Adds `awaited_sites` at the end of a restore. A site that an earlier restore missed stays even if it has reported
+    /// to this one, which ignores a list without the newest key's signature. The site sends that list again.
+    pub(super) fn record_unreported_sites(&mut self, awaited_sites: &[SiteId]) -> Outcome<()> {
+        let key_count = Keyring::load_keys(self.store)?.map_or(0, |keys| keys.count_keys());
+        let mut earlier_counts = self.load_unreported_key_counts()?;
+        earlier_counts.retain(|_, earlier_count| *earlier_count > 0);
+        let sites = awaited_sites.iter().chain(earlier_counts.keys()).cloned().collect();
+        EARLIER_KEY_COUNTS.put_record(self.store, &(), &earlier_counts)?;
+        Ok(UNREPORTED_SITES.put_record(self.store, &(), &(key_count, sites))?)
+    }
+
+    /// Returns the number of keys at the end of the first restore that missed each unreported site.
+    fn load_unreported_key_counts(&self) -> Outcome<BTreeMap<SiteId, usize>> {
+        let (key_count, sites) = UNREPORTED_SITES.get_record(self.store, &())?.unwrap_or_default();
+        let earlier_counts = EARLIER_KEY_COUNTS.get_record(self.store, &())?.unwrap_or_default();
+        Ok(sites.into_iter().map(|site| (site.clone(), *earlier_counts.get(&site).unwrap_or(&key_count))).collect())
+    }
+
     /// Had the restore waited for `site`, it would have added no signing key, so `text` needs no later signature.
     /// A revoked node has the earlier keys, so this ends with the site's last list, which is of no unfinished restore.
     pub(super) fn adopt_late_decisions(&mut self, site: &SiteId, text: &str) -> Outcome<()> {
         require!(self.store.is_site_unreported(site)?, Outdated, "no restore has ended without the list of {site}");
-        let (key_count, mut sites) = UNREPORTED_SITES.get_existing(self.store, &())?;
+        let key_count = self.load_unreported_key_counts()?[site];
         if let Some(keys) = Keyring::load_keys(self.store)?.filter(|_| key_count > 0)
             && verify_lost_decisions(self.store, &keys.truncate_keys(key_count), text)?
         {
             self.adopt_decisions(text)?;
         }
+        let (last_key_count, mut sites) = UNREPORTED_SITES.get_existing(self.store, &())?;
         if !serde_json::from_str::<SignedDecisions>(text).is_ok_and(|list| list.is_restoring) {
             sites.remove(site);
         }
-        Ok(UNREPORTED_SITES.put_record(self.store, &(), &(key_count, sites))?)
+        Ok(UNREPORTED_SITES.put_record(self.store, &(), &(last_key_count, sites))?)
     }
 
     /// The caller has verified the signatures of `text`.

@@ -115,9 +115,7 @@ fn record_of_the_rotated_keys_is_unchanged() {
     assert_eq!(ledger.store.get_value(&[0]).unwrap(), Some(expected));
 }
 
-/// See `journal/bug-second-restore-drops-late-sites-decisions.md`.
 #[test]
-#[should_panic(expected = "the late site's revocation is lost with restore_count 2")]
 fn late_site_returns_its_revocation_after_two_restores_and_a_rotation() {
     let mut ledger = create_ledger(true);
     let mut lost = ledger.clone();
@@ -132,6 +130,29 @@ fn late_site_returns_its_revocation_after_two_restores_and_a_rotation() {
         let is_revoked = restored.store.list_revoked_identities().unwrap() == ["node c"];
         assert!(is_revoked, "the late site's revocation is lost with restore_count {restore_count}");
     }
+}
+
+#[test]
+fn second_restore_exempts_only_the_site_that_the_first_one_missed_from_the_newer_key() {
+    let mut ledger = create_ledger(true);
+    let mut lost = ledger.clone();
+    lost.apply_valid(Command::RevokeIdentity { identity: "node c".into() });
+    lost.apply_valid(Command::WithdrawRelease { release: 1, now_ms: lost.now_ms });
+    let list = lost.store.get_signed_revocations().unwrap().unwrap();
+    // Site 0 misses only the first restore, and site 1 only the second.
+    for (epoch, reporting_site) in [(1, 1), (2, 0)] {
+        ledger.apply_valid(Command::StartEpoch { epoch, now_ms: ledger.now_ms });
+        ledger.apply_valid(Command::ReportHistory { site: get_site_id(reporting_site), history: Default::default() });
+        ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+        rotate_key(&mut ledger, epoch as u8);
+    }
+    let create_command = |site| Command::AdoptLateDecisions { site: get_site_id(site), list: list.clone() };
+    ledger.apply_valid(create_command(1));
+    assert!(ledger.store.list_revoked_identities().unwrap().is_empty());
+    ledger.apply_valid(create_command(0));
+    assert_eq!(ledger.store.list_revoked_identities().unwrap(), ["node c"]);
+    assert!(ledger.store.get_withdrawal().unwrap().is_some());
+    ledger.assert_outdated(create_command(0));
 }
 
 /// See `journal/bug-revoked-site-counts-against-attestation.md`.
