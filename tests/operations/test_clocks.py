@@ -97,8 +97,6 @@ def test_certificate_that_cannot_be_stored_is_reported_and_not_counted_as_renewe
     assert get_expiry() > expiry
 
 
-# Not strict, because a loaded machine can delay the second renewal beyond the deadline.
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="the site's clock decides when a renewal is due")
 def test_site_whose_clock_is_ahead_does_not_renew_a_new_certificate(deployment):
     def count_renewals():
         return deployment.read_output("north").count("renewed the certificate")

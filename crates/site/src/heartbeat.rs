@@ -17,6 +17,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The check is local. It also notices a rotation of the authority.
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_RENEWAL_BACKOFF: Duration = Duration::from_secs(60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The site is revoked, or was enrolled again with another key. A restart cannot help.
@@ -148,9 +149,17 @@ pub(crate) async fn run_heartbeat(
 
 /// Runs apart from the heartbeat, which a failing renewal must not delay.
 pub(crate) async fn run_renewal(client: &Client, report: &RefCell<Report>) -> anyhow::Result<()> {
-    let mut warnings = WarningLimiter::default();
+    let (mut warnings, credentials) = (WarningLimiter::default(), client.get_credentials());
+    let mut backoff = Duration::ZERO;
     loop {
         let result = client.renew_certificate_if_due().await;
+        let certificate = credentials.get_certificate_info();
+        let max_delay = certificate.get_lifetime() / 20;
+        // A new certificate is due only if this clock or its signer's is wrong. The next signer may be another replica.
+        backoff = match result {
+            Ok(true) if certificate.is_renewal_due() => (2 * backoff).max(MIN_RENEWAL_BACKOFF).min(max_delay),
+            _ => Duration::ZERO,
+        };
         // Any other failure is the cluster's or the link's.
         report.borrow_mut().renewal_problem = match &result {
             Err(ClientError::Credentials(error)) => Some(format!("cannot renew the certificate: {error}")),
@@ -161,8 +170,13 @@ pub(crate) async fn run_renewal(client: &Client, report: &RefCell<Report>) -> an
             Ok(false) => {}
             Err(error) => warnings.log_warning(format_args!("cannot renew the certificate: {error}")),
         }
-        let lifetime = client.get_credentials().get_certificate_info().get_lifetime();
-        tokio::time::sleep((lifetime / 20).min(RENEWAL_CHECK_INTERVAL)).await;
+        let next_attempt_at = Instant::now() + backoff;
+        loop {
+            tokio::time::sleep(max_delay.min(RENEWAL_CHECK_INTERVAL)).await;
+            if Instant::now() >= next_attempt_at || credentials.is_authority_replaced() {
+                break;
+            }
+        }
     }
 }
 

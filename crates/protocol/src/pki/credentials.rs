@@ -176,8 +176,12 @@ impl Credentials {
     /// After a rotation a site renews at once, so that it stops trusting the replaced authority.
     pub fn is_renewal_due(&self) -> bool {
         let certificate = self.get_certificate_info();
-        certificate.is_renewal_due()
-            || certificate.identity.role == Role::Site && self.0.is_authority_replaced.load(Ordering::Relaxed)
+        certificate.is_renewal_due() || certificate.identity.role == Role::Site && self.is_authority_replaced()
+    }
+
+    /// Tells whether a node has presented a certificate from a successor of the trusted authority.
+    pub fn is_authority_replaced(&self) -> bool {
+        self.0.is_authority_replaced.load(Ordering::Relaxed)
     }
 
     /// The replicas' API addresses, as `host:port`.
