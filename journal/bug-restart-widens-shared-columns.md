@@ -1,4 +1,4 @@
-# The agent's own restart on a partly written site.toml widened `shared_columns` (partly open)
+# The agent's own restart on a partly written site.toml widened `shared_columns`
 
 **Found by** a tester of the site agent and connectors, as a lead from the code.
 
@@ -12,7 +12,9 @@ was rejected: the new process reads it again.
 
 **Test.** `test_own_restart_on_a_truncated_config_keeps_shared_columns`.
 
-**Cost.** Removing the key takes effect only at a start by the engineer or the service manager.
+**Remainder (a start by the engineer or the service manager).** Such a start cannot tell a truncated file from an edit. So each start with the key stores its
+value in `listed-columns.json`, and the default is now the first task's columns that this list has too. Using the list alone was rejected, since
+removing the key must still take back a column that it added. `local` clears the list each night, because it writes the config itself.
+The tests are `test_start_on_a_truncated_config_keeps_shared_columns` and `default_of_shared_columns_is_within_both_the_first_task_and_the_last_list`.
 
-**Still open.** Such a start cannot tell a truncated file from an edit, so it uses the default and can upload a model that was trained on a
-removed column. The expected failure is `test_start_on_a_truncated_config_keeps_shared_columns`.
+**Cost.** Removing the key no longer shares a column that its last value lacked. The import's error says to list that column.

@@ -101,7 +101,9 @@ def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
             cluster.start_agent("north")
             uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT", b"")))
             cluster.run_command("policy", "resume", machine="north")
-            healths.append(json.loads(relay.wait_for_request("POST /v1/poll", b'"release":1', b":599"))["health"])
+            # The command installs the release before it ends the hold, and a heartbeat can fall in between.
+            poll = relay.wait_for_request("POST /v1/poll", b'"release":1', b":599", b'"is_held":false')
+            healths.append(json.loads(poll)["health"])
             cluster.stop_process("north")
     assert healths[0] == healths[1] and healths[0]["estimated_gain"] is None
     for name, tensor in uploads[0].items():
@@ -159,7 +161,6 @@ def test_own_restart_on_a_truncated_config_keeps_shared_columns(cluster):
     wait_until(is_refused, "the site's refusal")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a truncated site.toml looks like an edited one")
 def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
     def is_refused():
         if len(cluster.run_command("uploads", "--site", "north")) > 1:

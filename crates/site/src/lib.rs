@@ -38,7 +38,7 @@ pub use known_tasks::record_task;
 pub use limits_watcher::LimitsWatcher;
 pub use policy_directory::{POLICY_FILE, PolicyDirectory};
 pub use policy_store::{PolicyStatus, PolicyStore};
-pub use sharing::share_task_columns;
+pub use sharing::{list_shared_columns, share_task_columns};
 pub use site_logs::{SiteLog, list_site_logs};
 pub use storage::read_outbox;
 pub use trial_log::TrialLog;

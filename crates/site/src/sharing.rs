@@ -13,9 +13,43 @@ use crate::SiteConfig;
 use crate::background::Problem;
 use crate::policy_directory::TASK_FILE;
 use crate::records::{SHARED_COLUMNS_FILE, SharedColumns, read_record, write_record};
-use crate::storage::{Slot, Storage, read_if_present};
+use crate::storage::{Slot, Storage, read_if_present, remove_durably};
 
 const OUTBOX_CONSENT_FILE: &str = "outbox-consent.json";
+const LISTED_COLUMNS_FILE: &str = "listed-columns.json";
+
+/// `shared_columns` at the agent's last start with that key.
+#[derive(Serialize, Deserialize)]
+struct ListedColumns {
+    columns: Vec<String>,
+}
+
+/// Returns the columns that a task may read, or `None` if the site has neither trained nor listed any.
+///
+/// A truncated site.toml can be valid without `shared_columns`, so the default lacks what the key's last value lacked.
+pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<String>>> {
+    if config.shared_columns.is_some() {
+        return Ok(config.shared_columns.clone());
+    }
+    let first_record = read_record::<SharedColumns>(&config.data_directory.join(SHARED_COLUMNS_FILE))?;
+    let first_columns = first_record.map(|record| record.columns);
+    let Some(ListedColumns { mut columns }) = read_record(&config.data_directory.join(LISTED_COLUMNS_FILE))? else {
+        return Ok(first_columns);
+    };
+    if let Some(first_columns) = first_columns {
+        // An entry of `shared_columns` may be a column's name or its tag.
+        let tags = first_columns.iter().flat_map(|name| config.format.list_tag_names(name));
+        let names: BTreeSet<_> = tags.chain(first_columns.iter().cloned()).map(|name| normalize_name(&name)).collect();
+        columns.retain(|name| names.contains(&normalize_name(name)));
+    }
+    Ok(Some(columns))
+}
+
+/// Stores `shared_columns` for a later start without that key.
+pub(crate) fn record_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
+    let Some(columns) = config.shared_columns.clone() else { return Ok(()) };
+    write_record(&config.data_directory.join(LISTED_COLUMNS_FILE), &ListedColumns { columns }, PUBLIC_MODE)
+}
 
 /// The settings under which the outbox was filled.
 #[derive(Serialize, Deserialize)]
@@ -26,21 +60,22 @@ struct OutboxConsent {
 
 /// Call it after the outbox is written, so that an earlier upload never counts as made under a narrower consent.
 pub(crate) fn record_outbox_consent(config: &SiteConfig) -> anyhow::Result<()> {
-    let consent = OutboxConsent { shared_columns: config.shared_columns.clone(), share_costs: config.share_costs };
+    let consent = OutboxConsent { shared_columns: list_shared_columns(config)?, share_costs: config.share_costs };
     write_record(&config.data_directory.join(OUTBOX_CONSENT_FILE), &consent, PUBLIC_MODE)
 }
 
 /// Whether `config` may share less than the outbox holds. Earlier builds left no record, so that is unknown.
 pub(crate) fn is_consent_narrowed(config: &SiteConfig) -> bool {
-    match read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)) {
-        Ok(Some(earlier)) => {
-            let keeps_columns = match (&earlier.shared_columns, &config.shared_columns) {
+    match (read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)), list_shared_columns(config))
+    {
+        (Ok(Some(earlier)), Ok(shared_columns)) => {
+            let keeps_columns = match (&earlier.shared_columns, &shared_columns) {
                 (Some(earlier_names), Some(names)) => earlier_names.iter().all(|name| names.contains(name)),
                 (earlier_names, names) => earlier_names == names,
             };
             !keeps_columns || earlier.share_costs && !config.share_costs
         }
-        Ok(None) | Err(_) => true,
+        _ => true,
     }
 }
 
@@ -49,12 +84,17 @@ pub(crate) fn record_first_columns(config: &SiteConfig, task: &Task) -> anyhow::
     if config.data_directory.join(SHARED_COLUMNS_FILE).try_exists()? {
         Ok(())
     } else {
-        share_task_columns(config, task)
+        record_task_columns(config, task)
     }
 }
 
-/// Records consent to the columns of `task`, in place of any earlier record.
+/// Records consent to the columns of `task`, in place of any earlier record or value of `shared_columns`.
 pub fn share_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+    record_task_columns(config, task)?;
+    Ok(remove_durably(&config.data_directory.join(LISTED_COLUMNS_FILE))?)
+}
+
+fn record_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
     // The site.toml may already be written for a later task.
     let reader =
         RowReader::new(task, &config.get_plant()).or_else(|_| RowReader::new(task, &PlantConfig::default()))?;
@@ -145,11 +185,11 @@ pub(crate) fn record_no_columns(config: &SiteConfig) -> anyhow::Result<()> {
 /// Returns the import's settings for `task`, with the default of `shared_columns`.
 pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<PlantConfig, Problem> {
     record_columns_of_last_upload(config).map_err(Problem::from_storage_error)?;
-    let mut plant = config.get_plant();
+    let shared_columns = list_shared_columns(config).map_err(Problem::from_storage_error)?;
+    let plant = PlantConfig { shared_columns, ..config.get_plant() };
     let record = read_record(&config.data_directory.join(SHARED_COLUMNS_FILE)).map_err(Problem::from_storage_error)?;
     let Some(record) = record else { return Ok(plant) };
     let cost_names = list_cost_names(config, &record);
-    plant.shared_columns.get_or_insert(record.columns);
     if config.share_costs {
         return Ok(plant);
     }
@@ -196,6 +236,37 @@ mod tests {
         let config = SiteConfig { data_directory: directory.path().join("data"), ..SiteConfig::default() };
         record_columns_of_last_upload(&config).unwrap();
         assert!(!config.data_directory.exists());
+    }
+
+    #[test]
+    fn default_of_shared_columns_is_within_both_the_first_task_and_the_last_list() {
+        let text = "name = 'tank'
+            step_seconds = 300
+            discount = 0.9
+            observations = [{ name = 'outflow', min = 0, max = 100 }]
+            actions = [{ name = 'inflow', min = 0, max = 100 }]
+            reward.expression = '-inflow'";
+        let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
+        let default_config = SiteConfig {
+            data_directory: directory.path().into(),
+            ..toml::from_str("format.columns.outflow = 'FT 1'").unwrap()
+        };
+        let record_list = |names: &[&str]| {
+            let shared_columns = Some(names.iter().map(ToString::to_string).collect());
+            record_listed_columns(&SiteConfig { shared_columns, ..default_config.clone() }).unwrap();
+        };
+        let is_task_allowed =
+            || restrict_plant_config(&default_config, &task).is_ok_and(|plant| RowReader::new(&task, &plant).is_ok());
+        record_list(&["inflow"]);
+        assert!(!is_task_allowed());
+        share_task_columns(&default_config, &task).unwrap();
+        record_outbox_consent(&default_config).unwrap();
+        assert!(is_task_allowed() && !is_consent_narrowed(&default_config));
+        record_list(&["inflow"]);
+        assert!(!is_task_allowed() && is_consent_narrowed(&default_config));
+        record_list(&["Inflow", "FT 1", "level"]);
+        assert!(is_task_allowed());
+        assert_eq!(list_shared_columns(&default_config).unwrap().unwrap(), ["Inflow", "FT 1"]);
     }
 
     #[test]

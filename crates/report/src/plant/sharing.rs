@@ -7,11 +7,9 @@ use maud::{Markup, html};
 use pessimist_ledger::UploadStatus;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::wire::SiteHealth;
-use pessimist_site::records::{
-    HealthRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE, SHARED_COLUMNS_FILE, SharedColumns, UploadRecord, read_record,
-};
+use pessimist_site::records::{HealthRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE, UploadRecord, read_record};
 use pessimist_site::state::Record;
-use pessimist_site::{SiteConfig, read_history};
+use pessimist_site::{SiteConfig, list_shared_columns, read_history};
 
 use crate::diagnosis::describe_violation_rise;
 use crate::format::{
@@ -24,8 +22,7 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
     let directory = &config.data_directory;
     let layout: Option<UploadRecord> = read_record(&directory.join(SENT_UPLOAD_FILE))?;
     let health: Option<HealthRecord> = read_record(&directory.join(SENT_HEALTH_FILE))?;
-    let first_columns: Option<SharedColumns> = read_record(&directory.join(SHARED_COLUMNS_FILE))?;
-    let columns = config.shared_columns.clone().or(first_columns.map(|record| record.columns));
+    let columns = list_shared_columns(config)?;
     // An upload is recorded with its receipt, and again with its outcome.
     let mut uploads = BTreeMap::new();
     read_history(directory, credentials, |record| {

@@ -39,7 +39,7 @@ use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::policy_store::PolicyStore;
 use crate::report::Report;
-use crate::sharing::is_consent_narrowed;
+use crate::sharing::{is_consent_narrowed, record_listed_columns};
 use crate::site_policy::ReleaseContents;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
@@ -59,6 +59,8 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let mut state = AgentState::default();
     let history =
         HistoryWriter::open_file(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
+    // A full disk must not keep the agent from applying a withdrawal.
+    record_listed_columns(&config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     // Without consent the file still stays, because the cluster may already have this upload.
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
