@@ -23,8 +23,8 @@ withdrawal, which would restart the agent and which a copy of the whole site dir
 
 **Limits.** A copied policy file stays until the agent runs. Replacing both directories with earlier ones, deletions included, leaves no trace of the plant's withdrawal.
 That is still open. The expected failure is `test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal`.
-An agent that was stopped during the copy learns the alliance's withdrawal again only from the cluster, and advice uses the policy until then. The expected failure is
-`test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_withdrawal`.
+The alliance's withdrawal then returns only from the cluster. After an earlier copy of the data directory alone, it is read from
+[its copy beside the credentials](bug-read-only-disk-keeps-withdrawn-policy.md), as `test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_withdrawal` shows.
 
 **Tests.** In `tests/operations/test_agent_recovery.py`, from `test_copy_with_the_same_history_does_not_undo_the_plants_withdrawal` to
 `test_alliances_withdrawal_outlasts_a_long_outage_of_the_site_directory`. Cases 3 and 4 were also run with bind mounts.

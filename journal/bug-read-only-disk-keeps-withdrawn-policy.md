@@ -1,4 +1,4 @@
-# On a read-only disk, a withdrawn policy still shows as adopted (open)
+# On a read-only disk, a withdrawn policy still shows as adopted (partly open)
 
 **Found by** a tester of the site agent and connectors, once.
 
@@ -7,7 +7,15 @@
 
 **Cause.** The agent tells the other commands of a withdrawal only through files in `data_directory`.
 
-**Not attempted.** A copy of `release-state.json` in `credentials_directory`, as for a hold, would help where that is on another disk.
+**Fix.** The agent first writes the release state to `release-state-copy.json` in `credentials_directory`. Every reader takes the newer of the two
+files, by a counter, since a restore can lower release numbers. The copy names the data directory's ID, so that it does not block the releases of a new
+cluster that uses the same credentials directory. `policy show` and the plant's page say that the policy was withdrawn (`is_removal_pending`).
 
-**Test.** `test_alliances_withdrawal_applies_while_the_data_directory_is_read_only` is the expected failure. It removes the write
-permissions instead of remounting, and the withdrawn policy stayed installed in 10 of 10 runs.
+Clearing `has_policy` was rejected: the file is still there for a program that runs it by itself.
+
+**Tests.** `test_alliances_withdrawal_applies_while_the_data_directory_is_read_only`, which removes the write permissions instead of remounting, and
+`copy_of_the_release_state_applies_only_if_it_is_newer_and_of_the_same_data_directory`.
+
+**Cost.** One more small durable write for each release.
+
+**Still open.** If both directories are read-only, the agent can tell no other process. That case of the first test is the expected failure.

@@ -1,4 +1,4 @@
-# `policy withdraw` leaves the policy in a copy of `local`'s output that followed links (open)
+# `policy withdraw` leaves the policy in a copy of `local`'s output that followed links
 
 **Found by** a tester of the fixes to reports and import. 0.2.0 leaves the file too.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `data/released` is then a directory instead of a link to `sites/SITE`. Only the next night links it again, in `prepare_data_directory`.
 
-**Fix.** None was tried. `policy` would have to recognize `local`'s layout, and merge two directories whose state files a running `advise` or `control` may be writing.
+**Fix.** In such a copy, each `policy` command is applied to `sites/SITE` too, so `resume` and `approve` also put the file back.
+Linking the directories as the next night does was rejected: that replaces the state files which a running `advise` or `control` may be writing.
 
-**Test.** The expected failure `test_withdrawal_removes_the_policy_of_a_dereferenced_copy`.
+**Test.** `test_withdrawal_removes_the_policy_of_a_dereferenced_copy`.
+
+**Cost.** `policy` recognizes the layout of `local`, by `state/membership.toml`.

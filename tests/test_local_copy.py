@@ -58,7 +58,6 @@ def test_link_to_a_site_config_acts_on_its_target(binary: Path, output_directory
     assert [(output / "sites/north/policy.onnx").exists() for output in (output_directory, copy)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-withdrawal-misses-dereferenced-copy.md")
 def test_withdrawal_removes_the_policy_of_a_dereferenced_copy(
     binary: Path, output_directory: Path, tmp_path: Path
 ) -> None:
@@ -66,3 +65,7 @@ def test_withdrawal_removes_the_policy_of_a_dereferenced_copy(
     shutil.copytree(output_directory, copy)
     subprocess.run([binary, "policy", "withdraw", "--config", copy / "state/sites/north/site.toml"], check=True)
     assert not (copy / "sites/north/policy.onnx").exists()
+    assert (copy / "sites/south/policy.onnx").exists()
+    subprocess.run([binary, "policy", "resume"], cwd=copy / "state/sites/north", check=True)
+    for name in ("policy.onnx", "release.json"):
+        assert (copy / "sites/north" / name).read_bytes() == (output_directory / "sites/north" / name).read_bytes()

@@ -286,7 +286,6 @@ def test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal(cl
         pytest.fail("the plant has a policy after its withdrawal")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only data_directory records this withdrawal")
 def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_withdrawal(cluster):
     def read_advice():
         command = [cluster.binary, "advise", "--live", "--json", "--config", "site.toml"]
@@ -313,9 +312,12 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
         pytest.fail(f"advice uses the withdrawn policy: {advice}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only data_directory records this withdrawal")
-def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster):
-    directory = cluster.root / "north/data"
+NO_WRITABLE_DIRECTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no file can be written")
+
+
+@pytest.mark.parametrize("read_only_path", ["north/data", pytest.param("north", marks=NO_WRITABLE_DIRECTORY)])
+def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster, read_only_path):
+    directory = cluster.root / read_only_path
     cluster.command_prefix = DROP_CAPABILITIES
     cluster.add_site("north")
     install_next_version(cluster)
@@ -325,10 +327,15 @@ def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(clus
     try:
         cluster.run_command("releases", "withdraw")
         cluster.wait_for_health("north", "problem", lambda problem: "release 2" in (problem or ""))
-        if show_policy(cluster)["has_policy"]:
+        # The agent logs this after it has tried both directories.
+        wait_until(lambda: "policy.onnx: Permission denied" in cluster.read_output("north"), "the failed removal")
+        if not show_policy(cluster)["is_removal_pending"]:
             pytest.fail("the plant has a policy after the agent received its withdrawal")
+        assert cluster.run_process("policy", "show", machine="north").stdout.startswith("The policy was withdrawn")
+        assert "was withdrawn" in cluster.run_process("advise", "--config", "site.toml", machine="north").stderr
     finally:
         subprocess.run(["chmod", "-R", "u+w", directory], check=True)
+    wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
 
 
 def test_alliances_withdrawal_outlasts_a_long_outage_of_the_site_directory(cluster):

@@ -30,7 +30,11 @@ def read_installed_version(cluster):
 
 
 def wait_for_latest_release(cluster, release):
-    wait_until(lambda: run_policy_command(cluster, "show")["latest"]["release"] == release, f"release {release}")
+    def get_latest_release():
+        # The agent installs its first policy before it writes latest/.
+        return (run_policy_command(cluster, "show")["latest"] or {}).get("release")
+
+    wait_until(lambda: get_latest_release() == release, f"release {release}")
 
 
 def test_engineer_holds_approves_and_withdraws_without_the_cluster(cluster):

@@ -65,6 +65,10 @@ impl DirectoryIdentity {
         })
     }
 
+    pub(crate) fn get_id(&self) -> Option<&[u8]> {
+        self.id.as_deref()
+    }
+
     pub(crate) fn has_same_id(&self) -> bool {
         Self::read_directory(&self.path).is_ok_and(|actual| actual.id == self.id)
     }

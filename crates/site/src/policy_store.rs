@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use pessimist_advice::{TrialConfig, record_resumption, supplement_calibration};
 use pessimist_ledger::Release;
-use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_safety::{SitePolicy, VerdictKind};
 use pessimist_task::LocalTime;
@@ -21,8 +20,8 @@ use crate::directory_id::DirectoryIdentity;
 use crate::history::HISTORY_FILE;
 use crate::hold::HoldFiles;
 use crate::policy_directory::{POLICY_FILE, PolicyDirectory, PolicyFiles};
-use crate::records::{HoldRecord, PolicyRecord, read_record, write_record};
-use crate::release_state::ReleaseState;
+use crate::records::{HoldRecord, PolicyRecord};
+use crate::release_state::{ReleaseState, ReleaseStateFiles};
 
 const UNDONE_REASON: &str = "the alliance withdrew or rolled back this release";
 
@@ -39,6 +38,8 @@ pub struct PolicyStatus {
     pub is_held_after_data_loss: bool,
     /// Whether `released/policy.onnx` exists.
     pub has_policy: bool,
+    /// That file was withdrawn or rolled back, but is not removed yet. `advise` and `control` ignore it.
+    pub is_removal_pending: bool,
     pub installed: Option<PolicyRecord>,
     /// The alliance's newest release that has reached the site.
     pub latest: Option<PolicyRecord>,
@@ -66,7 +67,7 @@ pub struct PolicyStore {
     latest_directory: PolicyDirectory,
     released_directory: PolicyDirectory,
     hold_files: HoldFiles,
-    release_state_path: PathBuf,
+    release_state_files: ReleaseStateFiles,
     /// The agent's copy, which applies even if the file cannot be written. Clones share it.
     release_state: Arc<Mutex<Option<ReleaseState>>>,
     /// The directory that the agent has opened. The absence of a hold in another one proves nothing.
@@ -83,7 +84,7 @@ impl PolicyStore {
             latest_directory: PolicyDirectory(config.data_directory.join("latest")),
             released_directory: PolicyDirectory(config.get_released_directory()),
             hold_files: HoldFiles::new(config),
-            release_state_path: config.data_directory.join("release-state.json"),
+            release_state_files: ReleaseStateFiles::new(config),
             release_state: Arc::default(),
             directory_identity: None,
         }
@@ -93,15 +94,23 @@ impl PolicyStore {
         Self { directory_identity: Some(identity), ..self }
     }
 
+    /// Returns a store that installs policies in `path` instead of `released/`.
+    pub fn with_released_directory(self, path: PathBuf) -> Self {
+        Self { released_directory: PolicyDirectory(path), ..self }
+    }
+
     pub fn read_status(&self) -> Result<PolicyStatus> {
         let hold = self.hold_files.read_hold();
+        // `resume` installs the policy before it ends the hold.
+        let (is_held, has_policy) = (self.hold_files.is_held()?, self.released_directory.has_policy()?);
         Ok(PolicyStatus {
             share_costs: self.share_costs,
             has_trial: self.has_trial,
             withdrawn_at_ms: hold.withdrawn_at_ms,
             is_held_after_data_loss: hold.is_after_data_loss,
-            is_held: self.hold_files.is_held()?,
-            has_policy: self.released_directory.has_policy()?,
+            is_held,
+            has_policy,
+            is_removal_pending: has_policy && self.is_installed_policy_withdrawn(),
             installed: self.released_directory.read_record()?.map(|record| self.update_verdict(record)),
             latest: self.latest_directory.read_record()?,
         })
@@ -298,7 +307,7 @@ impl PolicyStore {
     /// A damaged file is replaced after the next poll.
     pub(crate) fn get_release_state(&self) -> Option<ReleaseState> {
         let mut state = self.release_state.lock().expect("lock is not poisoned");
-        *state = state.take().or_else(|| read_record(&self.release_state_path).ok().flatten());
+        *state = state.take().or_else(|| self.release_state_files.read_newest());
         state.clone()
     }
 
@@ -310,9 +319,13 @@ impl PolicyStore {
     /// the release state for a restart without the cluster. Returns false while a rollback may still replace the
     /// installed policy, so that the call must be repeated.
     pub(crate) fn remove_undone_policies(&self) -> Result<bool> {
+        // The copy is first, because the lock needs the data directory.
+        if let Some(id) = self.directory_identity.as_ref().and_then(DirectoryIdentity::get_id) {
+            self.get_release_state().iter().for_each(|state| self.release_state_files.write_copy(state, id));
+        }
         let _lock = self.lock_directory()?;
         let Some(state) = self.get_release_state() else { return Ok(true) };
-        let write_state = || write_record(&self.release_state_path, &state, PUBLIC_MODE);
+        let write_state = || self.release_state_files.write_original(&state);
         // A disk that cannot hold the state cannot hold the replacement either, and the removal frees space.
         let keeps_installed = self.is_replacement_expected() && write_state().is_ok();
         self.remove_undone_files(keeps_installed).and(write_state())?;
@@ -325,7 +338,7 @@ impl PolicyStore {
     /// It takes no file lock.
     pub(crate) fn has_reverted_files(&self) -> bool {
         let Some(state) = self.get_release_state() else { return false };
-        let stored_state = read_record::<ReleaseState>(&self.release_state_path).ok().flatten();
+        let stored_state = self.release_state_files.read_original();
         self.directory_identity.iter().all(DirectoryIdentity::has_same_id)
             && (stored_state.is_some_and(|stored| stored != state)
                 || [&self.released_directory, &self.latest_directory]
@@ -396,6 +409,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::directory_id::{DIRECTORY_ID_FILE, record_directory_id};
     use crate::policy_directory::RECORD_FILE;
 
     fn create_store() -> (PolicyStore, TempDir) {
@@ -586,6 +600,33 @@ mod tests {
         store.remove_undone_policies().unwrap_err();
         store_policy(&store, &create_record(2, 20));
         assert_eq!(read_installed_version(&store), None);
+    }
+
+    #[test]
+    fn copy_of_the_release_state_applies_only_if_it_is_newer_and_of_the_same_data_directory() {
+        let (data, credentials) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let (data_directory, credentials_directory) = (data.path().into(), credentials.path().into());
+        let config = SiteConfig { data_directory, credentials_directory, ..SiteConfig::default() };
+        std::fs::write(data.path().join(HISTORY_FILE), "").unwrap();
+        record_directory_id(&config).unwrap();
+        let identity = DirectoryIdentity::read_directory(data.path()).unwrap();
+        let store = PolicyStore::new(&config).with_directory_identity(identity);
+        let paths = [data.path().join("release-state.json"), credentials.path().join("release-state-copy.json")];
+        apply_state(&store, Release { is_withdrawal: true, ..create_record(5, 10).release }, &[[1, 4]]);
+        let earlier_files = paths.clone().map(|path| std::fs::read(path).unwrap());
+        // A restored cluster uses a lower number again.
+        let current = Release { released_at_ms: 1, ..create_record(2, 20).release };
+        assert!(store.update_release_state(ReleaseState { epoch: 1, current, ..ReleaseState::default() }));
+        let read_number = || PolicyStore::new(&config).get_release_state().map(|state| state.current.release);
+        for (path, contents) in paths.iter().zip(earlier_files) {
+            store.remove_undone_policies().unwrap();
+            std::fs::write(path, contents).unwrap();
+            assert_eq!(read_number(), Some(2), "{path:?}");
+        }
+        std::fs::remove_file(&paths[0]).unwrap();
+        assert_eq!(read_number(), Some(5));
+        std::fs::write(data.path().join(DIRECTORY_ID_FILE), "other").unwrap();
+        assert_eq!(read_number(), None);
     }
 
     #[test]

@@ -1,10 +1,16 @@
 //! The alliance's newest decision that the site has heard of, which determines the releases that may run.
 
+use std::path::PathBuf;
+
 use pessimist_ledger::{Release, RestoredReleases};
+use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteView;
 use serde::{Deserialize, Serialize};
 
+use crate::SiteConfig;
+use crate::directory_id::DIRECTORY_ID_FILE;
+use crate::records::{read_record, write_record};
 use crate::state::{get_current_release, is_later_release};
 
 /// The time in which the policy of a rollback may replace the installed one atomically. Then that one is removed, so that
@@ -28,6 +34,61 @@ pub(crate) struct ReleaseState {
     pub(crate) earlier_releases: Vec<(u64, Release)>,
     /// When the site first heard of `current`, by its own clock.
     pub(crate) received_at_ms: u64,
+    /// Counts the changes at this site. Neither `epoch` nor the release number orders the states across a restore.
+    #[serde(default)]
+    pub(crate) sequence: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReleaseStateCopy {
+    /// The same credentials directory may later serve another data directory, and another cluster.
+    directory_id: String,
+    state: ReleaseState,
+}
+
+/// `release-state.json`, and a copy beside the credentials. The copy outlasts an earlier copy of the data directory, and
+/// can be written while that is read-only or unmounted.
+#[derive(Clone)]
+pub(crate) struct ReleaseStateFiles {
+    path: PathBuf,
+    directory_id_path: PathBuf,
+    copy_path: Option<PathBuf>,
+}
+
+impl ReleaseStateFiles {
+    pub(crate) fn new(config: &SiteConfig) -> Self {
+        let has_credentials = !config.credentials_directory.as_os_str().is_empty();
+        Self {
+            path: config.data_directory.join("release-state.json"),
+            directory_id_path: config.data_directory.join(DIRECTORY_ID_FILE),
+            copy_path: has_credentials.then(|| config.credentials_directory.join("release-state-copy.json")),
+        }
+    }
+
+    /// Returns the state in the data directory, unless it is missing or damaged.
+    pub(crate) fn read_original(&self) -> Option<ReleaseState> {
+        read_record(&self.path).ok().flatten()
+    }
+
+    pub(crate) fn read_newest(&self) -> Option<ReleaseState> {
+        let read_copy = || {
+            let copy: ReleaseStateCopy = read_record(self.copy_path.as_ref()?).ok()??;
+            (copy.directory_id == std::fs::read_to_string(&self.directory_id_path).ok()?).then_some(copy.state)
+        };
+        read_copy().into_iter().chain(self.read_original()).max_by_key(|state| state.sequence)
+    }
+
+    pub(crate) fn write_original(&self, state: &ReleaseState) -> anyhow::Result<()> {
+        write_record(&self.path, state, PUBLIC_MODE)
+    }
+
+    /// A failure is no error, since `credentials_directory` may be read-only.
+    pub(crate) fn write_copy(&self, state: &ReleaseState, directory_id: &[u8]) {
+        let Some(path) = &self.copy_path else { return };
+        let copy =
+            ReleaseStateCopy { directory_id: String::from_utf8_lossy(directory_id).into(), state: state.clone() };
+        write_record(path, &copy, PUBLIC_MODE).unwrap_or_else(|error| tracing::debug!("{error:#}"));
+    }
 }
 
 impl ReleaseState {
@@ -43,6 +104,7 @@ impl ReleaseState {
             restored_releases: view.restored_releases.clone(),
             earlier_releases: Vec::new(),
             received_at_ms: get_now_ms(),
+            sequence: 0,
         })
     }
 
@@ -53,6 +115,7 @@ impl ReleaseState {
         mut reported: Self,
         list_stored_releases: impl FnOnce() -> Vec<Release>,
     ) -> Option<Self> {
+        reported.sequence = self.sequence + 1;
         reported.earlier_releases = self.earlier_releases.clone();
         if reported.epoch > self.epoch {
             let releases = list_stored_releases().into_iter().chain([self.current]);

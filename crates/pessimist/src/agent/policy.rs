@@ -6,6 +6,7 @@ use pessimist_protocol::wire::GainInterval;
 use pessimist_site::records::PolicyRecord;
 use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
 
+use crate::local::find_unlinked_output_directory;
 use crate::output::{Output, format_time};
 
 #[derive(clap::Args)]
@@ -37,13 +38,17 @@ enum Command {
 }
 
 pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::Result<()> {
-    let store = PolicyStore::new(&SiteConfig::load_file(&config)?);
-    match command {
-        Command::Show => {}
-        Command::Hold => store.hold_releases()?,
-        Command::Approve { release } => store.approve_release(release)?,
-        Command::Withdraw => store.withdraw_policy()?,
-        Command::Resume => store.resume_releases()?,
+    let config = SiteConfig::load_file(&config)?;
+    let store = PolicyStore::new(&config);
+    let output_store = find_unlinked_output_directory(&config).map(|path| store.clone().with_released_directory(path));
+    for store in std::iter::once(&store).chain(&output_store) {
+        match command {
+            Command::Show => {}
+            Command::Hold => store.hold_releases()?,
+            Command::Approve { release } => store.approve_release(release)?,
+            Command::Withdraw => store.withdraw_policy()?,
+            Command::Resume => store.resume_releases()?,
+        }
     }
     let status = store.read_status()?;
     output.print_result(&status, || format_status(&status))
@@ -58,6 +63,12 @@ fn format_status(status: &PolicyStatus) -> String {
     let mut text = installed.map_or("No policy is installed, so the plant's own controller acts.\n".into(), |record| {
         format_record("Installed", record)
     });
+    if status.is_removal_pending {
+        text =
+            "The policy was withdrawn or rolled back, so `advise` and `control` ignore it. Its file stays until the \
+                agent runs and can write to data_directory.\n"
+                .into();
+    }
     if let Some(latest) = status.get_uninstalled_record() {
         text += &format_record("Latest", latest);
     }

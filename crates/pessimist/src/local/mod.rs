@@ -10,6 +10,7 @@ mod site_results;
 mod summary;
 mod supervisor;
 mod task_directory;
+mod unlinked_output;
 
 use std::path::PathBuf;
 
@@ -17,6 +18,7 @@ use anyhow::Result;
 use pessimist_learn::{Method, Settings};
 use serde_json::json;
 
+pub use self::unlinked_output::find_unlinked_output_directory;
 use crate::DEFAULT_ROUND_COUNT;
 use crate::output::print_text;
 

@@ -77,7 +77,8 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
         )
     });
     let measurement = plant.as_ref().and_then(savings::Measurement::from_plant);
-    let policy = status.has_policy.then(|| record_failure(policy::load_policy(config), &mut problems)).flatten();
+    let has_policy = status.has_policy && !status.is_removal_pending;
+    let policy = has_policy.then(|| record_failure(policy::load_policy(config), &mut problems)).flatten();
     let curves = (plant.as_ref().zip(policy.as_ref()))
         .and_then(|(plant, policy)| record_failure(curves::render_curves(plant, policy), &mut problems));
     let sharing = record_failure(sharing::render_sharing(config, &credentials), &mut problems);

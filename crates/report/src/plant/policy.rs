@@ -58,6 +58,9 @@ pub fn render_policy_answer(
             (Severity::Neutral, format!("Its own controller. {name} is declined"))
         }
         Some(VerdictKind::Vetoed) => (Severity::Warning, format!("Its own controller. {name} is vetoed")),
+        None if status.is_removal_pending => {
+            (Severity::Warning, format!("Its own controller. {name} was withdrawn or rolled back"))
+        }
         None if status.has_policy => (Severity::Error, "The policy file is no usable site policy".into()),
         None if status.withdrawn_at_ms.is_some() => (Severity::Warning, "Withdrawn at this plant".into()),
         None if latest.is_some_and(|record| record.release.is_withdrawal) => {
