@@ -11,4 +11,4 @@ Only a node's stop unlocked explicitly. redb 5.0.1 does so in `close`.
 **Fix.** `FileLock` in `crates/protocol/src/file_lock.rs` unlocks when it is dropped, and those commands use it. The agent, `advise` and `control` do not fork. No cost.
 
 **Test.** `dropped_lock_is_free_while_a_duplicate_descriptor_is_open`. With a preloaded library that delays `execvp` by 150 ms, the first run of the cluster
-tests failed as in CI before the fix.
+tests failed as in CI before the fix, and three of three passed after it.

@@ -68,7 +68,7 @@ impl Coordinator {
             applied_index: status.applied_index,
             members: members.into_iter().map(Into::into).collect(),
             membership_position,
-            free_disk_bytes: self.blobs.measure_free_bytes().unwrap_or(0),
+            free_disk_bytes: self.blobs.get_free_bytes().unwrap_or(0),
             certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
             driver_phase: *self.driver_phase.lock(),
             wait_revision: Some(self.update_wait_revision(&contact)),

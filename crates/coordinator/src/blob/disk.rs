@@ -19,9 +19,21 @@ pub enum DiskFault {
 
 #[derive(Default)]
 pub(super) struct DiskHistory {
-    last_fault: Option<(Instant, DiskFault)>,
+    last_failure: Option<(Instant, String)>,
+    last_full_at: Option<Instant>,
+    /// From the latest probe, since `statvfs` blocks on a network volume whose server hangs.
+    free_bytes: Option<u64>,
     probe_started_at: Option<Instant>,
     error_count: u64,
+}
+
+impl DiskHistory {
+    fn find_recent_fault(&self) -> Option<DiskFault> {
+        let is_recent = |time: &Instant| time.elapsed() <= FAULT_DURATION;
+        let failure = self.last_failure.clone().filter(|(time, _)| is_recent(time));
+        let full_fault = self.last_full_at.filter(is_recent).map(|_| DiskFault::Full);
+        failure.map(|(_, cause)| DiskFault::Failing { cause }).or(full_fault)
+    }
 }
 
 impl BlobStore {
@@ -32,16 +44,18 @@ impl BlobStore {
     ) -> Result<T, BlobError> {
         run_blocking(operation).await.inspect_err(|error| {
             let mut history = self.0.disk_history.lock();
-            let fault = match error {
-                BlobError::DiskFull => DiskFault::Full,
-                BlobError::Io(cause) => DiskFault::Failing { cause: cause.to_string() },
+            let is_first_fault = history.find_recent_fault().is_none();
+            match error {
+                BlobError::DiskFull => history.last_full_at = Some(Instant::now()),
+                BlobError::Io(cause) => {
+                    history.error_count += 1;
+                    history.last_failure = Some((Instant::now(), cause.to_string()));
+                }
                 _ => return,
-            };
-            if history.last_fault.as_ref().is_none_or(|(time, _)| time.elapsed() > FAULT_DURATION) {
+            }
+            if is_first_fault {
                 tracing::warn!(%error, "a file operation failed");
             }
-            history.error_count += u64::from(fault != DiskFault::Full);
-            history.last_fault = Some((Instant::now(), fault));
         })
     }
 
@@ -50,30 +64,70 @@ impl BlobStore {
         self.0.disk_history.lock().error_count
     }
 
+    /// Returns the free space at the latest probe, without a system call.
+    pub fn get_free_bytes(&self) -> Option<u64> {
+        self.0.disk_history.lock().free_bytes
+    }
+
+    pub(super) fn record_free_bytes(&self) {
+        let free_bytes = self.measure_free_bytes().ok();
+        self.0.disk_history.lock().free_bytes = free_bytes;
+    }
+
+    /// Never blocks. `Failing` takes precedence, since a leader keeps its role on a disk that is only full.
     pub fn find_disk_fault(&self) -> Option<DiskFault> {
-        if self.measure_free_bytes().is_ok_and(|free_bytes| free_bytes <= self.0.reserved_bytes) {
-            return Some(DiskFault::Full);
-        }
         let history = self.0.disk_history.lock();
         if history.probe_started_at.is_some_and(|time| time.elapsed() > FAULT_DURATION) {
             return Some(DiskFault::Failing { cause: format!("a write has not finished after {FAULT_DURATION:?}") });
         }
-        history.last_fault.clone().filter(|(time, _)| time.elapsed() <= FAULT_DURATION).map(|(_, fault)| fault)
+        let is_full = history.free_bytes.is_some_and(|free_bytes| free_bytes <= self.0.reserved_bytes);
+        history.find_recent_fault().or(is_full.then_some(DiskFault::Full))
     }
 
     /// Finds a failing disk between runs, when nothing else writes.
     pub async fn probe_disk_periodically(self) {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let directory = self.0.staging_directory.clone();
+            let store = self.clone();
             self.0.disk_history.lock().probe_started_at = Some(Instant::now());
             let probe = self.run_file_operation(move || {
-                let mut file = tempfile::NamedTempFile::new_in(directory)?;
+                store.record_free_bytes();
+                let mut file = tempfile::NamedTempFile::new_in(&store.0.staging_directory)?;
                 file.write_all(&[0; 4096])?;
                 Ok(file.as_file().sync_data()?)
             });
             probe.await.ok();
             self.0.disk_history.lock().probe_started_at = None;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn low_free_space_hides_neither_a_hung_probe_nor_an_io_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open_directory(directory.path(), u64::MAX).unwrap();
+        assert_eq!(store.find_disk_fault(), Some(DiskFault::Full));
+
+        store.0.disk_history.lock().probe_started_at = Some(Instant::now() - 2 * FAULT_DURATION);
+        assert!(matches!(store.find_disk_fault(), Some(DiskFault::Failing { .. })));
+        store.0.disk_history.lock().probe_started_at = None;
+
+        for error in [BlobError::Io(std::io::Error::other("bad sector")), BlobError::DiskFull] {
+            store.run_file_operation(|| Err::<(), _>(error)).await.unwrap_err();
+        }
+        assert_eq!(store.find_disk_fault(), Some(DiskFault::Failing { cause: "bad sector".into() }));
+    }
+
+    #[test]
+    fn disk_status_does_not_access_the_file_system() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open_directory(directory.path(), u64::MAX).unwrap();
+        directory.close().unwrap();
+        assert!(store.measure_free_bytes().is_err());
+        assert_eq!(store.find_disk_fault(), Some(DiskFault::Full));
     }
 }

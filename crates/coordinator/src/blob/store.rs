@@ -78,7 +78,9 @@ impl BlobStore {
         for directory in state.uploads_directory.ancestors().take(4).filter(|path| path.is_dir()) {
             sync_directory(directory)?;
         }
-        Ok(Self(Arc::new(state)))
+        let store = Self(Arc::new(state));
+        store.record_free_bytes();
+        Ok(store)
     }
 
     fn get_directory(&self, key: BlobKey) -> PathBuf {

@@ -172,7 +172,12 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
                 let hashes = versions.iter().map(|version| version.manifest.model_hash).chain(state.merge_state);
                 keys.extend(hashes.map(BlobKey::for_version));
             }
-            keys.retain(|key| !coordinator.blobs.contains_file(*key) || unreadable_keys.contains(key));
+            let blobs = coordinator.blobs.clone();
+            let keys = run_blocking(move || {
+                keys.retain(|key| !blobs.contains_file(*key) || unreadable_keys.contains(key));
+                Ok::<_, Error>(keys)
+            })
+            .await?;
             if coordinator.repair_blobs(keys).await?.is_empty() {
                 next_version = state.next_version;
             }
