@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::{OwnRows, PercentEstimate, Schedule, TrialConfig};
+use crate::{OwnRows, PercentEstimate, Schedule, SupervisorState, TrialConfig};
 
 const STEP_SECONDS: i64 = 1200;
 const STEPS_PER_DAY: i64 = 72;
@@ -172,6 +172,33 @@ fn dither_gives_the_start_of_a_long_trial_and_of_no_other() {
     let own_block_count = (0..12).filter(|index| own_rows.contains_row("", index * 36_000_000_000)).count();
     assert_eq!(own_block_count, 1);
     assert!(Trial::simulate_days(0, -365..0).load_assignments().is_none());
+}
+
+#[test]
+fn trial_with_another_block_length_gives_no_advised_baseline_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let policy_path = &directory.path().join("policy.onnx");
+    let other_config: TrialConfig = toml::from_str("amplitude.supply = 1\nblock_hours = 20\nhold_hours = 2").unwrap();
+    for seed in 0..5 {
+        let trial = Trial::simulate_days(seed, -20..90);
+        let schedule = Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds);
+        let duration = schedule.block_microseconds;
+        let policy_blocks = (0..216).filter(|&index| schedule.assign_block("", index, 5).0);
+        let periods = policy_blocks.map(|index| index * duration..(index + 1) * duration + duration / 2);
+        let mut state = SupervisorState::default();
+        state.advised_periods.insert(String::new(), periods.collect());
+        state.save_file(policy_path).unwrap();
+        let [blocks, other_blocks] = [&*CONFIG, &other_config].map(|config| {
+            let source = TrialSource { config: Some(config), policy_path, site_id: Some(&trial.site_id), start: None };
+            TrialAssignments::load_files(source, &TASK, &trial.log)
+                .unwrap()
+                .map(|trial| trial.blocks)
+                .unwrap_or_default()
+        });
+        assert_eq!(blocks.len(), trial.load_assignments().unwrap().blocks.len(), "seed {seed}");
+        // The last reserved blocks can be the baseline's under both schedules.
+        assert!(other_blocks.len() <= 24, "seed {seed}: {} of 108 blocks were reconstructed", other_blocks.len());
+    }
 }
 
 #[test]
