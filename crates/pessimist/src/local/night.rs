@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
-use pessimist_ledger::{Release, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use pessimist_ledger::{LedgerState, Release, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteId, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
@@ -74,11 +74,20 @@ async fn run_cluster_night(
     let mut run_number = None;
     let run_cluster = async {
         // The agent of an unregistered site exits.
-        run_number = Some(supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?);
+        let mut state = supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
+        let is_restoring = state.restore.is_some();
+        if is_restoring {
+            supervisor.start_processes(&layout.sites)?;
+            supervisor.write_cluster_file()?;
+            state = supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
+        }
+        run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
-        supervisor.start_processes(&layout.sites)?;
-        supervisor.write_cluster_file()?;
+        if !is_restoring {
+            supervisor.start_processes(&layout.sites)?;
+            supervisor.write_cluster_file()?;
+        }
         supervisor.supervise_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
         supervisor.supervise_during(release_changed_task(&client, arguments.release_uncompared, &progress)).await?;
         supervisor.supervise_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
@@ -90,6 +99,8 @@ async fn run_cluster_night(
 
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
+        // Until a restore ends, the ledger has the backup's release, which must not replace a later one in OUT.
+        ensure!(client.get_status().await?.state.restore.is_none(), "a restore is in progress");
         cancel_active_run(&client).await?;
         remove_revoked_policies(&client, &arguments.output_directory).await?;
         remove_undone_policies(&client, &layout, &arguments.output_directory).await?;
@@ -194,8 +205,7 @@ async fn follow_run(client: &Client, run: &Run, log_directory: &Path, progress: 
 }
 
 /// Cancels the run of a `local` that was killed, and activates exactly the sites that have a log.
-/// Returns the number that the next run gets.
-async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<u64> {
+async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Result<LedgerState> {
     cancel_active_run(client).await?;
     client.register_sites(task_directory.site_logs.keys().cloned().collect()).await?;
     for report in client.list_sites().await? {
@@ -205,7 +215,28 @@ async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Res
             client.set_site_status(&report.site.id, status).await?;
         }
     }
-    Ok(client.get_status().await?.state.last_run + 1)
+    Ok(client.get_status().await?.state)
+}
+
+/// Waits while the agents return their histories. Only the operator may give up on a site that has no agent.
+async fn wait_for_restore(client: &Client, layout: &Layout, progress: &Progress) -> Result<LedgerState> {
+    let directory = layout.operator_credentials.get_directory().context("the credentials are not stored")?;
+    let option = format!("--credentials {}", directory.display());
+    progress.print_line(format!(
+        "Waiting for the sites to finish the restore. To continue without one, run `pessimist finish-restore --force \
+         {option}`. Releases are then held until `pessimist releases resume {option}` during a night"
+    ));
+    let start = Instant::now();
+    loop {
+        let status = client.get_status().await?;
+        if status.state.restore.is_none() {
+            return Ok(status.state);
+        }
+        let gap = status.restore_gap.unwrap_or_default();
+        ensure!(start.elapsed() < RETRY_TIMEOUT, "the restore has not ended within {RETRY_TIMEOUT:?}: {gap}");
+        progress.show_message(gap);
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
 }
 
 async fn follow_rounds(client: &Client, run_number: u64, mut next_round: u64, progress: &Progress) -> Result<()> {

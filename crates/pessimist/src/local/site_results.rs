@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use pessimist_ledger::{Release, SiteId, SiteStatus};
+use pessimist_ledger::{HoldReason, Release, SiteId, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteReport};
@@ -41,12 +41,17 @@ pub async fn wait_for_site_policies(
     if status.state.last_release == 0 {
         return Ok(());
     }
-    let is_current = |record: PolicyRecord| {
-        record.release.release == status.state.last_release && record.checked_at_ms >= Some(started_at_ms)
+    // During a restore's hold, a site keeps the release that it has, or stays without one.
+    let is_withheld = status.state.hold_reason == Some(HoldReason::Restore);
+    let is_current = |record: Option<PolicyRecord>| {
+        record.map_or(is_withheld, |record| {
+            (is_withheld || record.release.release == status.state.last_release)
+                && record.checked_at_ms >= Some(started_at_ms)
+        })
     };
     let (mut awaited_sites, start) = (layout.policy_stores.clone(), Instant::now());
     loop {
-        awaited_sites.retain(|_, store| !store.read_status().is_ok_and(|status| status.latest.is_some_and(is_current)));
+        awaited_sites.retain(|_, store| !store.read_status().is_ok_and(|status| is_current(status.latest)));
         if awaited_sites.is_empty() {
             return Ok(());
         }
