@@ -442,7 +442,8 @@ pub enum CommandError {
     #[error("site {0} is revoked or has a newer key; enrol it again with a new token")]
     SiteRevoked(SiteId),
     #[error(
-        "the enrolment token was already used or was replaced, or predates a restore; ask the operator for a new one"
+        "the enrolment token was already used or was replaced, predates a restore, or is from a revoked operator; ask \
+         for a new one"
     )]
     TokenInvalid,
     #[error("the enrolment token has expired; ask the operator for a new one")]

@@ -12,6 +12,9 @@ impl Ledger<'_> {
     pub(super) fn revoke_identity(&mut self, identity: String) -> Outcome<()> {
         let limit = RunSpec::MAX_LABEL_BYTES;
         require!(identity.len() <= limit, InvalidArgument, "identity must have at most {limit} bytes");
+        if let Some(operator) = identity.strip_prefix("operator ").filter(|_| self.has_version_3_rules()) {
+            self.invalidate_operator_tokens(operator)?;
+        }
         self.append_revocations(vec![Revocation::Identity(identity)]).map(drop)
     }
 

@@ -4,7 +4,8 @@ use super::uploads::find_status_rejection;
 use super::{Ledger, Outcome, require};
 use crate::tables::{DEPARTED_SITES, ENROLMENT_EPOCHS, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
 use crate::{
-    CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus, Subject,
+    ChangeKind, CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus,
+    Subject,
 };
 
 fn create_site(id: SiteId) -> Site {
@@ -51,6 +52,19 @@ impl Ledger<'_> {
                 if site.token.take().is_some() {
                     SITES.put_record(self.store, &site.id, &site)?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the unused tokens that `operator` has issued. Each would let its holder replace a site's key.
+    pub(super) fn invalidate_operator_tokens(&mut self, operator: &str) -> Outcome<()> {
+        let changes = self.store.list_changes(None, usize::MAX)?;
+        for site in SITES.list_all(self.store)?.into_iter().filter(|site| site.token.is_some()) {
+            let mut invitations = changes.iter().filter(|change| change.kind == ChangeKind::InviteSite);
+            let last_invitation = invitations.find(|change| change.site.as_ref() == Some(&site.id));
+            if last_invitation.is_some_and(|change| change.operator == operator) {
+                SITES.put_record(self.store, &site.id.clone(), &Site { token: None, ..site })?;
             }
         }
         Ok(())

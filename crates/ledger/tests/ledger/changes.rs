@@ -10,6 +10,20 @@ fn list_sentences(ledger: &Harness) -> Vec<String> {
 }
 
 #[test]
+fn revocation_of_an_operator_removes_only_the_tokens_that_it_issued_last() {
+    let mut ledger = Harness::with_sites(3);
+    for (site, operator) in [(0, "kept"), (0, "revoked"), (1, "revoked"), (1, "kept"), (2, "kept")] {
+        let token = EnrolmentToken { hash: hash_text(&format!("{site} {operator}")), expires_at_ms: u64::MAX };
+        ledger.apply_valid(Command::InviteSite { site: get_site_id(site), token }.with_operator(operator.into(), 1));
+    }
+    for identity in ["monitor kept", "operator revoked"] {
+        ledger.apply_valid(Command::RevokeIdentity { identity: identity.into() });
+    }
+    let has_token = |site| ledger.store.get_site(&get_site_id(site)).unwrap().unwrap().token.is_some();
+    assert_eq!([0, 1, 2].map(has_token), [false, true, true]);
+}
+
+#[test]
 fn only_the_operator_whose_request_had_an_effect_is_named() {
     let mut ledger = Harness::with_sites(1);
     ledger.run_night(&[101.0, 102.0]);
