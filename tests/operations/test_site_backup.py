@@ -78,6 +78,26 @@ def test_backup_and_restore_replace_nothing_that_cannot_be_recovered(cluster):
     assert not (directory / "data").exists()
 
 
+@pytest.mark.parametrize("data_directory", ["data", "."])
+def test_backup_with_unusual_paths_is_restored(deployment, data_directory):
+    directory = deployment.root / "north"
+    deployment.start_cluster(names="a")
+    deployment.prepare_site("north")
+    (directory / "site.toml").write_text((directory / "site.toml").read_text().replace('"data"', f'"{data_directory}"'))
+    deployment.enrol_site("north").check_returncode()
+    (directory / data_directory).mkdir(exist_ok=True)
+    for name in ["2023\\11.csv", "a:2024.csv"]:
+        (directory / "logs" / name).write_text(name)
+    (directory / "logs/link.csv").symlink_to("missing.csv")
+    for _ in range(2):
+        deployment.run_command("backup", "../backup", *CONFIG, machine="north")
+    expected = read_files(directory)
+    shutil.rmtree(directory)
+    directory.mkdir()
+    deployment.run_command("restore", "../backup", *CONFIG, machine="north")
+    assert read_files(directory) == expected
+
+
 def test_lost_data_directory_drops_neither_the_hold_nor_the_consent(cluster):
     directory = cluster.root / "north"
     cluster.prepare_site("north")

@@ -110,11 +110,11 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
     targets.extend((!is_enrolled).then_some((CREDENTIALS_ENTRY, config.credentials_directory.as_path())));
     for (prefix, target_directory) in targets {
         for index in 0..archive.len() {
-            let (path, is_directory) = archive.by_index(index).map(|entry| (entry.enclosed_name(), entry.is_dir()))?;
-            let path = path.context("an entry's name leaves the archive")?;
+            let name = archive.by_index(index)?.name()?.into_owned();
+            let path = parse_entry_name(&name).context("an entry's name leaves the archive")?;
             match path.strip_prefix(prefix).map(|relative_path| target_directory.join(relative_path)) {
-                Ok(target) if is_directory => fs::create_dir_all(target)?,
-                Ok(target) => extract_file(&mut archive, &path.to_string_lossy(), &target)?,
+                Ok(target) if name.ends_with('/') => fs::create_dir_all(target)?,
+                Ok(target) => extract_file(&mut archive, &name, &target)?,
                 Err(_) => {}
             }
         }
@@ -128,11 +128,16 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
     Ok(header)
 }
 
+/// Returns `None` if `name` leaves the archive. `ZipFile::enclosed_name` would read `\` and `a:` as Windows does.
+fn parse_entry_name(name: &str) -> Option<PathBuf> {
+    Path::new(name).components().all(|component| matches!(component, Component::Normal(_))).then(|| name.into())
+}
+
 /// Returns the config, and whether its credentials directory already holds credentials of `backup_site`.
 fn check_restore_target(config_path: &Path, backup_site: &str) -> Result<(SiteConfig, bool)> {
     let config = SiteConfig::load_file(config_path)?;
     ensure!(
-        !has_files(&config.data_directory),
+        list_files(&config.data_directory).all(|path| path == config_path),
         "data_directory {} is not empty; stop the agent and `control`, and move it away",
         config.data_directory.display()
     );
@@ -174,8 +179,9 @@ fn list_named_paths(config: &SiteConfig, base_directory: &Path, is_file: impl Fn
     paths
 }
 
-fn has_files(path: &Path) -> bool {
-    WalkDir::new(path).follow_links(true).into_iter().flatten().any(|entry| entry.file_type().is_file())
+fn list_files(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let entries = WalkDir::new(path).follow_links(true).into_iter().flatten();
+    entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path)
 }
 
 /// Keeps a scheduled backup from replacing the only copy of something that the site has lost.
@@ -197,7 +203,11 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
     let mut names = Vec::new();
     for index in 0..archive.len() {
         names.extend(
-            archive.by_index(index).ok().filter(|entry| entry.is_file()).and_then(|entry| entry.enclosed_name()),
+            archive
+                .by_index(index)
+                .ok()
+                .filter(|entry| entry.is_file())
+                .and_then(|entry| parse_entry_name(&entry.name().ok()?)),
         );
     }
     let mut read_saved = |name: &Path| {
@@ -247,7 +257,8 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
     let find_entry = |path: &Path| find_file_entry(path, config_path);
     let is_saved_file = |path: &Path| find_entry(path).is_some_and(|entry| names.contains(&entry));
     let lost_path = list_named_paths(config, get_base_directory(config_path), is_saved_file).into_iter().find(|path| {
-        find_entry(path).is_some_and(|entry| names.iter().any(|name| name.starts_with(&entry))) && !has_files(path)
+        find_entry(path).is_some_and(|entry| names.iter().any(|name| name.starts_with(&entry)))
+            && list_files(path).next().is_none()
     });
     Ok(lost_path.map(|path| format!("a copy of {}, which is now missing or empty", path.display())))
 }
@@ -264,7 +275,16 @@ impl ArchiveWriter {
         let resolved_source = source.canonicalize().with_context(|| format!("cannot read {}", source.display()))?;
         ensure!(!self.directory.starts_with(resolved_source), "the backup must be outside {}", source.display());
         for entry in WalkDir::new(source).follow_links(true) {
-            let entry = entry?;
+            let entry = match entry {
+                // The import ignores a link without a target too.
+                Err(error)
+                    if error.io_error().is_some_and(|cause| cause.kind() == ErrorKind::NotFound)
+                        && error.depth() > 0 =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
             let entry_name = name.join(entry.path().strip_prefix(source)?);
             // The import needs a directory in `logs` even if it is empty.
             if entry.depth() == 0 && entry.file_type().is_dir() && name.starts_with(FILES_ENTRY) {

@@ -1,0 +1,13 @@
+# `restore` refused a site's archive that `backup` had written
+
+**Found by** a tester of the operator's tools. Release 0.2.0 has no site backup.
+
+**Symptom.** The restore failed for a log named `2023\11.csv` or `a:2024.csv`, and with `data_directory = "."`. A dangling link among the logs failed each backup.
+
+**Causes.** The ZIP library reads names as Windows paths, but writes them as they are. The check for an empty data directory counted the config that `restore` had just written.
+
+**Fix.** Names are read as Unix paths, and must still be relative without `..`. The check ignores the config, and the backup a dangling link, as the import does.
+
+**Test.** `test_backup_with_unusual_paths_is_restored`.
+
+**Limit.** The archive holds names as UTF-8. Another byte is restored as U+FFFD, and two names that differ only there fail the backup with "Duplicate filename".
