@@ -12,8 +12,8 @@ pub use stragglers::{SiteActivity, SiteProgress, should_train};
 use crate::queries::find_policy;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
-    Command, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger, Schedule,
-    ScheduledStart, SiteId, StoreResult, Version, VersionKind, describe_restore_gap,
+    Command, Hash, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger,
+    Schedule, ScheduledStart, SiteId, StoreResult, Version, VersionKind, describe_restore_gap,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
@@ -215,6 +215,11 @@ fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreRe
     match schedule.find_last_start(now_ms) {
         Ok(last_start) => match find_unrecorded_start(store, &schedule, last_start, now_ms)? {
             Some((start, local_time)) if start.is_due(now_ms) => {
+                if is_scheduled_task_replaced(store, &schedule)? {
+                    let detail =
+                        "the restored schedule has an older task than the release; run `pessimist schedule set`";
+                    return Ok(record_miss(local_time, detail.into()));
+                }
                 let (trigger, finish_by_ms) = (RunTrigger::Scheduled { local_time }, start.finish_by_ms);
                 return Ok(Action::Propose(Command::StartRun { trigger, spec: schedule.spec, finish_by_ms, now_ms }));
             }
@@ -254,7 +259,7 @@ fn find_unrecorded_start(
     let mut first_start = None;
     for start in std::iter::successors(last_start, find_previous) {
         let Some(local_time) = find_unused_trigger(store, schedule, &start, now_ms)? else { break };
-        if start.start_at_ms < restored_at_ms && has_lost_run_since(store, start.start_at_ms)? {
+        if start.start_at_ms < restored_at_ms && has_lost_run_since(store, start.start_at_ms, None)? {
             break;
         }
         first_start = Some((start, local_time));
@@ -262,12 +267,29 @@ fn find_unrecorded_start(
     Ok(first_start)
 }
 
-/// Tells whether a run whose record a restore lost has published a version at or after `start_at_ms`.
-fn has_lost_run_since(store: &(impl ReadStore + ?Sized), start_at_ms: u64) -> StoreResult<bool> {
+/// Tells whether a lost history has released another task since `schedule` was set. It has probably replaced `schedule`
+/// too, whose task may have wider limits.
+fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Schedule) -> StoreResult<bool> {
+    let Some(release) = store.get_release()? else { return Ok(false) };
+    let Some(version) = store.get_version(release.version)? else { return Ok(false) };
+    let task_hash = version.manifest.task_hash;
+    Ok(task_hash != schedule.spec.task_hash && has_lost_run_since(store, schedule.effective_from_ms, Some(task_hash))?)
+}
+
+/// Tells whether a run whose record a restore lost has published a version at or after `start_at_ms`, of `task_hash` if
+/// that is given.
+fn has_lost_run_since(
+    store: &(impl ReadStore + ?Sized),
+    start_at_ms: u64,
+    task_hash: Option<Hash>,
+) -> StoreResult<bool> {
     let mut version = store.get_latest_version()?;
     while let Some(Version { manifest, .. }) = version.filter(|version| version.manifest.published_at_ms >= start_at_ms)
     {
-        if manifest.kind != VersionKind::Restored && store.get_run(manifest.run)?.is_none() {
+        if manifest.kind != VersionKind::Restored
+            && task_hash.is_none_or(|hash| hash == manifest.task_hash)
+            && store.get_run(manifest.run)?.is_none()
+        {
             return Ok(true);
         }
         version = manifest.parent_version.map_or(Ok(None), |parent| store.get_version(parent))?;

@@ -206,6 +206,66 @@ fn invalid_schedule_names_the_field() {
 }
 
 #[test]
+fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() {
+    for (task_text, is_released, is_refused) in [("task", true, false), ("new", false, false), ("new", true, true)] {
+        let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
+        ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
+        let mut lost = ledger.clone();
+        lost.run_night(&[101.0]);
+        lost.apply_valid(Command::SetReleaseHold { held: true });
+        lost.start_run(task_text, 1);
+        lost.open_round();
+        lost.complete_round([0], 102.0);
+        let version = lost.get_state().latest_version.unwrap();
+        if is_released {
+            lost.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms: lost.now_ms });
+        }
+        let now_ms = parse_instant("2027-01-08T15:00Z");
+        ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
+        for version in 0..=version {
+            let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
+            let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
+            ledger.apply_valid(Command::AdoptVersion { manifest, model });
+        }
+        ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
+        ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+        ledger.now_ms = parse_instant("2027-01-08T20:00Z");
+        if is_refused {
+            // Without a restore, the operator has chosen to keep the schedule.
+            lost.now_ms = ledger.now_ms;
+            start_due_run(&mut lost);
+            assert!(record_failure(&mut ledger).contains("older task"));
+            ledger.apply_valid(Command::SetSchedule { schedule: Some(create_schedule("22:00", "2027-01-09T12:00Z")) });
+            ledger.now_ms = parse_instant("2027-01-09T20:00Z");
+        }
+        start_due_run(&mut ledger);
+    }
+}
+
+/// See `journal/bug-restore-reverts-task.md`.
+#[test]
+#[should_panic(expected = "the run of the replaced task was released")]
+fn manual_run_after_a_restore_does_not_release_the_replaced_task() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
+    let mut lost = ledger.clone();
+    lost.start_run("new", 1);
+    lost.open_round();
+    lost.complete_round([0], 101.0);
+    ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: ledger.now_ms });
+    for version in 0..2 {
+        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
+        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
+        ledger.apply_valid(Command::AdoptVersion { manifest, model });
+    }
+    ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+    ledger.apply_valid(Command::SetReleaseHold { held: false });
+    ledger.run_night(&[102.0]);
+    assert_eq!(ledger.get_released_version(), Some(1), "the run of the replaced task was released");
+}
+
+#[test]
 fn restore_repeats_no_night_whose_versions_the_sites_return() {
     for has_run in [false, true] {
         let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));

@@ -1,0 +1,19 @@
+# After a restore, the schedule returned to a replaced task (partly open)
+
+**Found by** a tester of the operator's tools. Release 0.2.0 has it too.
+
+**Symptom.** After the last backup, the operator narrowed an action's range and set the schedule again. After a restore, the next night trained the old task, and the plants
+installed a policy with the old range.
+
+**Cause.** A schedule holds its task's text, and sites do not return schedules.
+
+**Fix.** If the release has another task than the schedule, and a lost run has published that task since the schedule was set, each start is recorded as a failed run
+that asks for `schedule set`. A lost run that released nothing does not count, since it may have been an experiment. Putting the returned task into the schedule was
+rejected: the ledger cannot know whether the operator had done so.
+
+**Test.** `restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced`.
+
+**Cost.** An operator who had kept the old schedule on purpose loses a night, unless they set it again after the restore.
+
+**Still open.** `cluster create --from-backup` installs the backup's task, and `runs start` trains it. That cannot be told from a deliberate return to it. The expected failure is
+`manual_run_after_a_restore_does_not_release_the_replaced_task`.
