@@ -216,6 +216,52 @@ def test_backup_is_not_replaced_from_an_incomplete_task_directory(cluster):
     create_backup(cluster)
 
 
+def test_backup_keeps_a_task_that_has_run_after_the_nodes_own(cluster):
+    def install_task(text, names="abc"):
+        for name in names:
+            (cluster.root / name / "task/task.toml").write_text(text)
+
+    def run_task(text):
+        install_task(text)
+        cluster.start_run(1)
+        cluster.run_command("runs", "cancel")
+
+    def save_task():
+        create_backup(cluster)
+        return (cluster.root / "backup/task/task.toml").read_text()
+
+    first_text = (cluster.root / "b/task/task.toml").read_text()
+    second_text = first_text.replace("discount = 0.9", "discount = 0.8")
+    assert second_text != first_text
+    run_task(first_text)
+    assert save_task() == first_text
+    install_task(second_text)
+    assert save_task() == second_text
+    run_task(second_text)
+    install_task(first_text, "b")
+    assert save_task() == second_text
+    run_task(first_text)
+    (cluster.root / "b/task/.#task.toml").symlink_to("missing")
+    assert save_task() == first_text
+
+    (cluster.root / "b/task/missing").write_text("simulator")
+    save_task()
+    (cluster.root / "b/task/missing").unlink()
+    assert "has no target" in cluster.run_process("backup", "../backup", *CONFIG, machine="b").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an outdated script looks like an updated one")
+def test_backup_keeps_a_script_that_only_its_node_lacks(cluster):
+    first_text = (cluster.root / "b/task/check.sh").read_text()
+    for name in "abc":
+        (cluster.root / name / "task/check.sh").write_text(first_text + "\n# Second version\n")
+    create_backup(cluster)
+    (cluster.root / "b/task/check.sh").write_text(first_text)
+    create_backup(cluster)
+    if (cluster.root / "backup/task/check.sh").read_text() == first_text:
+        pytest.fail("the backup has the outdated script")
+
+
 @pytest.mark.parametrize("has_later_release", [False, True])
 def test_site_applies_a_withdrawal_while_the_restore_waits_for_another_site(backed_up_cluster, has_later_release):
     cluster = backed_up_cluster

@@ -22,6 +22,7 @@ use pessimist_protocol::wire::ErrorCode;
 use pessimist_task::Task;
 use serde::Serialize;
 
+use crate::installed_task::read_installed_task;
 use crate::peers::Peers;
 use crate::server::create_consensus_config;
 use crate::{BlobKey, BlobStore, CoordinatorConfig};
@@ -77,8 +78,8 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     };
     let mut summary = copy_blobs(&ledger, &blobs, copy_blob).await?;
     summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
+    save_node_files(config, directory, &ledger)?;
     drop(ledger);
-    save_node_files(config, directory)?;
     // The ledger holds the key that signs manifests. File systems without permissions refuse this.
     fs::set_permissions(&staged_path, Permissions::from_mode(PRIVATE_MODE)).ok();
     // Every model of the previous backup is still here, so the new ledger is no worse even if a new model is missing.
@@ -87,9 +88,14 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     Ok(summary)
 }
 
-fn save_node_files(config: &CoordinatorConfig, directory: &Path) -> anyhow::Result<()> {
+fn save_node_files(config: &CoordinatorConfig, directory: &Path, ledger: &impl ReadStore) -> anyhow::Result<()> {
     if config.credentials_directory.join("ca-key.pem").exists() {
         Authority::load_directory(&config.credentials_directory)?.save_files(&directory.join(AUTHORITY_DIRECTORY))?;
+    }
+    if is_task_outdated(&config.task_directory, &get_task_directory(directory), ledger)? {
+        let path = config.task_directory.display();
+        tracing::warn!("the backup keeps its task, which has run more recently than that in task_directory {path}");
+        return Ok(());
     }
     // The task directory of `local` holds the sites' logs, and any of the others may be inside it.
     let mut excluded = vec![config.task_directory.canonicalize()?.join("sites")];
@@ -100,8 +106,8 @@ fn save_node_files(config: &CoordinatorConfig, directory: &Path) -> anyhow::Resu
     let staged_path = directory.join("task.new");
     let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
     remove_directory(&staged_path)?;
-    copy_directory(&config.task_directory, &staged_path, &excluded)?;
-    check_task_successor(&staged_path, &get_task_directory(directory)).with_context(|| {
+    let dangling_links = copy_directory(&config.task_directory, &staged_path, &excluded)?;
+    check_task_successor(&staged_path, &get_task_directory(directory), &dangling_links).with_context(|| {
         let (source, directory) = (config.task_directory.display(), directory.display());
         format!("task_directory {source} is incomplete; repair it from {directory}, or back up to another directory")
     })?;
@@ -114,8 +120,29 @@ fn save_node_files(config: &CoordinatorConfig, directory: &Path) -> anyhow::Resu
     remove_directory(&previous_path)
 }
 
-/// Fails if `staged` lacks a valid task, or a file that its task names, which `previous` has.
-fn check_task_successor(staged: &Path, previous: &Path) -> anyhow::Result<()> {
+/// Tells whether both directories' tasks have run, and that in `saved` more recently. A rebuilt node can be outdated.
+fn is_task_outdated(installed: &Path, saved: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
+    let identify_task = |text: &str| Task::parse_toml(text).ok().map(|task| (task.compute_hash(), task.reference));
+    let [installed, saved] = [installed, saved].map(|path| identify_task(&read_installed_task(path).ok()?));
+    if installed.is_none() || saved.is_none() || installed == saved {
+        return Ok(false);
+    }
+    let mut has_saved_task_run = false;
+    for run in ledger.list_runs(None, usize::MAX)? {
+        let identity = ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text));
+        if identity == installed {
+            return Ok(has_saved_task_run);
+        }
+        has_saved_task_run |= identity == saved;
+    }
+    Ok(false)
+}
+
+/// Fails if `staged` lacks a valid task, a file that its task names, or a link's target, which `previous` has.
+fn check_task_successor(staged: &Path, previous: &Path, dangling_links: &[PathBuf]) -> anyhow::Result<()> {
+    for link in dangling_links {
+        ensure!(!previous.join(link).exists(), "its link {} has no target", link.display());
+    }
     let reference = match Task::load_file(staged.join(TASK_FILE)) {
         Ok(task) => task.reference,
         Err(error) if Task::load_file(previous.join(TASK_FILE)).is_ok() => return Err(error.into()),

@@ -28,24 +28,40 @@ pub fn copy_atomically(path: &Path, mut contents: impl Read, mode: u32) -> io::R
     write_file().map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))
 }
 
-/// Copies each file under `source` atomically. `excluded` holds canonical paths.
-pub fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> io::Result<()> {
+/// Copies each regular file under `source` atomically. `excluded` holds canonical paths.
+///
+/// Other programs may delete files meanwhile. Returns the paths, relative to `source`, of the links without a target.
+pub fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(source.canonicalize()?)?;
     fs::create_dir_all(target)?;
-    for entry in fs::read_dir(source.canonicalize()?)? {
+    let mut dangling_links = Vec::new();
+    for entry in entries {
         let entry = entry?;
-        let (source, target) = (entry.path(), target.join(entry.file_name()));
+        let name = PathBuf::from(entry.file_name());
+        let (source, target) = (entry.path(), target.join(&name));
         if excluded.contains(&source) {
             continue;
         }
-        if source.is_dir() {
-            copy_directory(&source, &target, excluded)?;
-        } else {
-            let file = File::open(&source)
-                .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", source.display())))?;
-            copy_atomically(&target, &file, file.metadata()?.mode())?;
+        let describe_error =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot read {}: {error}", source.display()));
+        let result = source.metadata().map_err(describe_error).and_then(|metadata| {
+            if metadata.is_dir() {
+                let links = copy_directory(&source, &target, excluded)?;
+                dangling_links.extend(links.into_iter().map(|link| name.join(link)));
+            } else if metadata.is_file() {
+                copy_atomically(&target, File::open(&source).map_err(describe_error)?, metadata.mode())?;
+            }
+            Ok(())
+        });
+        match result {
+            // The same error can come from the target's disk, but then its directory is gone.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && target.parent().is_some_and(Path::is_dir) => {
+                dangling_links.extend(source.is_symlink().then_some(name));
+            }
+            result => result?,
         }
     }
-    Ok(())
+    Ok(dangling_links)
 }
 
 /// Makes the creation, renaming and deletion of the entries of `directory` durable.
@@ -88,5 +104,23 @@ pub fn resolve_config_path(path: &Path, config_text: &str) -> io::Result<PathBuf
         path.canonicalize()
     } else {
         Ok(path.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_omits_a_socket_and_reports_a_dangling_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let (source, target) = (directory.path().join("source"), directory.path().join("target"));
+        fs::create_dir_all(source.join("nested")).unwrap();
+        fs::write(source.join("nested/file"), "text").unwrap();
+        std::os::unix::fs::symlink("missing", source.join("nested/link")).unwrap();
+        std::os::unix::net::UnixListener::bind(source.join("socket")).unwrap();
+        assert_eq!(copy_directory(&source, &target, &[]).unwrap(), [Path::new("nested/link")]);
+        assert_eq!(fs::read(target.join("nested/file")).unwrap(), b"text");
+        assert!(copy_directory(&source.join("missing"), &target, &[]).is_err());
     }
 }

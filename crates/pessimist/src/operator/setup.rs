@@ -166,6 +166,7 @@ fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
 /// Copies the files of `ROTATION_DIRECTORY` over those of the cluster directory `path`. It can be repeated.
 fn install_rotation(path: &Path) -> anyhow::Result<()> {
     copy_directory(&path.join(ROTATION_DIRECTORY), path, &[])
+        .map(drop)
         .context("the new keys are only partly installed; remove the cause and repeat the command")?;
     for directory in list_credentials_directories(path)?.into_iter().chain(["authority".into()]) {
         inherit_owner(&path.join(directory))?;
@@ -223,7 +224,9 @@ impl ClusterDirectory {
         }
         // The task directory may hold the sites' logs, or this cluster directory with its keys.
         let excluded = [task_directory.canonicalize()?.join("sites"), self.path.canonicalize()?];
-        copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)?;
+        for link in copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)? {
+            eprintln!("warning: the link {} has no target, so it is not copied", task_directory.join(link).display());
+        }
         let config = json!({
             "name": node.name,
             "data_directory": "data",
