@@ -1,4 +1,4 @@
-# A plant with a reversed meter adopts a release before its first merge
+# A plant with a reversed meter adopts a release before its first merge (partly open)
 
 **Found by** the [second reader](second-reading.md) of the changed tests, and reproduced by a developer. It is a regression from 0.2.0.
 
@@ -27,7 +27,10 @@ The field is optional, so the format's version is unchanged. The first version o
 
 **Rejected.** A site view that says whether a merge has judged the site would delay each honest late plant by a night, and keep a site that always misses the rounds from adopting.
 
-**Cost.** A late plant that is [beyond its optimum](bug-honest-plant-counts-as-opposed.md) counts as opposed at once, and no longer only from its first merge. Versions that
-earlier releases published have no signs, and are derived as before, so the check starts with the first release after the upgrade.
+**Cost.** A late plant that is [beyond its optimum](bug-honest-plant-counts-as-opposed.md) counts as opposed at once, and no longer only from its first merge.
+
+**Still open.** Versions that earlier releases published have no signs, and are derived as before, so the check starts with the first release after the upgrade. Signs could be
+decoded from the prior of 0.2.0. That is untried: 0.2.0 exempted a plant that had gone further than most, and such a plant would lose its policy in the upgrade.
 
 **Tests.** `test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge`, which also enrols an honest plant, and `reversed_meter_is_refused_without_a_diagnosis`.
+The expected failure is `reversed_meter_is_refused_under_a_version_without_effect_signs`.

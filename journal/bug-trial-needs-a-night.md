@@ -19,8 +19,19 @@ constraint. With that policy, the plant now stays within 1 K of its own controll
 **Cause.** The trial of 0.2.0 learned its own offsets from the dither. Now it only dithers around the shared policy under the [supervisor](supervisor.md), and
 only a night learns from the dither. A policy that was trained on logs without variation has no direction.
 
-**State.** No fix was attempted. The trial's own decision path is gone, and had [bypassed the safeguards](bug-trial-bypassed-safeguards.md). A repair
-would have to propose its offsets through the supervisor.
+**Attempt.** The trial's own decision path had [bypassed the safeguards](bug-trial-bypassed-safeguards.md), so a prototype proposed through the supervisor. It summed the dither's sign
+times the relative loss, less the day's mean, over each hold. Where the site policy's gradient was 0 and those sums had a self-normalized score over 3.7, it requested the
+trust region's bound in the saving direction. The expected failure then passed. Costs are in percent, from one run each of the [year benchmark](year-benchmark.md), with seed 1 and a night every 28 days:
+
+| Plants | Without | With | Single plants |
+|---|---|---|---|
+| Fleets of 12, 84 days of replay: field / alliance / independent | -3.81 / -3.02 / -6.37 | -3.63 / -2.90 / -6.39 | Ten of 36 save less, by up to 0.95. All ten have a tank |
+| The ten plants without variation, each `--alone`, 56 days | -2.72 | -3.45 | Six save more, by up to 3.4, and one 0.02 less. Violations rise by at most 0.02 points more |
+
+It was not kept, because it overrides a fleet's policy that knows better. Probably a hold of two hours shows a tank's discharge as a saving.
+
+**Best repair.** The same search, only where the version's [effect signs](bug-late-site-adopts-reversed-meter.md) are all 0 and the plant's log has no variation. That is the second row. It needs
+the signs in the site policy's metadata, and has not been run with a night every day, hostile faults or the other tests.
 
 **Expected failure.** `test_a_trial_of_20_days_without_a_night_measures_a_saving` has the old days, nights and assertions. It has two sites, because
 three [depend on timing](bug-advice-test-timing.md).

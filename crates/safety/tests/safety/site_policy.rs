@@ -90,6 +90,17 @@ fn reversed_meter_is_refused_without_a_diagnosis() {
     assert!([merged, initial].iter().all(|version| derive_verdict(&MODELS[0], -2.0, version).is_adopted()));
 }
 
+/// See `journal/bug-late-site-adopts-reversed-meter.md`.
+#[test]
+#[should_panic(expected = "a reversed meter was adopted")]
+fn reversed_meter_is_refused_under_a_version_without_effect_signs() {
+    let version = GlobalModel::create_initial(&TASK, None, &Settings::default()).unwrap();
+    let model = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
+    let mut verdict = derive_policy(&model, 2.0).verdict;
+    model.apply_effect_directions(&mut verdict, &EffectDirections::from_model(&version));
+    assert!(!verdict.is_adopted(), "a reversed meter was adopted");
+}
+
 #[test]
 fn short_logs_veto() {
     let (log, mut task) = (Plant::default().simulate_log(), TASK.clone());
