@@ -1,4 +1,4 @@
-# A missing file of held values goes unnoticed in an export that follows local time (open)
+# A missing file of held values goes unnoticed in an export that follows local time (partly open)
 
 **Found by** a tester of the fixes to reports and import. A regression of 34939f3; 0.2.0 notices no missing file.
 
@@ -7,7 +7,10 @@ With daily files, this affects the day on which daylight saving time changes and
 
 **Cause.** `is_whole_period` in `list_missing_periods` takes the distance between the files' starts in UTC, within the tolerance of a step.
 
-**Fix.** None was tried. Accepting whole days in local time, or a wider tolerance, would also match more complete exports of only changes that omit an empty file, and drop their rows.
-34939f3 repaired such a loss (`bug-held-value-survives-damage.md`). The first candidate is to accept only starts at midnight in `time_zone`.
+**Fix.** Two files that start in the first minute after midnight in `time_zone` are whole periods apart too, and the first one's period ends by the local calendar. All seven of the tester's logs
+now lose exactly the missing period. Other local times are not accepted, since complete exports of only changes would match them (`bug-held-value-survives-damage.md`).
 
-**Test.** The expected failure `a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold`.
+**Tests.** `a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold` and `a_missing_monthly_file_ends_a_hold_for_exactly_its_month`.
+
+**Open.** Files that start at another local time, or at a local midnight without `time_zone`, are still compared in UTC. They are files of changes at varying times to this rule, for which
+the expected failure is `a_missing_file_of_changes_at_varying_times_ends_a_hold`.

@@ -3,12 +3,18 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use jiff::Span;
+use jiff::civil::{Date, Time};
+
+use crate::report::convert_timestamp;
 use crate::reward_rows::find_regular_interval;
 use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::table::Table;
 
 pub(crate) const DAY_MICROSECONDS: i64 = 86_400_000_000;
+/// An export that starts each file with the current values may stamp them up to this local time.
+const LATEST_EXPORT_START: Time = Time::constant(0, 1, 0, 0);
 
 pub(crate) struct FileCoverage {
     first_microseconds: i64,
@@ -57,6 +63,26 @@ pub(crate) fn list_interrupted_fields(
     (0..settings.fields.len()).filter(is_interrupted).collect()
 }
 
+/// Returns the local date of the first row of `file`, if that row is at midnight.
+fn find_start_date(file: &FileCoverage, settings: &Settings) -> Option<Date> {
+    let time = settings.time_zone.to_datetime(convert_timestamp(file.first_microseconds));
+    (time.time() < LATEST_EXPORT_START).then(|| time.date())
+}
+
+/// Returns the end of the period of `file`, if it and `next_file` start at local midnight, and `interval` is about a
+/// whole number of days. Local days and months vary in length.
+fn find_calendar_end(file: &FileCoverage, next_file: &FileCoverage, interval: i64, settings: &Settings) -> Option<i64> {
+    let (date, next_date) = (find_start_date(file, settings)?, find_start_date(next_file, settings)?);
+    let day_count = (interval + DAY_MICROSECONDS / 2) / DAY_MICROSECONDS;
+    let period = match day_count {
+        _ if 12 * (interval - day_count * DAY_MICROSECONDS).abs() > interval.min(DAY_MICROSECONDS) => return None,
+        28..=31 if date.day() == 1 && next_date.day() == 1 => Span::new().months(1),
+        _ => Span::new().try_days(day_count).ok()?,
+    };
+    let end = date.checked_add(period).ok()?.to_datetime(Time::midnight());
+    Some(settings.time_zone.to_timestamp(end).ok()?.as_microsecond())
+}
+
 /// Returns, in order, the periods for which the regular export of the field `field_index` lacks a file.
 pub(crate) fn list_missing_periods(files: &[FileCoverage], field_index: usize, settings: &Settings) -> Vec<(i64, i64)> {
     let list_fields = |file: &FileCoverage| {
@@ -80,18 +106,24 @@ pub(crate) fn list_missing_periods(files: &[FileCoverage], field_index: usize, s
         let unit = interval.min(DAY_MICROSECONDS);
         (distance + settings.tolerance_microseconds) % unit <= 2 * settings.tolerance_microseconds
     };
-    let has_fixed_starts =
-        10 * intervals.iter().filter(|&&distance| is_whole_period(distance)).count() >= 9 * intervals.len();
+    let has_whole_period = |pair: &[&FileCoverage]| {
+        is_whole_period(pair[1].first_microseconds - pair[0].first_microseconds)
+            || find_calendar_end(pair[0], pair[1], interval, settings).is_some()
+    };
+    let distinct_pairs = files
+        .windows(2)
+        .filter(|pair| pair[1].first_microseconds - pair[0].first_microseconds > settings.step_microseconds);
+    let has_fixed_starts = 10 * distinct_pairs.filter(|pair| has_whole_period(pair)).count() >= 9 * intervals.len();
     let (mut periods, mut last_microseconds) = (Vec::new(), i64::MIN);
     for pair in files.windows(2) {
         let (file, next_file) = (pair[0], pair[1]);
         last_microseconds = last_microseconds.max(file.last_microseconds);
-        let is_on_schedule =
-            has_fixed_starts && is_whole_period(next_file.first_microseconds - file.first_microseconds);
+        let is_on_schedule = has_fixed_starts && has_whole_period(pair);
         if !is_on_schedule && !list_fields(file).into_iter().any(is_sampled) {
             continue;
         }
-        let start = file.first_microseconds + interval;
+        let start =
+            find_calendar_end(file, next_file, interval, settings).unwrap_or(file.first_microseconds + interval);
         // An export of only changes may omit an empty file, which must not cost the weeks until a rare change.
         let is_periodic = |index: usize| settings.fields[index].hold_microseconds < interval;
         let is_evident = next_file.has_field[field_index] || list_fields(file).into_iter().any(is_periodic);

@@ -2,9 +2,7 @@
 
 use crate::support::*;
 
-/// Open: see `journal/bug-missing-file-at-daylight-saving.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives the missing file of day 16")]
 fn a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold() {
     // Day 0 is 15 March 2025, and day 15 has 23 hours.
     let get_start_step = |day: i64| 288 * day - if day > 15 { 12 } else { 0 };
@@ -21,6 +19,27 @@ fn a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold() {
         assert!(has_noon_row(missing_day - 1) && has_noon_row(missing_day + 1));
         assert!(!has_noon_row(missing_day), "the setpoint outlives the missing file of day {missing_day}");
     }
+}
+
+#[test]
+fn a_missing_monthly_file_ends_a_hold_for_exactly_its_month() {
+    let zone = jiff::tz::TimeZone::get("Europe/Copenhagen").unwrap();
+    let get_start = |month| zone.to_timestamp(jiff::civil::date(2025, month, 1).at(0, 0, 0, 0)).unwrap().as_second();
+    let format_step = |seconds: i64| format!("{seconds},3,{},-1\n", seconds / 3600 % 10_000);
+    let lines: String = (get_start(1)..get_start(7)).step_by(3600).map(format_step).collect();
+    let sensors = format!("timestamp,outdoor_temperature,load,reward\n{lines}");
+    // The export stamps its first rows up to 42 s late.
+    let format_month =
+        |month: i8| format!("timestamp,setpoint\n{},7{month}\n", get_start(month) + i64::from(month) * 7);
+    let task = TASK.replace("step_seconds = 300", "step_seconds = 3600");
+    let format = "time_zone = 'Europe/Copenhagen'\nkeep_suspect_values = true\ncolumns.setpoint.hold_seconds = 9000000";
+    let count_transitions = |months: &[i8]| {
+        let files: Vec<_> = months.iter().copied().map(format_month).chain([sensors.clone()]).collect();
+        import_files(&task, &files, format).unwrap().1.transition_count as i64
+    };
+    let lost_count = count_transitions(&[1, 2, 3, 4, 5, 6]) - count_transitions(&[1, 2, 4, 5, 6]);
+    let expected_count = (get_start(4) - get_start(3)) / 3600;
+    assert!((expected_count..expected_count + 3).contains(&lost_count), "{lost_count} of {expected_count}");
 }
 
 /// Open: see `journal/bug-extra-rows-disable-phase-search.md`.
