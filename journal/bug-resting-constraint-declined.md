@@ -24,9 +24,12 @@ extreme of 0 with one. Import and the row reader exempt 0 for every signed senso
 **Open.** Equipment that is off is declined if the log never shows that, or only as a jump that import takes for an outage. So is a level that rests at a new value
 each time, for most of the day. The expected failure is `equipment_that_was_never_off_in_the_log_may_be_off`.
 
-**Open (resting-pressure-declined-live).** Found by a tester of the second fix. A differential pressure with `min = -1` and `unit = "bar"` is exactly 0 on weekends while the
-plant runs. Import keeps all 7,999 transitions, but `advise --live` declines 505 of 2,016 steps in each of 13 weeks. Nightly rests of 8 hours lose 25 steps a day for ten days.
+**Third fix (resting-pressure-declined-live).** Found by a tester of the second fix. A differential pressure with `min = -1` and `unit = "bar"` is exactly 0 on weekends while the
+plant runs. Import keeps all 7,999 transitions, but `advise --live` declined 505 of 2,016 steps in each of 13 weeks. Nightly rests of 8 hours lose 25 steps a day for ten days.
 With `min = 0` none is declined. It is a regression against 0.2.0, and the cost of [detecting a signed pressure that fails to 0](bug-signed-sensor-dead-at-zero-kept.md).
 
-`can_rest` does not exempt such a 0, and `is_regularly_constant` needs one rest in 1,000 steps, which a weekly rest never reaches. The live reader does not know the rests of
-the site's log. No fix was tried. The expected failure is `a_signed_pressure_may_be_zero_every_weekend`.
+Import keeps a recurring extreme, but live rows made an exception for 0, and `is_regularly_constant` needs one rest in 1,000 steps, which a weekly rest never reaches. Now an extreme of 0 is
+exempt live at the times, within two hours, that the latest long run of zeros covered a week earlier. Exempting every recurring 0 would miss a sensor's second failure.
+The tests are `a_signed_pressure_may_be_zero_every_weekend` and `a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week`.
+
+The live reader does not know the site's log, so the first weekend is still declined, as are a holiday and the weekend after one in midweek. Nightly rests are unchanged.

@@ -10,7 +10,7 @@ Case: `signed-sensor-dead-at-zero-kept`. **Found by** a tester of the site's fix
 
 **Test.** `a_signed_pressure_is_frozen_at_zero_but_a_signed_power_is_not`.
 
-**Cost.** A signed pressure that really is exactly 0 for 72 steps counts as frozen, unless that is regular or follows a switch-off. `min = 0` exempts it.
+**Cost.** A signed pressure that really is exactly 0 for 72 steps counts as frozen, unless that is regular, [weekly](bug-resting-constraint-declined.md) or follows a switch-off. `min = 0` exempts it.
 
 **Open.** A sensor with neither a `unit` nor the role of a disturbance may still be dead at 0. Its declaration and its readings equal those of a signed power that
 is off, which the earlier rule declined. The expected failure is `a_signed_temperature_without_a_unit_is_frozen_at_zero`.

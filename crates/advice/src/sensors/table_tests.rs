@@ -370,9 +370,7 @@ fn equipment_that_was_never_off_in_the_log_may_be_off() {
     assert_never_declined("boiler never off in the log");
 }
 
-/// See `journal/bug-resting-constraint-declined.md`.
 #[test]
-#[should_panic(expected = "a working sensor is declined")]
 fn a_signed_pressure_may_be_zero_every_weekend() {
     let generate_reading = |step: usize| {
         let is_weekend = step / STEPS_PER_DAY % 7 >= 5;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
-use super::frozen::{Frozen, FrozenDetector, SensorState};
+use super::frozen::{Frozen, FrozenDetector, SensorState, StandbyMeter};
 use super::recent_rows::RecentRows;
 use super::summands::Summands;
 use crate::align::{HeldValues, aggregate_rewards, find_nearest_index};
@@ -146,6 +146,7 @@ pub(super) struct Chain {
     pub policy_table: Option<Table>,
     pub frozen: Option<Frozen>,
     pub has_suspect_zero: bool,
+    pub standby_meters: Vec<StandbyMeter>,
 }
 
 pub(super) struct History {
@@ -367,7 +368,14 @@ impl History {
         let policy_table = (self.is_absent_for_policy != self.is_absent)
             .then(|| derive_table(chain.clone(), &self.is_absent_for_policy));
         let has_suspect_zero = frozen_detector.has_suspect_zero(timestamp, settings);
-        let chain = Chain { table: derive_table(chain, &self.is_absent), policy_table, frozen, has_suspect_zero };
+        let standby_meters = frozen_detector.list_standby_meters();
+        let chain = Chain {
+            table: derive_table(chain, &self.is_absent),
+            policy_table,
+            frozen,
+            has_suspect_zero,
+            standby_meters,
+        };
 
         let mut expiry = timestamp.saturating_sub(retention_microseconds);
         // The last row before the oldest step gives its held values.

@@ -83,9 +83,7 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(shut_down), None);
 }
 
-/// See `journal/bug-standby-boiler-stops-advice.md`.
 #[test]
-#[should_panic(expected = "with switch_step 200: meter is frozen")]
 fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
     let task = METER_TASK
         .replace("inputs = [", r#"inputs = [{ name = "second_meter", min = 0, max = 1e9 }, "#)
@@ -198,6 +196,18 @@ fn detect_freeze_at_zero(unit: &str) -> [bool; 2] {
 fn a_signed_pressure_is_frozen_at_zero_but_a_signed_power_is_not() {
     assert_eq!(detect_freeze_at_zero(", unit = 'bar'"), [true; 2]);
     assert_eq!(detect_freeze_at_zero(", unit = 'kW'"), [false; 2]);
+}
+
+#[test]
+fn a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week() {
+    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
+    // The second run of zeros never ends.
+    for (start_step, frozen_step) in [(2316.0, 2540), (1300.0, 1371)] {
+        let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step;
+        let text = format_log(0..2600, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
+        let rows = read_rows(&create_reader(&task, ""), &text);
+        assert_eq!((500..2600).find(|&step| rows[step].problem.is_some()), Some(frozen_step));
+    }
 }
 
 /// See `journal/bug-signed-sensor-dead-at-zero-kept.md`.

@@ -18,6 +18,7 @@ mod row_accounting;
 mod row_agreement;
 mod rows;
 mod soft_sensors;
+mod standby;
 mod support;
 mod task_files;
 mod template;

@@ -1,0 +1,156 @@
+//! Rewards with several meters, of which one is constant because its boiler is on standby, or because it has failed.
+
+use std::ops::Range;
+
+use pessimist_task::WarningKind;
+
+use crate::rows::{create_reader, read_live_rows};
+use crate::support::*;
+
+const BOILER_TASK: &str = r#"
+name = "test"
+step_seconds = 300
+discount = 0.99
+running = "flow > 0"
+inputs = [
+    { name = "gas", min = 0, max = 1e9 },
+    { name = "oil", min = 0, max = 1e9 },
+    { name = "pump", min = 0, max = 1e9, optional = true },
+    { name = "oil_volume", min = 0, max = 1e9, expression = "oil - lag(oil, 1)" },
+]
+observations = [{ name = "flow", min = 0, max = 5000 }]
+actions = [{ name = "setpoint", min = 50, max = 120 }]
+reward.expression = "40 * (gas - next(gas)) - 0.6 * next(oil_volume) + 100 * (pump - next(pump))"
+"#;
+const GAS: usize = 0;
+const OIL: usize = 1;
+const PUMP: usize = 2;
+
+#[derive(Clone)]
+struct Plant<'a> {
+    /// The gas boiler's share of the load in a step.
+    get_gas_share: &'a dyn Fn(usize) -> f64,
+    update_step_count: usize,
+    stopped_steps: Range<usize>,
+    missing_steps: Range<usize>,
+    /// A meter, and the step from which it is stuck.
+    fault: Option<(usize, usize)>,
+}
+
+impl<'a> Plant<'a> {
+    fn new(get_gas_share: &'a dyn Fn(usize) -> f64, update_step_count: usize) -> Self {
+        Self { get_gas_share, update_step_count, stopped_steps: 0..0, missing_steps: 0..0, fault: None }
+    }
+
+    /// Returns the header, and a line for each step. The load has a daily cycle, a morning peak and noise.
+    fn format_lines(&self, step_count: usize) -> Vec<String> {
+        let (mut totals, mut readings) = ([1000.0; 3], [1000.0; 3]);
+        let mut lines = vec!["timestamp,gas,oil,pump,flow,setpoint\n".to_string()];
+        for step in 0..step_count {
+            let hour = (step % 288) as f64 / 12.0;
+            let cycle = 0.15 * (hour * std::f64::consts::TAU / 24.0).sin() + 0.25 * (-(hour - 7.0).powi(2) / 2.0).exp();
+            let load =
+                f64::from(!self.stopped_steps.contains(&step)) * (1.0 + cycle + 0.03 * (step as f64).powi(2).sin());
+            let share = (self.get_gas_share)(step);
+            for (meter, increase) in
+                [share * load, 100.0 * (1.0 - share) * load, 0.01 * load.powi(3)].into_iter().enumerate()
+            {
+                let is_stuck = self.fault.is_some_and(|(stuck_meter, start)| stuck_meter == meter && step > start);
+                if (step + 5 * meter) % self.update_step_count == 0 && !is_stuck {
+                    readings[meter] = totals[meter];
+                }
+                totals[meter] += increase;
+            }
+            if !self.missing_steps.contains(&step) {
+                let [gas, oil, pump] = readings;
+                lines.push(format!("{},{gas},{oil},{pump},{},80\n", 300 * step, 300.0 * load));
+            }
+        }
+        lines
+    }
+
+    /// Returns the steps that are declined live, and the columns of which import drops frozen values.
+    fn list_frozen_steps(&self, step_count: usize) -> (Vec<usize>, Vec<String>) {
+        let text = self.format_lines(step_count).concat();
+        let rows = read_live_rows(&create_reader(BOILER_TASK, ""), &text);
+        let steps = rows.iter().filter(|row| row.problem.is_some()).map(|row| row.timestamp.as_second() as usize / 300);
+        let warnings = import_files(BOILER_TASK, &[text], "").unwrap().1.warnings.into_iter();
+        let warnings =
+            warnings.filter(|warning| warning.kind == WarningKind::FrozenSensor && warning.message.contains("dropped"));
+        (steps.collect(), warnings.filter_map(|warning| warning.column).collect())
+    }
+}
+
+#[track_caller]
+fn assert_no_frozen_meter(plant: &Plant) {
+    assert_eq!(plant.list_frozen_steps(700), (vec![], vec![]), "a working meter is frozen");
+}
+
+fn alternate_boilers(step: usize) -> f64 {
+    f64::from(!(250..500).contains(&step))
+}
+
+#[test]
+fn boilers_may_take_over_from_each_other() {
+    let overlap = |step: usize| (1.0 - (step as f64 - 250.0) / 18.0).clamp(0.0, 1.0);
+    let end_parallel_operation = |step: usize| 0.6 * f64::from(step < 250);
+    let test_second_boiler = |step: usize| if (250..265).contains(&step) { 0.5 } else { 1.0 };
+    let schedules: [&dyn Fn(usize) -> f64; 4] =
+        [&alternate_boilers, &overlap, &end_parallel_operation, &test_second_boiler];
+    for get_gas_share in schedules {
+        for update_step_count in [1, 12] {
+            assert_no_frozen_meter(&Plant::new(get_gas_share, update_step_count));
+        }
+    }
+}
+
+#[test]
+fn a_takeover_may_span_a_stop_or_a_gap() {
+    for steps in [230..270, 350..420] {
+        assert_no_frozen_meter(&Plant { stopped_steps: steps.clone(), ..Plant::new(&alternate_boilers, 1) });
+        assert_no_frozen_meter(&Plant { missing_steps: steps, ..Plant::new(&alternate_boilers, 1) });
+    }
+}
+
+#[test]
+fn a_meter_stays_on_standby_across_a_restart() {
+    let lines = Plant::new(&alternate_boilers, 1).format_lines(400);
+    for restart_line in [255, 350] {
+        let [reader, new_reader] = [(); 2].map(|()| create_reader(BOILER_TASK, ""));
+        read_live_rows(&reader, &lines[..restart_line].concat());
+        let history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
+        new_reader.set_sensor_history(serde_json::from_str(&history).unwrap());
+        let rows = read_live_rows(&new_reader, &(lines[0].clone() + &lines[restart_line..].concat()));
+        assert!(rows.iter().all(|row| row.problem.is_none()), "restart_line {restart_line}");
+        assert_eq!(rows.last().unwrap().substituted_meters, ["gas"]);
+    }
+}
+
+#[test]
+fn a_stuck_meter_is_frozen_beside_working_ones_at_any_time_of_day() {
+    for (gas_share, meter, name) in [(1.0, GAS, "gas"), (1.0, PUMP, "pump"), (0.5, GAS, "gas"), (0.8, OIL, "oil")] {
+        for start in (24..312).step_by(18) {
+            let get_gas_share = |_| gas_share;
+            let plant = Plant { fault: Some((meter, start)), ..Plant::new(&get_gas_share, 1) };
+            let expected = ((start + 4..start + 50).collect(), vec![name.to_string()]);
+            assert_eq!(plant.list_frozen_steps(start + 50), expected, "gas_share {gas_share}");
+        }
+    }
+}
+
+#[test]
+fn a_load_that_neither_meter_records_is_declined() {
+    let (steps, columns) =
+        Plant { fault: Some((OIL, 400)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(480);
+    assert_eq!((steps, columns.is_empty()), ((404..480).collect(), false));
+    let (steps, columns) =
+        Plant { fault: Some((GAS, 300)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(700);
+    assert_eq!((steps, columns), ((504..700).collect(), vec!["gas".to_string()]));
+}
+
+/// See `journal/bug-standby-boiler-stops-advice.md`.
+#[test]
+#[should_panic(expected = "a working meter is frozen")]
+fn a_peak_boiler_may_stop_gradually() {
+    assert_no_frozen_meter(&Plant::new(&|step| (0.7 + step as f64 / 1000.0).min(1.0), 1));
+}
