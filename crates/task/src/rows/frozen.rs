@@ -10,7 +10,7 @@ use crate::schema::{INVALID, Slot};
 use crate::sensors::METER_JUMP_FACTOR;
 use crate::sensors::frozen::{
     COARSE_FROZEN_ROW_COUNT, ChangeStatistics, FROZEN_ROW_COUNT, MeterTimeout, NoisyRun, is_cumulative,
-    is_regularly_constant, is_switched_off, is_weather,
+    is_regularly_constant, is_repetition, is_switched_off, is_weather,
 };
 use crate::sensors::standby::{StandbyState, list_reward_meters, update_standby_states};
 use crate::settings::Settings;
@@ -63,6 +63,8 @@ pub(super) struct SensorState {
     /// When the sensor first had that reading, and on how many rows since.
     start_microseconds: i64,
     row_count: usize,
+    /// The time of the latest row that was no repetition.
+    newest_microseconds: Option<i64>,
     /// Whether a setpoint was switched off as that run started, and still is.
     is_switched_off: bool,
     /// Whether nothing explains the current run, and how many long such runs have ended.
@@ -263,6 +265,14 @@ impl FrozenDetector {
             if !value.is_finite() {
                 continue;
             }
+            let is_repeated = state.newest_microseconds.is_some_and(|time| is_repetition(timestamp, time, settings));
+            if !is_repeated {
+                state.newest_microseconds = Some(timestamp);
+            }
+            // The step back to an earlier row, as where a feed's queries overlap, is no decrease of a meter.
+            if timestamp < state.start_microseconds && state.value_bits.is_some() {
+                state.value_bits = Some(value.to_bits());
+            }
             let fault = (!is_untrained[*field_index]).then_some(Frozen::Sensor(*field_index as u32, value as f32));
             let is_meter = *is_differenced
                 && state.meter_timeout.is_known()
@@ -286,8 +296,11 @@ impl FrozenDetector {
             {
                 state.zero_runs.record_long_run(state.start_microseconds..timestamp);
             }
-            let is_reset =
-                has_changed && state.record_change(value, state.count_steps(timestamp, settings)) && is_meter;
+            let run_step_count = state.count_steps(timestamp, settings);
+            // The statistics already include a repeated change.
+            let learner = if is_repeated { &mut state.clone() } else { &mut *state };
+            let is_reset = has_changed && learner.record_change(value, run_step_count) && is_meter;
+            state.value_bits = Some(value.to_bits());
             if has_changed || is_stopped || timestamp < state.start_microseconds {
                 (state.start_microseconds, state.row_count, state.is_switched_off) = (timestamp, 0, false);
             }

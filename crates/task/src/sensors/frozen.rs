@@ -83,6 +83,13 @@ pub(crate) fn is_switched_off(setpoint: &Field, table: &Table, row: usize) -> bo
     [0.0, setpoint.min].contains(&table.get_value(row, setpoint.slot))
 }
 
+/// Returns true if a live row at `timestamp` may have arrived before, as where a feed's queries overlap. A larger step
+/// back from `newest_timestamp` counts as a change of the clock.
+pub(crate) fn is_repetition(timestamp: i64, newest_timestamp: i64, settings: &Settings) -> bool {
+    timestamp < newest_timestamp
+        && (newest_timestamp - timestamp) / settings.step_microseconds < FROZEN_ROW_COUNT as i64
+}
+
 /// Returns true if a sensor with `run_count` long constant runs in `row_count` rows has them in normal operation.
 pub(crate) fn is_regularly_constant(run_count: usize, row_count: usize) -> bool {
     run_count >= 10.max(row_count / 1000)

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::frozen::{MeterTimeout, is_cumulative};
+use super::frozen::{MeterTimeout, is_cumulative, is_repetition};
 use crate::align::AlignedRows;
 use crate::derive::derive_fields;
 use crate::schema::Slot;
@@ -54,11 +54,13 @@ pub(crate) struct StandbyState {
 impl StandbyState {
     /// Returns true if the meter has increased.
     fn record_reading(&mut self, timestamp: i64, value: f64, is_stopped: bool, settings: &Settings) -> bool {
-        let Some((previous_time, previous_bits)) = self.reading.replace((timestamp, value.to_bits())) else {
-            return false;
-        };
-        let change = value - f64::from_bits(previous_bits);
+        let (previous_time, previous_bits) = self.reading.unwrap_or((timestamp, value.to_bits()));
         let step_count = (timestamp - previous_time) as f64 / settings.step_microseconds as f64;
+        if is_repetition(timestamp, previous_time, settings) {
+            return false;
+        }
+        self.reading = Some((timestamp, value.to_bits()));
+        let change = value - f64::from_bits(previous_bits);
         let is_measured = !is_stopped && (0.0..=RATE_STEP_COUNT).contains(&step_count);
         let step_count = if is_measured { step_count } else { 0.0 };
         self.idle_step_count += step_count;

@@ -148,6 +148,30 @@ fn a_load_that_neither_meter_records_is_declined() {
     assert_eq!((steps, columns), ((504..700).collect(), vec!["gas".to_string()]));
 }
 
+#[test]
+fn a_feed_that_repeats_earlier_rows_has_the_same_frozen_steps() {
+    let (use_gas, use_both) = (|_| 1.0, |_| 0.5);
+    let plants = [
+        Plant { fault: Some((GAS, 500)), ..Plant::new(&use_gas, 1) },
+        Plant::new(&use_both, 12),
+        Plant::new(&alternate_boilers, 1),
+    ];
+    for plant in plants {
+        let (lines, expected_steps) = (plant.format_lines(550), plant.list_frozen_steps(550).0);
+        for window_row_count in [6, 12] {
+            let (mut text, mut newest_indexes) = (lines[0].clone(), Vec::new());
+            for line in 1..lines.len() {
+                let window = &lines[(line + 1).saturating_sub(window_row_count).max(1)..=line];
+                text += &window.concat();
+                newest_indexes.push(newest_indexes.last().map_or(0, |index| index + window.len()));
+            }
+            let rows = read_live_rows(&create_reader(BOILER_TASK, ""), &text);
+            let steps: Vec<_> = (0..550).filter(|&step| rows[newest_indexes[step]].problem.is_some()).collect();
+            assert_eq!(steps, expected_steps, "window_row_count {window_row_count}");
+        }
+    }
+}
+
 /// See `journal/bug-standby-boiler-stops-advice.md`.
 #[test]
 #[should_panic(expected = "a working meter is frozen")]
