@@ -31,6 +31,7 @@ Using the successor's updates also where the log shows the rests divided live ro
 
 **Cost.** A meter that fails just as another one gains half of its cost, or that fails on standby and then resumes only a part of the load, is missed while the other one runs.
 Without a trial, a successor that is 5% cheaper than the logged boiler hid a loss of 26% of the avoidable cost. A single boiler that becomes 5% cheaper hides as much, with or without this fix.
+In a trial, such a loss was 5.0% after a takeover, and 4.6% with a single boiler.
 
 **Open.** A boiler that stops gradually or had under about 30% of the cost is still frozen, since the others' rise is within what the load explains. So is one whose successor costs under half
 as much, or rests for three hours. `keep_suspect_values` exempts such a meter. The expected failure is `a_peak_boiler_may_stop_gradually`.

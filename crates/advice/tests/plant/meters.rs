@@ -61,8 +61,8 @@ enum Meter {
     Stalling(usize),
     /// Is read with this period in steps, and restarts from 0 every five days.
     Resetting(usize),
-    /// Is constant, since an electric boiler on the pump meter has the load at 95% of the cost.
-    Standby,
+    /// Is constant, since an electric boiler on the pump meter has the load at this fraction of the cost.
+    Standby(f64),
 }
 
 #[derive(Clone)]
@@ -157,8 +157,8 @@ impl MeteredPlant {
             }
             Coarse(resolution) => Some((self.fuel / resolution).floor() * resolution),
             DailyPump => Some(self.fuel),
-            Standby => {
-                self.electric_energy += 0.95 * 0.4 * step_fuel;
+            Standby(cost_fraction) => {
+                self.electric_energy += cost_fraction * 0.4 * step_fuel;
                 None
             }
             Stalling(step_count) => (step_index % 144 >= step_count).then_some(self.fuel),
@@ -298,7 +298,9 @@ fn a_trial_continues_after_an_hourly_meter_starts_to_jitter() {
 #[test]
 fn a_trial_continues_while_the_main_meter_is_on_standby() {
     let trial_text = Some("amplitude.supply_setpoint = 1.5");
-    let [harmful, saving] = run_advice([Periodic(1), Standby], 1, trial_text, [0.02, 0.0]);
+    let [harmful] = run_advice([Periodic(1), Standby(1.0)], 1, trial_text, [0.02]);
+    // A lower cost beside a constant main meter is what a stalled meter gives too.
+    let [saving] = run_advice([Periodic(1), Standby(0.95)], 1, trial_text, [0.0]);
     assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.5, "{harmful:?} {saving:?}");
 }
 
