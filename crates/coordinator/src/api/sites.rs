@@ -33,7 +33,15 @@ async fn list_sites(
 ) -> Result<Json<Vec<SiteReport>>> {
     let sites =
         coordinator.read_ledger(|ledger| ledger.list_sites(page.after.as_ref(), clamp_page_size(page.limit)))?;
-    Ok(Json(sites.into_iter().map(|site| coordinator.heartbeats.create_report(site)).collect()))
+    Ok(Json(sites.into_iter().map(|site| report_outdated_agent(coordinator.heartbeats.create_report(site))).collect()))
+}
+
+/// Later agents compare their learner version with the cluster's themselves.
+fn report_outdated_agent(mut report: SiteReport) -> SiteReport {
+    if let Some(health) = report.health.as_mut().filter(|health| health.agent_version == "0.1.0") {
+        health.problem = Some("must upgrade: an agent of 0.1.0 neither trains nor follows a withdrawal".into());
+    }
+    report
 }
 
 /// Add sites whose certificates were issued without a token

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use pessimist_ledger::{Hash, RejectionReason, RoundStatus, Upload, UploadStatus};
-use pessimist_protocol::wire::{ApiError, ErrorCode, TransferStatus};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, TransferStatus};
 
 use crate::harness::{Cluster, get_site_id};
 
@@ -102,6 +102,18 @@ async fn defective_uploads_are_recorded_with_their_reason() {
         assert_eq!((upload.status, upload.reason), (UploadStatus::Rejected, Some(expected_reason)));
         assert!(upload.detail.is_some());
     }
+}
+
+#[tokio::test]
+async fn agent_of_the_first_release_is_reported_as_outdated() {
+    let cluster = Cluster::start_with(1, 0, 2, |_| {}).await;
+    for (site, version) in cluster.sites.iter().zip(["0.1.0", env!("CARGO_PKG_VERSION")]) {
+        let health = SiteHealth { agent_version: version.into(), ..SiteHealth::default() };
+        site.poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
+    }
+    let reports = cluster.operator.list_sites().await.unwrap();
+    let problems: Vec<_> = reports.into_iter().map(|report| report.health.unwrap().problem).collect();
+    assert!(matches!(&problems[..], [Some(problem), None] if problem.starts_with("must upgrade")), "{problems:?}");
 }
 
 #[tokio::test]
