@@ -108,6 +108,15 @@ def test_backup_alone_restores_the_cluster_with_the_outcomes_that_sites_were_tol
     assert (fleet.root / "backup/authority/ca-key.pem").stat().st_mode & 0o077 == 0
 
 
+def test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked(deployment):
+    deployment.start_cluster(names="a")
+    deployment.run_command("cluster", "issue", "second", "--credentials", "second")
+    deployment.run_command("keys", "revoke", "operator", "operator", "--credentials", "second")
+    deployment.run_command("backup", deployment.root / "backup", *CONFIG, machine="a")
+    deployment.run_command("cluster", "create", "--from-backup", "backup", "--directory", "recreated")
+    deployment.run_command("versions", "list", "--credentials", "recreated/operator")
+
+
 def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
     fleet.complete_run()
     create_backup(fleet)

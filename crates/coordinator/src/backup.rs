@@ -172,6 +172,7 @@ fn remove_directory(path: &Path) -> anyhow::Result<()> {
 pub struct ClusterBackup {
     pub task_directory: PathBuf,
     pub replicas: Vec<Node>,
+    pub revoked_identities: Vec<String>,
 }
 
 impl ClusterBackup {
@@ -183,11 +184,12 @@ impl ClusterBackup {
 
     pub fn load_directory(directory: &Path) -> anyhow::Result<Self> {
         let copy = copy_ledger_file(directory, &std::env::temp_dir())?;
-        let mut replicas = open_ledger_file(copy.path())?.list_nodes()?;
+        let ledger = open_ledger_file(copy.path())?;
+        let (mut replicas, revoked_identities) = (ledger.list_nodes()?, ledger.list_revoked_identities()?);
         replicas.retain(|node| node.role == NodeRole::Voter);
         // A replica that is rejoining is a voter twice.
         replicas.dedup_by(|node, previous| node.name == previous.name);
-        Ok(Self { task_directory: get_task_directory(directory), replicas })
+        Ok(Self { task_directory: get_task_directory(directory), replicas, revoked_identities })
     }
 }
 

@@ -98,15 +98,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
     let directories = match command {
         Command::Create { mut replicas, mut task, from_backup } => {
+            let mut revoked_identities = Vec::new();
             if let Some(backup) = from_backup.as_deref().map(ClusterBackup::load_directory).transpose()? {
                 task.get_or_insert(backup.task_directory);
+                revoked_identities = backup.revoked_identities;
                 if replicas.is_empty() {
                     let addresses =
                         backup.replicas.iter().map(|node| format!("{}={}", node.name, node.address).parse());
                     replicas = addresses.collect::<anyhow::Result<_>>()?;
                 }
             }
-            cluster.create_cluster(&replicas, &task.expect("clap requires --task or --from-backup"))?
+            cluster.create_cluster(
+                &replicas,
+                &task.expect("clap requires --task or --from-backup"),
+                &revoked_identities,
+            )?
         }
         Command::CreateNode { node, task, worker } => {
             Task::load_file(task.join("task.toml"))?;
@@ -178,8 +184,21 @@ fn install_rotation(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the identity that is named after `role`, with a number if the cluster refuses that name for good.
+fn choose_identity(role: Role, revoked_identities: &[String]) -> Identity {
+    let numbered_names = (2..).map(|number| format!("{}-{number}", role.as_str()));
+    let mut identities =
+        std::iter::once(role.as_str().into()).chain(numbered_names).map(|name| Identity::new(role, name));
+    identities.find(|identity| !revoked_identities.contains(&identity.to_string())).expect("the list is finite")
+}
+
 impl ClusterDirectory {
-    fn create_cluster(&self, replicas: &[NodeAddress], task_directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    fn create_cluster(
+        &self,
+        replicas: &[NodeAddress],
+        task_directory: &Path,
+        revoked_identities: &[String],
+    ) -> anyhow::Result<Vec<PathBuf>> {
         Task::load_file(task_directory.join("task.toml"))?;
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
         check_distinct(&nodes)?;
@@ -191,8 +210,9 @@ impl ClusterDirectory {
         let mut directories = vec![self.path.join("authority"), self.path.join("operator"), self.path.join("monitor")];
         self.authority.save_files(&directories[0])?;
         let addresses = list_api_addresses(&nodes);
-        self.issue_credentials(&directories[1], &Identity::new(Role::Operator, "operator"), &addresses)?;
-        self.issue_credentials(&directories[2], &Identity::new(Role::Monitor, "monitor"), &addresses)?;
+        for (directory, role) in directories[1..].iter().zip([Role::Operator, Role::Monitor]) {
+            self.issue_credentials(directory, &choose_identity(role, revoked_identities), &addresses)?;
+        }
         for replica in replicas {
             directories.push(self.create_node(replica, &nodes, task_directory)?);
         }
