@@ -80,6 +80,14 @@ impl ExternalCommand {
         Ok(())
     }
 
+    pub fn record_drift(&self) {
+        self.is_outdated.fetch_or(self.lock_inputs().record_drift(), Ordering::Relaxed);
+    }
+
+    pub fn is_drift_ignored(&self) -> bool {
+        self.lock_inputs().is_drift_ignored()
+    }
+
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
         let _guard = COMMAND_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
         // A copy, so that `compute_id` does not wait for the call.

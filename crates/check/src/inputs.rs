@@ -25,8 +25,10 @@ pub(crate) struct InputFiles {
     creation_count: u32,
     /// The number of calls during which a neighbor changed. Only between calls is the command ruled out as the writer.
     overwrite_count: u32,
-    /// The number of changes that only the scores have shown.
+    /// The number of changes that only the scores have shown, and that altered a comparison with a candidate.
     unwatched_change_count: u32,
+    /// The number of those that altered none.
+    drift_count: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -98,8 +100,8 @@ impl InputFiles {
             let path = path.strip_prefix(task_directory).unwrap_or(Path::new(""));
             hasher.update(blake3::hash(path.as_os_str().as_encoded_bytes()).as_bytes()).update(digest.as_bytes());
         }
-        if self.unwatched_change_count > 0 {
-            hasher.update(&self.unwatched_change_count.to_le_bytes());
+        if self.unwatched_change_count + self.drift_count > 0 {
+            hasher.update(&self.unwatched_change_count.to_le_bytes()).update(&self.drift_count.to_le_bytes());
         }
     }
 
@@ -110,6 +112,17 @@ impl InputFiles {
         );
         self.unwatched_change_count += 1;
         Ok(())
+    }
+
+    /// Returns whether the drift has changed the hash.
+    pub fn record_drift(&mut self) -> bool {
+        let is_counted = !self.is_drift_ignored();
+        self.drift_count += u32::from(is_counted);
+        is_counted
+    }
+
+    pub fn is_drift_ignored(&self) -> bool {
+        self.drift_count == MAX_TOTAL_CHANGE_COUNT
     }
 
     /// Returns the digest of each readable file, by its path in `task_directory`. Other files belong to the machine.

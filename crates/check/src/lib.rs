@@ -92,6 +92,18 @@ impl ReferenceCheck {
         }
     }
 
+    /// Like [`Self::record_unwatched_change`], for a change that alters no comparison yet. It has a limit of its own.
+    pub fn record_drift(&self) {
+        if let Scorer::Command(command) = &self.scorer {
+            command.record_drift();
+        }
+    }
+
+    /// Returns whether [`Self::record_drift`] has reached its limit, so that scores under this ID can be outdated.
+    pub fn is_drift_ignored(&self) -> bool {
+        matches!(&self.scorer, Scorer::Command(command) if command.is_drift_ignored())
+    }
+
     /// Returns whether a call has found the command's files changed. Its scores then belong to no single check.
     pub fn is_outdated(&self) -> bool {
         matches!(&self.scorer, Scorer::Command(command) if command.is_outdated.load(Ordering::Relaxed))

@@ -174,6 +174,44 @@ async fn drift_that_changes_no_comparison_refuses_no_round() {
 }
 
 #[tokio::test]
+async fn rise_after_a_long_drift_does_not_replace_a_better_release() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    set_quality(&cluster, 100_000, 1);
+    let first_run = cluster.start_run(2).await.run;
+    cluster.complete_round(1).await;
+    cluster.complete_round(2).await;
+    assert_eq!(cluster.wait_until_finished(first_run).await.released_version, Some(2));
+    let run = cluster.start_run(3).await.run;
+    // Each call for the first candidate raises all scores by 1, which spends the repeats.
+    for (round, quality, rise) in [(3, 99_000, 0), (4, 97_990, 1000), (5, 99_100, 1000)] {
+        cluster.wait_until_opened(round).await;
+        cluster.set_check_behavior(&format!(
+            "record=state/$(sha256sum < \"$1\" | cut -c 1-16); test -e $record || echo {quality} > $record
+            touch state/drift; test $(cat $record) != 99000 -o {rise} != 0 || echo >> state/drift
+            echo $(($(cat $record) + $(wc -l < state/drift) + {rise}))"
+        ));
+        let record = cluster.complete_round(round).await;
+        assert_eq!(record.version, Some(round), "{:?}", record.detail);
+    }
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, None);
+}
+
+#[tokio::test]
+async fn small_fall_of_all_scores_does_not_keep_a_worse_release() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    set_quality(&cluster, 1000, 100);
+    let first_run = cluster.start_run(2).await.run;
+    cluster.complete_round(1).await;
+    cluster.complete_round(2).await;
+    assert_eq!(cluster.wait_until_finished(first_run).await.released_version, Some(2));
+    let run = cluster.start_run(1).await.run;
+    cluster.wait_until_opened(3).await;
+    set_quality(&cluster, 1005, 99);
+    cluster.complete_round(3).await;
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(3));
+}
+
+#[tokio::test]
 async fn scores_that_rise_after_every_candidate_end_the_round() {
     let (round, _) = complete_round_with_script(
         "touch state/calls; echo $((100 << $(wc -l < state/calls))); ! grep -q coverage \"$1\" || echo >> state/calls",
