@@ -150,6 +150,15 @@ pub(crate) fn evaluate_networks<Critic>(
     let action_count = states.parent.count_actions();
     let fleet = states.parent.get_site_normalizations(&statistics.profile);
     let site = statistics.moments.replace_zero_scales();
+    if ![&statistics.moments.observation, &statistics.moments.action]
+        .iter()
+        .all(|moments| are_bounded(&moments.mean) && are_bounded(&moments.scale))
+    {
+        return Err(Error::NonFinite("the square of the upload's moments".into()));
+    }
+    if !are_bounded(&statistics.coverage.to_values()) {
+        return Err(Error::NonFinite("the square of the upload's coverage".into()));
+    }
     let to_site = fleet.observation.get_conversion(&site.observation);
     let action_to_site = fleet.action.get_conversion(&site.action);
 
@@ -251,12 +260,6 @@ pub(crate) fn evaluate_networks<Critic>(
         .all(Estimate::is_bounded)
     {
         return Err(Error::NonFinite("the output of the upload's networks".into()));
-    }
-    if ![&site.observation, &site.action]
-        .iter()
-        .all(|moments| are_bounded(&moments.mean) && are_bounded(&moments.scale))
-    {
-        return Err(Error::NonFinite("the square of the upload's moments".into()));
     }
     Ok(evaluation)
 }

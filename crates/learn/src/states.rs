@@ -13,6 +13,8 @@ use crate::{Error, GlobalModel, MergeState, Settings};
 
 /// Bounds the size of the behavior estimates.
 const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
+/// Bounds a normalized state. One site can set a column's coverage and scale, and larger states overflow the policy's fit.
+pub(crate) const MAX_STATE: f32 = 1e6;
 
 /// One round's evaluation states, with everything else that evaluating and merging the uploads need.
 #[derive(Clone)]
@@ -135,10 +137,12 @@ fn sample_states(
         let deviations = component.sample_deviation(&disturbances, generator);
         state.iter_mut().zip(deviations).for_each(|(value, deviation)| *value += factor * deviation);
     }
+    let ranges = model.get_observation_ranges().unwrap_or_default();
+    let ranges: Vec<_> = ranges.iter().map(|range| range.map(|bound| bound.clamp(-MAX_STATE, MAX_STATE))).collect();
     [unperturbed, states].map(|states| {
         let values = [logged_states.as_slice(), states.as_slice()].concat();
         let mut states = Matrix::from_vec(state_count, model.count_observations(), values);
-        clamp_columns(&mut states, &model.get_observation_ranges().unwrap_or_default());
+        clamp_columns(&mut states, &ranges);
         states
     })
 }

@@ -7,7 +7,7 @@ use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
 use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
-use crate::statistics::{compute_median, compute_median_and_deviation, compute_quantile};
+use crate::statistics::{MAX_MAGNITUDE, compute_median, compute_median_and_deviation, compute_quantile};
 use crate::upload::LogStatistics;
 
 /// Returns the sizes of `sites`, or those of a trained `model` if `absent_sites` account for the difference. Their
@@ -160,6 +160,9 @@ fn round_statistics(
     coverage: &Coverage,
     sites: &[&LogStatistics],
 ) -> (Normalizations, Coverage) {
+    let mut moments = moments.clone();
+    // The networks' weights would overflow in the conversion from such a scale to the next round's.
+    moments.observation.scale.iter_mut().filter(|scale| **scale < MAX_MAGNITUDE.recip()).for_each(|scale| *scale = 0.0);
     let mut normalizations = moments.replace_zero_scales();
     for Normalization { mean, scale } in [&mut normalizations.observation, &mut normalizations.action] {
         for (mean, scale) in mean.iter_mut().zip(scale) {

@@ -10,6 +10,7 @@ use super::ensemble::{Ensemble, Member};
 use crate::constants::*;
 use crate::normalization::is_input_ignored;
 use crate::random::Generator;
+use crate::states::MAX_STATE;
 use crate::statistics::compute_weighted_mean;
 use crate::training::{clamp_columns, compute_actions, fit_policy_asymmetrically};
 use crate::{Error, EvaluationStates, GlobalModel, MergeState};
@@ -72,6 +73,7 @@ pub fn fit_size_independent_policy(
     if bias.is_some() {
         observations =
             source.observation.get_conversion(&target.observation).normalize_matrix(&parent_states.observations);
+        clamp_columns(&mut observations, &vec![[-MAX_STATE, MAX_STATE]; model.count_observations()]);
     }
     let (mut inputs, action_ranges) = (model.encode_states(&observations), model.get_action_ranges());
     let mut actions = compute_actions(&model.network, &inputs, &action_ranges);

@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod false_statistics;
 mod faults;
 mod fixture;
 mod formats;
