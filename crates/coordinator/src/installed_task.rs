@@ -44,10 +44,7 @@ impl Coordinator {
         if tasks.iter().all(|task| task.1 == tasks[0].1) {
             return Ok(tasks.swap_remove(0).2);
         }
-        let history: Vec<_> = self.read_ledger(|ledger| {
-            let runs = ledger.list_runs(None, MAX_PAGE_SIZE)?.into_iter();
-            runs.map(|run| Ok(ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text)))).collect()
-        })?;
+        let history = self.list_run_tasks()?;
         let find_age = |identity| history.iter().position(|other| other.as_ref() == Some(identity));
         // A task that has never run sorts first.
         let (_, newest, text) = tasks.iter().min_by_key(|task| find_age(&task.1)).expect("it has this node's task");
@@ -64,6 +61,33 @@ impl Coordinator {
         }
         tracing::warn!(nodes = list_names(false), "task.toml is outdated on these nodes");
         Ok(text.clone())
+    }
+
+    /// Lets a started run continue with the reference command that has replaced its own on every reachable replica, as
+    /// it does with an edited script. Returns whether the command has changed.
+    pub async fn adopt_installed_command(&self, run: u64) -> Result<bool> {
+        let is_started = self.read_ledger(|ledger| ledger.get_run(run))?.is_some_and(|run| run.baselines.is_some());
+        let (true, Ok(context)) = (is_started, self.get_run_context(run).await) else { return Ok(false) };
+        let Ok(text) = self.read_own_task().await else { return Ok(false) };
+        let Ok(task) = Task::parse_toml(&text) else { return Ok(false) };
+        let command = &task.reference.command;
+        // A command that has been run marks an outdated node, and is not an update.
+        let is_update = task.compute_hash() == context.task.compute_hash()
+            && command.is_some()
+            && context.task.reference.command.is_some()
+            && self.list_run_tasks()?.iter().flatten().all(|(_, reference)| reference.command != *command);
+        let identity = identify_task(&text);
+        Ok(is_update
+            && self.fetch_installed_tasks().await?.iter().all(|(_, text)| identify_task(text) == identity)
+            && context.replacement_task.set(task).is_ok())
+    }
+
+    /// Applies `identify_task` to the runs, newest first.
+    fn list_run_tasks(&self) -> Result<Vec<Option<(String, Reference)>>> {
+        self.read_ledger(|ledger| {
+            let runs = ledger.list_runs(None, MAX_PAGE_SIZE)?.into_iter();
+            runs.map(|run| Ok(ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text)))).collect()
+        })
     }
 
     /// Returns the name and the text of each other replica that has a task. With this node, a majority must answer.

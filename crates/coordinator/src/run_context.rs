@@ -1,7 +1,7 @@
 //! A run's parsed task and settings, and the reference files that this node loads for it.
 
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::{Settings, UploadLayout};
@@ -21,6 +21,8 @@ pub struct RunContext {
     pub task: Task,
     pub settings: Settings,
     pub layout: UploadLayout,
+    /// The installed task, whose reference command applies if no replica has that of `task` any more.
+    pub replacement_task: OnceLock<Task>,
     task_directory: PathBuf,
     reference_log: OnceCell<Arc<ReferenceLog>>,
     reference_check: Mutex<Option<Arc<ReferenceCheck>>>,
@@ -64,6 +66,7 @@ impl RunContext {
             spec,
             task,
             settings,
+            replacement_task: OnceLock::new(),
             task_directory: task_directory.to_owned(),
             reference_log: OnceCell::new(),
             reference_check: Mutex::default(),
@@ -81,9 +84,9 @@ impl RunContext {
     }
 
     /// An operator supplies the task's text, but only the node's administrator chooses what the node runs and reads.
-    fn require_installed<T: PartialEq>(&self, key: &str, get_value: impl Fn(&Task) -> &T) -> Result<()> {
+    fn require_installed<T: PartialEq>(&self, task: &Task, key: &str, get_value: impl Fn(&Task) -> &T) -> Result<()> {
         let installed = read_installed_task(&self.task_directory).and_then(|text| parse_task(&text));
-        if get_value(&installed?) == get_value(&self.task) {
+        if get_value(&installed?) == get_value(task) {
             return Ok(());
         }
         Err(Error::from_invalid_input(format!(
@@ -95,7 +98,7 @@ impl RunContext {
         let is_inside =
             |path: &Path| path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
         if self.task.reference.log.as_ref().is_some_and(|path| !is_inside(path.as_ref())) {
-            self.require_installed("reference.log", |task| &task.reference.log)?;
+            self.require_installed(&self.task, "reference.log", |task| &task.reference.log)?;
         }
         let log = import_reference_log(&self.task, &self.task_directory)
             .map_err(|error| Error::from_invalid_input(format!("cannot import the reference log: {error}")))?;
@@ -104,10 +107,11 @@ impl RunContext {
 
     /// Loads the check from the files that are on the disk now.
     pub fn load_reference_check(&self) -> Result<ReferenceCheck> {
-        if self.task.reference.command.is_some() {
-            self.require_installed("reference.command", |task| &task.reference.command)?;
+        let task = self.replacement_task.get().unwrap_or(&self.task);
+        if task.reference.command.is_some() {
+            self.require_installed(task, "reference.command", |task| &task.reference.command)?;
         }
-        ReferenceCheck::from_task(&self.task, &self.task_directory)
+        ReferenceCheck::from_task(task, &self.task_directory)
             .map_err(|error| Error::from_invalid_input(error.context("invalid reference check")))
     }
 

@@ -107,6 +107,10 @@ impl Driver {
                 if error.get_code() == ErrorCode::InvalidRequest {
                     self.try_leadership_transfer(HealthCheckRequest { run, model_hash: None }, &error.to_string())
                         .await?;
+                    if self.coordinator.adopt_installed_command(run).await? {
+                        tracing::warn!(run, "the run continues with the reference command that has replaced its own");
+                        return Ok(());
+                    }
                 }
                 let detail = Some(format!("on node {}: {error}", self.coordinator.config.name));
                 self.commit_command(Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() })

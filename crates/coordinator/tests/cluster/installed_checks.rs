@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pessimist_ledger::{RefusalReason, Round};
+use pessimist_ledger::{RefusalReason, Round, RunStatus};
 
 use crate::harness::{Cluster, TASK_TEXT, wait_until};
 
@@ -194,7 +194,6 @@ async fn faulty_command_does_not_lower_the_baselines() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the administrator of each node must install the task")]
 async fn run_continues_under_a_new_leader_after_another_command_was_installed() {
     let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     let run = cluster.start_run(1).await.run;
@@ -205,6 +204,43 @@ async fn run_continues_under_a_new_leader_after_another_command_was_installed() 
     cluster.send_upload(0, &round).await;
     let run = cluster.wait_until_finished(run).await;
     assert_eq!(run.published_count, 1, "{:?}", run.detail);
+}
+
+#[tokio::test]
+async fn run_continues_after_a_failover_with_baselines_of_the_new_command() {
+    let mut cluster = Cluster::start_with(3, 0, 1, |_| {}).await;
+    cluster.set_check_behavior("echo 100");
+    let run = cluster.start_run(1).await.run;
+    cluster.wait_until_opened(1).await;
+    for (name, text) in [("state/new.sh", "echo 50"), ("task.toml", &TASK_TEXT.replace("check.sh", "state/new.sh"))] {
+        fs::write(cluster.directory.path().join(name), text).unwrap();
+    }
+    let leader = cluster.find_leader().await;
+    cluster.stop_node(leader);
+    let round = cluster.complete_round(1).await;
+    assert_eq!((round.version, round.candidate_score), (Some(1), Some(50.0)), "{:?}", round.detail);
+    assert_eq!(cluster.wait_until_finished(run).await.status, RunStatus::Completed);
+}
+
+#[tokio::test]
+async fn run_does_not_continue_with_the_command_of_an_earlier_run_or_of_another_task() {
+    let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let task_path = cluster.directory.path().join("task.toml");
+    let first_run = cluster.start_run(1).await.run;
+    cluster.complete_round(1).await;
+    cluster.wait_until_finished(first_run).await;
+    let task_text = TASK_TEXT.replace("check.sh", "./check.sh");
+    let other_task_text = TASK_TEXT.replace("check.sh", "././check.sh").replace("0.9", "0.8");
+    for (round, installed_text) in [(2, TASK_TEXT), (3, &other_task_text)] {
+        fs::write(&task_path, &task_text).unwrap();
+        let run = cluster.start_run(1).await.run;
+        cluster.wait_until_opened(round).await;
+        cluster.stop_node(0);
+        fs::write(&task_path, installed_text).unwrap();
+        cluster.start_node(0);
+        let detail = cluster.wait_until_finished(run).await.detail.unwrap();
+        assert!(detail.contains("the administrator of each node must install the task"), "{detail}");
+    }
 }
 
 #[tokio::test]
