@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
 use crate::encoding::CRITIC_EVALUATION;
+use crate::normalization::replace_inputs;
 use crate::pruning::predict_with_pruning;
 use crate::random::create_generator;
 use crate::states::count_diagnosis_rows;
@@ -214,8 +215,12 @@ pub(crate) fn evaluate_networks<Critic>(
     }
     let (diagnosis_distances, state_distances) = distances.split_at(diagnosis_indices.len());
 
-    let policy =
-        upload.policy.as_ref().map(|policy| states.parent.convert_site_network(policy, &statistics.profile, &site));
+    let policy = upload.policy.as_ref().map(|policy| {
+        // The site has trained with 0 for an absent observation, which can be far from the fleet's mean.
+        let get_constant = |column| statistics.profile.is_absent(column).then_some(0.0);
+        let policy = replace_inputs(policy, states.parent.count_observations(), get_constant);
+        states.parent.convert_site_network(&policy, &statistics.profile, &site)
+    });
     if policy.as_ref().is_some_and(|policy| !are_all_finite(policy.get_parameters())) {
         return Err(Error::NonFinite("the upload's policy in the fleet's units".into()));
     }

@@ -117,6 +117,18 @@ impl Normalization {
         }
     }
 
+    /// Prepares `network` for a conversion to `target`. An absent input is 0 in all coordinates, so its flag must cancel the
+    /// bias that the conversion adds. The flags of `optional_columns` follow the observations.
+    pub fn compensate_absent_inputs(&self, network: &mut Mlp, target: &Self, optional_columns: &[usize]) {
+        let conversion = self.get_conversion(target);
+        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        for row in network.get_parameters_mut()[layer.get_weight_range()].chunks_exact_mut(layer.input_width) {
+            for (flag, &column) in (self.mean.len()..).zip(optional_columns) {
+                row[flag] -= row[column] * conversion.mean[column];
+            }
+        }
+    }
+
     /// Rewrites the last layer of `network` to give outputs in `target`'s coordinates instead of `self`'s.
     pub fn convert_output_layer(&self, network: &mut Mlp, target: &Self) {
         let conversion = self.get_conversion(target);

@@ -138,8 +138,20 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         size_scaling.unit_magnitude = header.size_scaling.unit_magnitude;
     }
     let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, &size_scaling)).collect();
-    let (normalizations, coverage) =
+    let (mut normalizations, coverage) =
         round_statistics(&pool_moments(&moments), &pool_coverages(sites, &size_scaling), sites);
+    let (mut bounds, earlier_bounds) = (coverage.to_values(), header.coverage.as_ref().map(Coverage::to_values));
+    let (count, earlier) = (header.observations.len(), &header.normalizations.observation);
+    // The plants that have such a sensor may return.
+    for column in (0..count).filter(|&column| sites.iter().all(|site| site.profile.is_absent(column))) {
+        normalizations.observation.mean[column] = earlier.mean[column];
+        normalizations.observation.scale[column] = earlier.scale[column];
+        for index in [column, count + column] {
+            bounds[index] = earlier_bounds.as_ref().map_or(bounds[index], |earlier| earlier[index]);
+        }
+    }
+    let optional_columns: Vec<_> = (0..count).filter(|&column| header.observations[column].optional).collect();
+    earlier.compensate_absent_inputs(&mut model.network, &normalizations.observation, &optional_columns);
     model.network = header.normalizations.convert_policy(&model.network, &normalizations);
     model.size_independent_network = model
         .size_independent_network
@@ -147,7 +159,7 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         .map(|network| header.normalizations.convert_policy(network, &normalizations));
     header.normalizations = normalizations;
     header.partial_r_squared = Some(pool_partial_r_squared(sites));
-    header.coverage = Some(coverage);
+    header.coverage = Some(Coverage::from_values(&bounds));
     header.size_scaling = size_scaling;
     header.site_constants = find_site_constants(sites);
     header.action_variations = Some(pool_action_variations(sites));

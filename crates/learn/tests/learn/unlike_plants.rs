@@ -472,3 +472,53 @@ fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
     fleet.replace_logs(&task, &logs[..5]);
     assert_eq!([(); 2].map(|()| has_sizes(&fleet.run_night(3, |_, _| ()).model)), [true, false]);
 }
+
+#[test]
+fn plants_keep_their_policies_when_the_holders_of_an_optional_sensor_change() {
+    let mut task = create_pump_task("");
+    task.observations[1].max = 100.0;
+    let generate_log = |seed, sensor_offset: Option<f32>| {
+        let mut log = generate_pump_log(&task, seed, 1.0, sensor_offset.is_some());
+        log.observations.iter_mut().skip(1).step_by(2).for_each(|wind| *wind += sensor_offset.unwrap_or(0.0));
+        log
+    };
+    // The only holder leaves, is replaced by another, or joins.
+    for offsets in [[Some(45.0), None], [Some(45.0), Some(40.0)], [None, Some(45.0)]] {
+        let [earlier_logs, later_logs] =
+            offsets.map(|offset| [generate_log(0, offset), generate_log(1, None), generate_log(2, None)]);
+        let mut fleet = Fleet::new(&task, &earlier_logs, create_settings());
+        let earlier = fleet.run_night(4, |_, _| ()).model;
+        fleet.replace_logs(&task, &later_logs);
+        fleet.step_scale = 1.0 / 16.0;
+        let later = fleet.run_night(1, |_, _| ()).model;
+        for log in &earlier_logs[..2] {
+            let [expected, actual] = [&earlier, &later].map(|model| {
+                compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), log.get_observation(0))
+            });
+            assert!((actual - expected).abs() < 0.05, "{offsets:?}: speed {actual}, expected {expected}");
+        }
+    }
+}
+
+#[test]
+fn first_policy_imitates_the_plants_that_lack_an_optional_sensor() {
+    let mut task = create_task();
+    task.observations.push(Variable { optional: true, ..Variable::new("return_temperature", 0.0, 100.0) });
+    for holder_count in [1, 0] {
+        let add_column = |(site, log): (usize, Log)| {
+            let get_value = |row: usize| if site < holder_count { 45.0 + (row % 5) as f32 } else { 0.0 };
+            let rows = log.observations.chunks(2).enumerate();
+            let observations = rows.flat_map(|(row, state)| [state[0], state[1], get_value(row)]).collect();
+            let is_observation_absent = vec![false, false, site >= holder_count];
+            Log { observations, observation_count: 3, is_observation_absent, ..log }
+        };
+        let logs: Vec<_> = generate_logs(4, 1.0).into_iter().enumerate().map(add_column).collect();
+        let model = Fleet::new(&task, &logs, create_settings()).run_night(2, |_, _| ()).model;
+        let policy = model.get_site_policy(&SiteProfile::from_log(&logs[3]));
+        // The operators keep margins of 4 to 7.
+        for demand in [76.0, 80.0, 84.0] {
+            let margin = compute_action(&policy, &[demand, demand + 5.0, 0.0]) - demand;
+            assert!((2.0..8.0).contains(&margin), "holder_count {holder_count}: margin {margin} at demand {demand}");
+        }
+    }
+}
