@@ -14,6 +14,7 @@
 // The futures of `supervisor` nest deeper than the default limit.
 #![recursion_limit = "256"]
 
+mod commit_watchdog;
 mod config;
 mod contact;
 mod epoch;

@@ -44,24 +44,18 @@ async fn bootstrap_needs_every_peer_and_only_one_flag() {
 
 /// See `journal/bug-leader-loses-large-packets.md`.
 #[tokio::test]
-#[should_panic(expected = "the large entry blocks the ledger")]
 async fn leader_that_cannot_replicate_a_large_entry_is_replaced() {
     let cluster = TestCluster::start_voters(3).await;
-    // The fault is repeated, since an election on a loaded machine can end one of them by chance.
-    for fault_count in 1..=5 {
-        let order = cluster.sort_by_leadership().await;
-        let faults = &cluster.get_node(order[0]).node.transport.faults;
-        faults.max_request_bytes.send_replace(Some(1400));
-        let sites: Vec<_> = (0..300 * fault_count).map(|index| format!("site-{index}").parse().unwrap()).collect();
-        let follower = cluster.get_node(order[1]);
-        let register_sites =
-            async || follower.propose_command(Command::RegisterSites { sites: sites.clone() }).await.ok();
-        let commit = cluster.wait_until("the large entry commits", register_sites);
-        tokio::time::timeout(Duration::from_secs(25), commit).await.expect("the large entry blocks the ledger");
-        faults.max_request_bytes.send_replace(None);
-        for index in order {
-            assert_eq!(cluster.read_sites(index).await.len(), sites.len());
-        }
+    let order = cluster.sort_by_leadership().await;
+    let faults = &cluster.get_node(order[0]).node.transport.faults;
+    faults.max_request_bytes.send_replace(Some(1400));
+    let sites: Vec<_> = (0..300).map(|index| format!("site-{index}").parse().unwrap()).collect();
+    let follower = cluster.get_node(order[1]);
+    let register_sites = async || follower.propose_command(Command::RegisterSites { sites: sites.clone() }).await.ok();
+    cluster.wait_until("the large entry commits", register_sites).await;
+    faults.max_request_bytes.send_replace(None);
+    for index in order {
+        assert_eq!(cluster.read_sites(index).await.len(), sites.len());
     }
 }
 
