@@ -67,6 +67,23 @@ def test_operator_audit_detects_tampering(cluster):
         check_detection(cluster, relay, ["--credentials", "auditor"], cases)
 
 
+def test_outage_during_the_model_downloads_is_no_violation(cluster):
+    def drop_model(path, body):
+        if "/model" in path:
+            raise ConnectionResetError
+        return body
+
+    cluster.add_site("north")
+    cluster.complete_run(1)
+    credentials = shutil.copytree(cluster.root / "cluster/operator", cluster.root / "auditor")
+    with Relay(cluster, credentials) as relay:
+        (credentials / "replicas.toml").write_text(f'format_version = 1\naddresses = ["{relay.address}"]\n')
+        relay.alter_reply = drop_model
+        result = cluster.run_process("audit", "--credentials", "auditor")
+    assert result.returncode == 1 and "no replica answered" in result.stderr, result.stdout + result.stderr
+    assert "the model of version" not in result.stdout
+
+
 def test_site_audit_detects_a_rewritten_chain_and_a_changed_receipt(cluster):
     cluster.add_site("north")
     cluster.complete_run(4)

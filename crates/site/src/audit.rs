@@ -253,13 +253,16 @@ impl<'a> Audit<'a> {
 
     async fn check_models(&mut self, first_version: u64) -> Result<(), ClientError> {
         let client = self.client;
-        let requests = stream::iter(self.versions.range(first_version..)).map(|(number, version)| async move {
-            (*number, version.manifest.epoch, client.download_model(&version.manifest).await.err())
+        let manifests: Vec<_> =
+            self.versions.range(first_version..).map(|(_, version)| version.manifest.clone()).collect();
+        let requests = stream::iter(manifests).map(|manifest| async move {
+            (manifest.version, manifest.epoch, client.download_model(&manifest).await.err())
         });
-        let failures: Vec<_> = requests.buffered(CONCURRENT_REQUEST_COUNT).collect().await;
-        for (version, version_epoch, error) in failures {
+        let mut replies = requests.buffered(CONCURRENT_REQUEST_COUNT);
+        while let Some((version, version_epoch, error)) = replies.next().await {
             match error {
                 None => {}
+                Some(error) if error.is_download_outage() => return Err(error),
                 Some(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     self.record_loss(version_epoch < self.epoch, format!("the model of version {version}"));
                 }

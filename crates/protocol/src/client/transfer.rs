@@ -18,6 +18,15 @@ use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, Uploa
 const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;
+const WRONG_HASH_CAUSE: &str = "has a wrong hash";
+
+impl ClientError {
+    /// Whether [`Client::download_model`] has failed because no node answered, and not for what a node sent.
+    pub fn is_download_outage(&self) -> bool {
+        matches!(self, Self::Unavailable(causes) | Self::Misconfigured(causes)
+            if !causes.values().any(|cause| cause.ends_with(WRONG_HASH_CAUSE)))
+    }
+}
 
 impl Client {
     /// Sends an upload and returns the ledger's record for (`site`, `round`).
@@ -94,7 +103,10 @@ impl Client {
             self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await?;
             let model = std::mem::take(&mut *lock_received());
             if Hash::digest_bytes(&model) != manifest.model_hash {
-                return Err(Failure::Transient(format!("the model of version {} has a wrong hash", manifest.version)));
+                return Err(Failure::Transient(format!(
+                    "the model of version {} {WRONG_HASH_CAUSE}",
+                    manifest.version
+                )));
             }
             Ok(model)
         })
