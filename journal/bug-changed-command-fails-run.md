@@ -1,12 +1,18 @@
-# A new leader fails the run after another reference command was installed (open)
+# A new leader fails the run after another reference command was installed
 
 **Found by** a tester of the core, as a lead.
 
-**How it showed.** With another `reference.command` in every `task.toml`, the active run continued until its leader was killed. The successor failed it, with an error that names the cause.
+**How it showed.** With another `reference.command` in every `task.toml`, the active run continued until its leader was killed. The successor failed it.
 
 **Cause.** A node loads only the command of its own `task.toml`, and the first leader had loaded the run's before the change.
 
-**Why it is open.** Letting followers keep the run's command would run one that their administrators have removed, against `docs/security.md`.
-Continuing with the new command would gate the run by a check that its task does not name.
+**Fix.** If no replica can run the run's command, the leader continues with the installed one, as it does with an edited script: the check's ID changes, and the
+baselines are scored again. The run must have had baselines, every reachable replica must have that command, and the task's hash must be the same.
+A command that an earlier run named marks outdated nodes, so the run still fails with it.
 
-**Expected failure.** `run_continues_under_a_new_leader_after_another_command_was_installed`.
+Letting followers keep the run's command would run one that their administrators have removed, against `docs/security.md`.
+
+**Tests.** `run_continues_under_a_new_leader_after_another_command_was_installed`, `run_continues_after_a_failover_with_baselines_of_the_new_command` and
+`run_does_not_continue_with_the_command_of_an_earlier_run_or_of_another_task`.
+
+**Cost.** The run's stored task names the earlier command; only `check_id` in the manifests shows the change. The replicas do not compare the new command's files until the next run.

@@ -24,7 +24,7 @@ candidate overtook it (`small-rise-replaces-better-release`). A change now count
 candidate's gives new baselines. `small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines` shows both.
 
 A third tester showed that a drift of 0.001% a round then spent the ten repeats, and refused 40 of 50 rounds (`drifting-score-refuses-rounds`). With the repeats spent,
-only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`.
+only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`. That left [stale scores](bug-stale-best-score-after-drift.md).
 
 **Open.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
 an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failure is

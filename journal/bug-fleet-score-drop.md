@@ -23,6 +23,12 @@ moves it by at least 10. But an honest loss shrinks with the step, which each re
 are compared by differences only: the case released a version 5% below an earlier one, four versions later.
 `small_drops_of_the_own_score_do_not_add_up_in_a_release` is expected to fail.
 
+**Failed attempt on the added drops.** The rule "release the last version whose own score is within 2% of the run's highest" was replayed on the ledgers of 24 nights
+(`compare --sites 5 --scale 0.1 --curve-interval 1`, seeds 1 to 8, the standard and hard forms with `--fleet-check`, and the field form with `--with dither`).
+Two releases were over 2% below the highest, by 2.4% and 2.9%. In both, the rule chose a version with a worse true return: -3.652 for -3.646, and -109.3 for -108.7.
+In the first, the version with the highest own score had -5.31. The own score follows one site, so it ranks versions worse than the differences do. The rule would also let a
+site at the median hold back a night's progress, against the bound of 1 point on a minority. It was not added.
+
 **Tests.** `fleet_check_refuses_a_lower_score_that_only_the_median_site_causes`,
 `loss_of_the_median_plant_shortens_the_step_until_the_score_drops_by_under_two_percent`,
 `loss_that_remains_at_the_shortest_step_costs_five_rounds`. `false_losses_do_not_block_the_releases` now includes the rule.

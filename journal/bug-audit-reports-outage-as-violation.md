@@ -1,0 +1,13 @@
+# `audit` reported an outage as broken promises
+
+**Found by** a tester of the core. 0.2.0 has it too.
+
+**How it showed.** All replicas were down for 15 s while the audit downloaded the models. It listed 14 violations, and the next audit none.
+
+**Cause.** `check_models` took every error but `not_found` for a violation.
+
+**Fix.** If no replica answers, the audit ends with that error, as it does for the upload lists. A model with a wrong hash remains a violation.
+
+**Test.** `test_outage_during_the_model_downloads_is_no_violation`.
+
+**Cost.** None.
