@@ -14,7 +14,7 @@ use crate::{StoreError, StoreResult};
 /// The newest version of the records, commands and rules that this build implements.
 ///
 /// Any change to the effect of an existing command needs a new version, and must depend on `LedgerState::version`.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 
 thread_local! {
     /// The format of the value that is being encoded or decoded. Serde passes no context to a field.
@@ -78,3 +78,4 @@ macro_rules! define_field_codec {
 
 define_field_codec!(since_format_2, 2);
 define_field_codec!(since_format_3, 3);
+define_field_codec!(since_format_4, 4);

@@ -283,8 +283,9 @@ impl Command {
                 3
             }
             Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
-            Self::AdoptLateDecisions { .. } | Self::AttestSigner { .. } | Self::AdoptTask { .. } => 3,
+            Self::AdoptLateDecisions { .. } => 3,
             Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
+            Self::AttestSigner { .. } | Self::AdoptTask { .. } => 4,
             _ => 1,
         }
     }

@@ -87,6 +87,10 @@ impl Ledger<'_> {
         self.state.version.ledger >= 3
     }
 
+    fn has_version_4_rules(&self) -> bool {
+        self.state.version.ledger >= 4
+    }
+
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
         let required_version = command.get_required_version();
         require!(
@@ -134,7 +138,7 @@ impl Ledger<'_> {
             Command::SetReleaseHold { held } => {
                 if !held {
                     // The end of the restore would start a new hold.
-                    if self.state.restore.is_some() && self.has_version_3_rules() {
+                    if self.state.restore.is_some() && self.has_version_4_rules() {
                         return Err(CommandError::Restoring.into());
                     }
                     tables::WITHHELD_RELEASE.delete_record(self.store, &())?;

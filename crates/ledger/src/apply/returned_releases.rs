@@ -69,6 +69,9 @@ impl Ledger<'_> {
 
     /// Records that the releases so far precede the current epoch's own.
     pub(super) fn record_first_release(&mut self) -> Outcome<()> {
+        if !self.has_version_4_rules() {
+            return Ok(());
+        }
         let mut first_releases = FIRST_RELEASES.get_record(self.store, &())?.unwrap_or_default();
         first_releases.insert(self.state.epoch, self.state.last_release + 1);
         Ok(FIRST_RELEASES.put_record(self.store, &(), &first_releases)?)

@@ -12,7 +12,7 @@ impl Ledger<'_> {
     pub(super) fn revoke_identity(&mut self, identity: String) -> Outcome<()> {
         let limit = RunSpec::MAX_LABEL_BYTES;
         require!(identity.len() <= limit, InvalidArgument, "identity must have at most {limit} bytes");
-        if let Some(operator) = identity.strip_prefix("operator ").filter(|_| self.has_version_3_rules()) {
+        if let Some(operator) = identity.strip_prefix("operator ").filter(|_| self.has_version_4_rules()) {
             self.invalidate_operator_tokens(operator)?;
         }
         self.append_revocations(vec![Revocation::Identity(identity)]).map(drop)
@@ -55,9 +55,11 @@ impl Ledger<'_> {
     pub(super) fn record_unreported_sites(&mut self, awaited_sites: &[SiteId]) -> Outcome<()> {
         let key_count = Keyring::load_keys(self.store)?.map_or(0, |keys| keys.count_keys());
         let mut earlier_counts = self.load_unreported_key_counts()?;
-        earlier_counts.retain(|_, earlier_count| *earlier_count > 0);
+        earlier_counts.retain(|_, earlier_count| *earlier_count > 0 && self.has_version_4_rules());
         let sites = awaited_sites.iter().chain(earlier_counts.keys()).cloned().collect();
-        EARLIER_KEY_COUNTS.put_record(self.store, &(), &earlier_counts)?;
+        if self.has_version_4_rules() {
+            EARLIER_KEY_COUNTS.put_record(self.store, &(), &earlier_counts)?;
+        }
         Ok(UNREPORTED_SITES.put_record(self.store, &(), &(key_count, sites))?)
     }
 
@@ -122,7 +124,7 @@ impl Ledger<'_> {
         }
         if self.state.restore.is_none() {
             self.adopt_late_releases(list.releases)?;
-        } else if list.is_restoring && self.has_version_3_rules() {
+        } else if list.is_restoring && self.has_version_4_rules() {
             self.defer_reversals(list.releases)?;
         } else if self.has_version_3_rules() {
             self.store_returned_releases(list.epoch, list.releases)?;

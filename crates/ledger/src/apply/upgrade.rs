@@ -43,7 +43,9 @@ impl Ledger<'_> {
     pub(super) fn rotate_signing_key(&mut self, key: SigningKey, access_hash: Hash) -> Outcome<()> {
         if self.store.is_key_rotation_due(access_hash)? {
             let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
-            KEY_EPOCHS.put_record(self.store, &(rotated.keys.len() as u64), &self.state.epoch)?;
+            if self.has_version_4_rules() {
+                KEY_EPOCHS.put_record(self.store, &(rotated.keys.len() as u64), &self.state.epoch)?;
+            }
             rotated.keys.push(key);
             rotated.access_hash = Some(access_hash);
             ROTATED_KEYS.put_record(self.store, &(), &rotated)?;

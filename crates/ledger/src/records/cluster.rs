@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_3};
+use crate::codec::{since_format_2, since_format_4};
 use crate::{Hash, HoldReason, NodeId, Release, SiteId};
 
 /// The ledger's counters and pointers. It has constant size.
@@ -76,7 +76,7 @@ pub struct Restore {
     pub version_bound: u64,
     pub round_bound: u64,
     /// The epochs that signed without this ledger's newest key, and that a majority of the sites has attested.
-    #[serde(default, with = "since_format_3")]
+    #[serde(default, with = "since_format_4")]
     pub confirmed_epochs: Vec<u64>,
 }
 

@@ -68,8 +68,8 @@ fn rules_of_version_2_are_unchanged() {
 #[test]
 fn newer_format_is_reported_and_not_misread() {
     let mut bytes = encode_value(&Command::SetReleaseHold { held: true });
-    bytes[0] = 4;
-    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 4, supported: 3 }));
+    bytes[0] = 5;
+    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 5, supported: 4 }));
 }
 
 #[test]

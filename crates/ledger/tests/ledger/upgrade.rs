@@ -31,3 +31,21 @@ fn replica_stops_at_an_upgrade_beyond_its_rules() {
     let result = apply_command(&mut Harness::with_version_1(1).store, create_upgrade(FORMAT_VERSION + 1));
     assert_eq!(result, Err(StoreError::NewerFormat { found: FORMAT_VERSION + 1, supported: FORMAT_VERSION }));
 }
+
+#[test]
+fn commands_of_version_4_wait_for_its_upgrade() {
+    let mut ledger = Harness::with_version_1(1);
+    ledger.apply_valid(create_upgrade(3));
+    let commands = [
+        Command::AttestSigner { site: get_site_id(0), document: "{}".into() },
+        Command::AdoptTask { task_hash: Hash::digest_bytes(b"task"), task_text: String::new() },
+    ];
+    commands.iter().for_each(|command| ledger.assert_outdated(command.clone()));
+
+    let previous = ledger.get_state().version;
+    let version = ClusterVersion { ledger: FORMAT_VERSION, ..previous };
+    ledger.apply_valid(Command::Upgrade { previous, version, schedule_spec: None, now_ms: 0 });
+    for command in commands {
+        ledger.apply_valid(command);
+    }
+}
