@@ -1,11 +1,13 @@
 """A cluster on loopback, set up through the command line as docs/deploy.md describes."""
 
+import fcntl
 import json
 import os
 import random
 import shutil
 import socket
 import subprocess
+import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterable
@@ -16,24 +18,31 @@ from .https import TIMEOUT_SECONDS
 
 T = TypeVar("T")
 
-# A port stays unbound until its node starts, so a successful bind does not show that it is unassigned.
+# Below the ephemeral range, the range of `pessimist local`, and the default port that some tests name.
+PORTS = range(2048, 7400, 2)
+# A port is unbound while its node is stopped, so a successful bind does not show that it is unassigned.
 _assigned_ports: set[int] = set()
+# Each process locks the byte at each of its ports until it exits.
+_port_lock_descriptor = os.open(
+    f"{tempfile.gettempdir()}/pessimist-test-ports-{os.geteuid()}", os.O_CREAT | os.O_RDWR, 0o600
+)
 
 
 def find_free_address() -> str:
-    """Returns a loopback address whose port and next port are free, below the ephemeral range."""
-    while True:
-        port = random.SystemRandom().randrange(10000, 32000, 2)
+    """Returns a loopback address whose port and next port are free, and that no running test process has returned."""
+    for port in random.SystemRandom().sample(PORTS, len(PORTS)):
         if port in _assigned_ports:
             continue
         with socket.socket() as first, socket.socket() as second:
             try:
+                fcntl.lockf(_port_lock_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
                 first.bind(("127.0.0.1", port))
                 second.bind(("127.0.0.1", port + 1))
             except OSError:
                 continue
         _assigned_ports.add(port)
         return f"127.0.0.1:{port}"
+    raise OSError(f"no port in {PORTS} is free")
 
 
 def wait_until(get_value: Callable[[], T], description: str) -> T:
