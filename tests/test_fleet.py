@@ -93,7 +93,6 @@ def test_fleet_check_publishes_most_rounds_of_an_honest_night(binary):
     assert json.loads(subprocess.check_output([binary, "compare", *arguments]))["rounds_refused"] < 10
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="journal/bug-one-noisy-site-disputes-action.md")
 def test_one_site_with_noisy_setpoints_disputes_no_action(binary, tmp_path):
     subprocess.run([binary, "generate", tmp_path, "--sites=8", "--scale=0.1", "--seed=52001"], check=True)
     sites = json.loads((tmp_path / "ground-truth.json").read_text())["fleet"]["sites"]

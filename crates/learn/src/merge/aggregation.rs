@@ -38,6 +38,8 @@ pub struct AggregateEstimate {
     pub extrapolation: Extrapolation,
     /// The changes of the action that do not rest on a minority's wide exploration.
     pub shared_range: [f32; 2],
+    /// Whether widely exploring sites that request `gradient`'s direction have most of the weight.
+    pub is_led_by_wide_sites: bool,
 }
 
 /// Returns the largest cap on the relevances under which no site has more than `identifiability / quorum` of the total

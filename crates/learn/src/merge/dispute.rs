@@ -4,6 +4,7 @@
 //! both cases. See `journal/bug-quarter-errs-near-the-policy.md`.
 
 use super::aggregation::{AggregateEstimate, Vote, compute_capped_median};
+use super::exploration::count_minority;
 use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_mean, compute_median};
@@ -22,16 +23,16 @@ pub struct Extrapolation {
 }
 
 impl Extrapolation {
-    /// `gradient` is the aggregate of `votes`.
-    pub fn new(votes: &[Vote<Estimate>], gradient: f32) -> Self {
+    /// `gradient` is the aggregate of `votes`. `roster_size` also counts the sites that have no vote.
+    pub fn new(votes: &[Vote<Estimate>], gradient: f32, roster_size: usize) -> Self {
         let mut voters: Vec<_> = votes.iter().filter(|vote| vote.identifiability > 0.5).collect();
         let offsets = voters.iter().map(|vote| vote.value.offset);
         let offset_range =
             [offsets.clone().reduce(f32::min).unwrap_or(f32::MIN), offsets.reduce(f32::max).unwrap_or(f32::MAX)];
         let extrapolation = Self { offset_range, ..Self::default() };
         let return_offset = extrapolation.get_return_offset();
-        let minority_count = votes.len() / 4;
-        if return_offset * gradient >= 0.0 || minority_count == 0 || voters.len() < minority_count + MIN_VOTER_COUNT {
+        let minority_count = count_minority(voters.len(), votes.len(), roster_size);
+        if return_offset * gradient >= 0.0 || minority_count == 0 {
             return extrapolation;
         }
         let get_weight = |vote: &&Vote<Estimate>| vote.identifiability * vote.relevance;
@@ -69,17 +70,17 @@ pub fn find_disputed_actions(estimates: &[AggregateEstimate], action_count: usiz
             let estimates = estimates.iter().skip(action).step_by(action_count);
             compute_mean(estimates.map(|estimate| f32::from(is_counted(estimate))))
         };
-        let is_side_unconfirmed = |(side, sign): (usize, f32)| {
+        let is_side_unconfirmed = |sign: f32| {
             let is_unconfirmed = |AggregateEstimate { extrapolation, .. }: &AggregateEstimate| {
                 extrapolation.is_unconfirmed && sign * extrapolation.get_return_offset() > 0.0
             };
-            // Where the shared range ends, the policy cannot go far enough for the others to oppose it at most states.
-            let is_limited = |estimate: &AggregateEstimate| estimate.shared_range[side].abs() < f32::MAX;
+            // The shared range stops a step that wide sites lead, before the others can oppose it at most states.
             measure_rate(&is_unconfirmed) > 0.5
-                || measure_rate(&|estimate| is_unconfirmed(estimate) && is_limited(estimate)) > MAX_DISPUTE_RATE
+                || measure_rate(&|estimate| is_unconfirmed(estimate) && estimate.is_led_by_wide_sites)
+                    > MAX_DISPUTE_RATE
         };
         measure_rate(&|estimate| estimate.extrapolation.is_disputed) > MAX_DISPUTE_RATE
-            || [(0, 1.0), (1, -1.0)].into_iter().any(is_side_unconfirmed)
+            || [1.0, -1.0].into_iter().any(is_side_unconfirmed)
     };
     (0..action_count).filter(|action| earlier.contains(action) || is_disputed(*action)).collect()
 }
@@ -100,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_dispute_needs_clear_gradients_at_two_sites_that_vary_the_action() {
-        let is_disputed = |votes: &[Vote<Estimate>]| Extrapolation::new(votes, -9.0).is_disputed;
+        let is_disputed = |votes: &[Vote<Estimate>]| Extrapolation::new(votes, -9.0, 8).is_disputed;
         let mut votes = create_votes(&[-9.0, -9.0, 9.0, 9.0, -9.0, -9.0, -9.0, -9.0]);
         assert!(is_disputed(&votes));
         assert!(!is_disputed(&create_votes(&[-9.0, -9.0, 1e9, -9.0, -9.0, -9.0, -9.0, -9.0])));
@@ -109,12 +110,21 @@ mod tests {
         assert!(!is_disputed(&votes));
     }
 
+    /// See `journal/bug-absent-site-disables-shared-range.md`.
+    #[test]
+    fn an_action_of_a_quarter_of_the_roster_is_unconfirmed_while_another_site_is_absent() {
+        let mut votes = create_votes(&[-9.0, -9.0, -9.0, 2.0, -9.0, -9.0, -9.0, -9.0, -9.0, -9.0, -9.0]);
+        votes[..3].iter_mut().for_each(|vote| vote.relevance = 1.0);
+        let results = [11, 12].map(|roster_size| Extrapolation::new(&votes, -9.0, roster_size).is_unconfirmed);
+        assert_eq!(results, [false, true]);
+    }
+
     #[test]
     fn an_action_within_the_logs_or_on_its_return_is_not_disputed() {
         let mut votes = create_votes(&[-9.0, 9.0, 9.0, 9.0]);
-        assert!(Extrapolation::new(&votes, -9.0).is_disputed && !Extrapolation::new(&votes, 9.0).is_disputed);
+        assert!(Extrapolation::new(&votes, -9.0, 4).is_disputed && !Extrapolation::new(&votes, 9.0, 4).is_disputed);
         votes[0].value.offset = -1.0;
-        assert!(!Extrapolation::new(&votes, -9.0).is_disputed);
+        assert!(!Extrapolation::new(&votes, -9.0, 4).is_disputed);
     }
 
     #[test]
@@ -125,14 +135,15 @@ mod tests {
                 (value.offset, value.gradient) = (sign * (value.offset + nearest_offset - 1.0), sign * value.gradient);
                 value.standard_deviation = 1.0;
             }
-            let extrapolation = Extrapolation::new(&votes, -9.0 * sign);
+            let extrapolation = Extrapolation::new(&votes, -9.0 * sign, votes.len());
             AggregateEstimate { extrapolation, shared_range: [f32::MIN, f32::MAX], ..Default::default() }
         };
         let is_disputed = |estimates: &[AggregateEstimate]| find_disputed_actions(estimates, 1, &[]) == [0];
         let gradients = [-9.0, -9.0, -9.0, -9.0, 2.0, -9.0, -9.0, -9.0];
         let [below, above] = [1.0, -1.0].map(|sign| create_estimate(sign, 2.0, &gradients));
         assert!(is_disputed(&[below]) && is_disputed(&[above]) && !is_disputed(&[below, above]));
-        assert!(is_disputed(&[AggregateEstimate { shared_range: [0.0, f32::MAX], ..below }, above]));
+        assert!(is_disputed(&[AggregateEstimate { is_led_by_wide_sites: true, ..below }, above]));
+        assert!(!is_disputed(&[AggregateEstimate { shared_range: [-1.0, f32::MAX], ..below }, above]));
         assert!(!is_disputed(&[create_estimate(1.0, 0.5, &gradients)]));
         assert!(!is_disputed(&[create_estimate(1.0, 2.0, &[-9.0; 8])]));
         // The nearest of these four sites has 64% of the weight.

@@ -8,7 +8,7 @@ use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
 use super::designs::DesignMetric;
 use super::diagnosis::measure_identifiabilities;
 use super::dispute::Extrapolation;
-use super::exploration::{find_shared_range, find_wide_minority};
+use super::exploration::{find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
 use crate::Contribution;
 use crate::constants::*;
 use crate::evaluation::Estimate;
@@ -175,6 +175,11 @@ impl<'a> Ensemble<'a> {
         self.members.is_empty()
     }
 
+    /// Returns the number of sites in the fleet, including the absent and the flagged ones.
+    fn get_roster_size(&self) -> usize {
+        self.input.states.roster_size.max(self.input.contributions.len())
+    }
+
     /// Returns each member's site and mean weight.
     pub fn list_supports(&self) -> impl Iterator<Item = (&str, f32)> {
         self.members.iter().map(|member| (member.contribution.site, compute_mean(member.weights.iter().copied())))
@@ -188,7 +193,7 @@ impl<'a> Ensemble<'a> {
                 let variation = member.contribution.scores.summary.statistics.action_variations[action];
                 (member.identifiabilities[action] > 0.5).then_some(variation)
             };
-            find_wide_minority(&self.members.iter().map(get_variation).collect::<Vec<_>>())
+            find_wide_minority(&self.members.iter().map(get_variation).collect::<Vec<_>>(), self.get_roster_size())
         };
         let minorities: Vec<_> = (0..self.input.states.parent.count_actions()).map(find_minority).collect();
         let aggregate_state = |state| {
@@ -220,14 +225,17 @@ impl<'a> Ensemble<'a> {
         let average = aggregate_votes(votes.clone(), self.has_unlike_plants);
         let (support_weight, support_offset) = self.measure_support(members, action);
         let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
+        // In a large fleet, a state has a sample of the members.
+        let sampled_roster_size = members.len() * self.get_roster_size() / self.members.len();
         let distance = state_distance / MAX_STATE_DISTANCE;
         AggregateEstimate {
             // All sites extrapolate alike, so no median removes the error at a distant state.
             standard_error: average.standard_error.hypot(distance.min(2.0) * average.gradient),
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
-            extrapolation: Extrapolation::new(&votes, average.gradient),
+            extrapolation: Extrapolation::new(&votes, average.gradient, sampled_roster_size),
             shared_range: find_shared_range(&votes, &is_wide),
+            is_led_by_wide_sites: is_step_led_by_wide_sites(&votes, &is_wide, average.gradient),
             ..average
         }
     }

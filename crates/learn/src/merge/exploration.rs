@@ -12,13 +12,20 @@ use crate::statistics::compute_median;
 /// standard deviation.
 const COMPARISON_DISTANCES: [f32; 8] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0];
 
-/// Returns whether each site varies an action far more than the median site. No site does if over a quarter would, since
-/// an honest one is then among them. `variations` has `None` for a site that does not vary the action.
-pub fn find_wide_minority(variations: &[Option<f32>]) -> Vec<bool> {
-    let (voters, minority_count) = (variations.iter().flatten().copied(), variations.len() / 4);
+/// Returns how many of the voters count as a minority: a quarter of `roster_size`, since the absent sites may all be honest.
+/// [`MIN_VOTER_COUNT`] other voters must remain. The result is 0 if they do not beside a quarter of `member_count`.
+pub fn count_minority(voter_count: usize, member_count: usize, roster_size: usize) -> usize {
+    let max_count = voter_count.saturating_sub(MIN_VOTER_COUNT);
+    if max_count < member_count / 4 { 0 } else { max_count.min(roster_size / 4) }
+}
+
+/// Returns whether each site varies an action far more than the median site. No site does if over a quarter of `roster_size`
+/// would, since an honest one is then among them. `variations` has `None` for a site that does not vary the action.
+pub fn find_wide_minority(variations: &[Option<f32>], roster_size: usize) -> Vec<bool> {
+    let voters = variations.iter().flatten().copied();
+    let minority_count = count_minority(voters.clone().count(), variations.len(), roster_size);
     let max_variation = MAX_VARIATION_RATIO * compute_median(voters.clone());
-    let is_minority = voters.clone().count() >= minority_count + MIN_VOTER_COUNT
-        && voters.filter(|&variation| variation > max_variation).count() <= minority_count;
+    let is_minority = voters.filter(|&variation| variation > max_variation).count() <= minority_count;
     variations.iter().map(|&variation| is_minority && variation > Some(max_variation)).collect()
 }
 
@@ -44,6 +51,15 @@ pub fn find_shared_range(votes: &[Vote<Estimate>], is_wide: &[bool]) -> [f32; 2]
     })
 }
 
+/// Returns whether the votes with `is_wide` that share the sign of `gradient` have most of the weight at the policy's action.
+pub fn is_step_led_by_wide_sites(votes: &[Vote<Estimate>], is_wide: &[bool], gradient: f32) -> bool {
+    let get_signed_weight = |(vote, &is_wide): (&Vote<Estimate>, &bool)| {
+        let is_leading = is_wide && vote.value.gradient * gradient > 0.0;
+        (if is_leading { 1.0 } else { -1.0 }) * vote.identifiability * vote.relevance
+    };
+    votes.iter().zip(is_wide).filter(|(vote, _)| vote.identifiability > 0.5).map(get_signed_weight).sum::<f32>() > 0.0
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -53,7 +69,7 @@ mod tests {
         let count_wide_sites = |wide_count: usize, other_count: usize| {
             let mut variations = [vec![Some(3.0); wide_count], vec![Some(1.0); other_count]].concat();
             variations.resize(12, None);
-            find_wide_minority(&variations).into_iter().filter(|&is_wide| is_wide).count()
+            find_wide_minority(&variations, 12).into_iter().filter(|&is_wide| is_wide).count()
         };
         let counts = [(3, 9), (4, 8), (1, 2), (0, 0)].map(|(wide, other)| count_wide_sites(wide, other));
         assert_eq!(counts, [3, 0, 0, 0]);
@@ -61,10 +77,29 @@ mod tests {
 
     /// See `journal/bug-absent-site-disables-shared-range.md`.
     #[test]
-    #[should_panic(expected = "no site counts as wide")]
     fn a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent() {
         let variations = [vec![Some(3.0); 3], vec![Some(1.0); 8]].concat();
-        assert!(find_wide_minority(&variations).contains(&true), "no site counts as wide");
+        assert!(find_wide_minority(&variations, 12).contains(&true), "no site counts as wide");
+    }
+
+    #[test]
+    fn absent_sites_never_reduce_the_minority_below_a_quarter_of_the_members() {
+        let counts = [8, 6, 5, 4].map(|voter_count| count_minority(voter_count, 8, 12));
+        assert_eq!(counts, [3, 3, 2, 0]);
+    }
+
+    /// See `journal/bug-one-noisy-site-disputes-action.md`.
+    #[test]
+    fn a_wide_site_leads_only_a_step_that_it_requests_with_most_of_the_weight() {
+        let create_vote = |gradient, relevance| Vote {
+            value: Estimate { gradient, ..Estimate::default() },
+            identifiability: 1.0,
+            relevance,
+        };
+        let results = [(-1.0, 0.6), (-1.0, 0.4), (1.0, 0.6)].map(|(gradient, relevance)| {
+            is_step_led_by_wide_sites(&[create_vote(gradient, relevance), create_vote(-1.0, 0.5)], &[true, false], -1.0)
+        });
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]

@@ -245,6 +245,22 @@ fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators
     }
 }
 
+/// See `journal/bug-absent-site-disables-shared-range.md`.
+#[test]
+fn a_faulty_quarter_is_disputed_while_honest_sites_are_absent() {
+    for (absent_sites, optimum_error) in [(&[4][..], 12.0), (&[5, 6, 7, 11], 12.0), (&[5, 6, 7, 11], 0.0)] {
+        let logs = generate_logs_with_wrong_optimum(1.0, optimum_error);
+        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |index, upload| {
+            if absent_sites.contains(&index) {
+                *upload = TensorMap::default();
+            }
+        });
+        let cost = measure_cost(&candidate.model.get_policy());
+        assert!(cost < 16.0, "the policy loses to the operators without sites {absent_sites:?}: cost {cost}");
+        assert_eq!(candidate.disputed_actions.is_empty(), optimum_error == 0.0);
+    }
+}
+
 #[test]
 fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs_with_wrong_optimum(1.0, 12.0), create_settings());
