@@ -106,7 +106,17 @@ fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeS
             && size.max(size.recip()) > MIN_SIZE_FACTOR
             && outliers.iter().any(|&column| is_disturbance(column))
             && factors.all(|factor| (0.5..2.0).contains(&(factor / size)));
-        Some(if is_size { Diagnosis::UnusualPlant } else { Diagnosis::WrongUnit })
+        // Far lower actions, as in a successful trial, can raise a controlled observation as a larger unit would.
+        let has_low_action = (roles.len()..fleet.len()).any(|action| {
+            let ((mean, scale), (fleet_mean, fleet_scale)) = (site[action], fleet[action]);
+            mean.abs() < fleet_mean.abs() && (mean - fleet_mean).hypot(scale) > MAX_UNIT_DISTANCE * fleet_scale
+        });
+        let is_raised = |&column: &usize| {
+            roles.get(column) == Some(&Role::Controlled)
+                && (1.0..MIN_UNIT_FACTOR).contains(&(site[column].0 / fleet[column].0))
+        };
+        let diagnosis = if is_size { Diagnosis::UnusualPlant } else { Diagnosis::WrongUnit };
+        (!has_low_action || !outliers.iter().all(is_raised)).then_some(diagnosis)
     };
     columns.iter().map(diagnose_site).collect()
 }

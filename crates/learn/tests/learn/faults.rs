@@ -4,7 +4,7 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, MergeInput, RoundPosition, Settings, evaluate_upload, merge_contributions,
 };
 use pessimist_nn::TensorMap;
-use pessimist_task::{Coverage, Log};
+use pessimist_task::{Coverage, Log, Role};
 
 use crate::fixture::{Fleet, change_tensor, create_settings, create_task, generate_log, generate_logs, measure_cost};
 
@@ -219,6 +219,26 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     assert!(read_effect_on_demand(&candidate) < 0.002);
     let cost = measure_cost(&candidate.model.get_policy());
     assert!(cost < 4.0, "cost {cost}");
+}
+
+/// See `journal/bug-trial-plant-flagged-wrong-unit.md`.
+#[test]
+fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
+    let mut task = create_task();
+    task.observations[1].role = Some(Role::Controlled);
+    let has_wrong_unit = |margin: f32, flow_factor: f32| {
+        let mut logs = generate_logs(6, 1.0);
+        logs[0] = generate_log(0, 3000, margin, 1.0);
+        // The second observation becomes a flow, which rises as the temperature falls.
+        for (site, log) in logs.iter_mut().enumerate() {
+            let factor = if site == 0 { flow_factor } else { 1.0 };
+            log.observations.chunks_mut(2).for_each(|state| state[1] = factor * 30.0 / (state[1] - 35.0));
+        }
+        let candidate = Fleet::new(&task, &logs, create_settings()).run_night(1, |_, _| ());
+        list_faults(&candidate).contains(&(0, Diagnosis::WrongUnit))
+    };
+    let cases = [(-22.0, 1.0), (4.0, 2.2), (-22.0, 3.6), (-22.0, 0.01)];
+    assert_eq!(cases.map(|(margin, flow_factor)| has_wrong_unit(margin, flow_factor)), [false, true, true, true]);
 }
 
 /// The first three of 12 sites have operators with `margin`, and rewards that put the optimum `optimum_error` too low.
