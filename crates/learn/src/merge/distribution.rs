@@ -71,12 +71,16 @@ fn convert_components(mixture: &Mixture, site: &LogStatistics, model: &GlobalMod
     let fleet = model.get_site_normalizations(&site.profile).observation;
     let conversion = site.moments.observation.replace_zero_scales().get_conversion(&fleet);
     let mut components = mixture.clone().normalize_states(&conversion).components;
-    components.retain(|component| component.is_within(3.0 * MAX_INPUT));
-    for column in 0..model.count_observations() {
-        let constant = site.get_constant(column).map(|value| fleet.normalize_value(column, value));
-        if let Some(value) = constant.or(site.profile.is_absent(column).then_some(f32::NAN)) {
-            components.iter_mut().for_each(|component| component.set_constant(column, value));
-        }
-    }
+    // A site's scale of a constant or absent column is arbitrary, so its converted spread must not drop a component.
+    let absent_columns = (0..model.count_observations()).filter(|&column| site.profile.is_absent(column));
+    let constants = (0..model.count_observations())
+        .filter_map(|column| Some((column, fleet.normalize_value(column, site.get_constant(column)?))));
+    components.retain_mut(|component| {
+        constants.clone().for_each(|(column, value)| component.set_constant(column, value));
+        absent_columns.clone().for_each(|column| component.set_constant(column, 0.0));
+        let is_bounded = component.is_within(3.0 * MAX_INPUT);
+        absent_columns.clone().for_each(|column| component.set_constant(column, f32::NAN));
+        is_bounded
+    });
     components
 }

@@ -1,12 +1,12 @@
 //! Whole nights on tasks with known optima.
 
-use pessimist_learn::{Method, Settings};
+use pessimist_learn::{Method, Settings, SiteProfile};
 use pessimist_nn::Matrix;
-use pessimist_task::{Log, LogBuilder, Role, Task};
+use pessimist_task::{Log, LogBuilder, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
-use crate::fixture::{Fleet, create_settings, create_task, generate_log, generate_logs, measure_cost};
+use crate::fixture::{Fleet, compute_action, create_settings, create_task, generate_log, generate_logs, measure_cost};
 
 #[test]
 fn the_policy_beats_every_operator_at_any_reward_scale() {
@@ -137,4 +137,43 @@ fn the_policy_learns_to_avoid_termination() {
             assert!(position.abs() < 1.0, "position {position}");
         }
     }
+}
+
+/// Returns the first and the last site's speed at a load of 0.25. Site `index` logs a level of `get_level(index)` plus noise
+/// of up to `level_range`, and its best speed is the load. Where that is `None`, it is 1 less the load.
+fn learn_speeds(get_level: fn(u8) -> Option<f32>, level_range: f32) -> [f32; 2] {
+    let mut task = create_task();
+    task.discount = 0.5;
+    task.observations =
+        vec![Variable::new("load", 0.0, 1.0), Variable { optional: true, ..Variable::new("level", 0.0, 100.0) }];
+    task.actions = vec![Variable::new("speed", 0.0, 1.0)];
+    let generate_site_log = |index: u8| {
+        let (mut builder, mut generator) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(index.into()));
+        builder.start_segment("pump", 0);
+        for _ in 0..2000 {
+            let [load, noise, speed]: [f32; 3] = generator.random();
+            let (level, best_speed) =
+                get_level(index).map_or((0.0, 1.0 - load), |level| (level + level_range * noise, load));
+            builder.push_row(&[load, level], &[speed], -(speed - best_speed).powi(2), false);
+        }
+        Log { is_observation_absent: vec![false, get_level(index).is_none()], ..builder.build_log() }
+    };
+    let logs: Vec<Log> = (0..6).map(generate_site_log).collect();
+    let model = Fleet::new(&task, &logs, create_settings()).run_night(12, |_, _| ()).model;
+    [&logs[0], &logs[5]]
+        .map(|log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[0.25, log.observations[1]]))
+}
+
+/// See `journal/bug-small-constant-stops-training.md`.
+#[test]
+fn a_small_constant_does_not_prevent_training() {
+    let speeds = [learn_speeds(|_| Some(0.002), 0.0), learn_speeds(|index| Some(1e-4 + 1e-5 * f32::from(index)), 0.0)];
+    assert!(speeds.as_flattened().iter().all(|speed| (speed - 0.25).abs() < 0.1), "speeds {speeds:?}");
+}
+
+/// See `journal/bug-small-constant-stops-training.md`.
+#[test]
+fn an_optional_observation_far_from_zero_is_learned_with_and_without_its_sensor() {
+    let speeds = learn_speeds(|index| (index < 3).then_some(20.0), 1.0);
+    assert!((speeds[0] - 0.25).abs() < 0.1 && (speeds[1] - 0.75).abs() < 0.1, "speeds {speeds:?}");
 }
