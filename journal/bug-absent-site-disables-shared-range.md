@@ -23,6 +23,8 @@ These seeds, from 61000, were chosen before the measurement. The sites were kept
 | Six `low-participation`, and four `wrong-meter --dominant-faults` | | The same |
 | `poor-exploring`, two honest sites absent | 48, 30 | 42, 30 |
 
+The tester's `local` run now scores 19. One faulty fleet of 120 with four honest sites absent scores 40.
+
 **Cost.** The last row: an honest quarter that explores widely is now limited during an absence too.
 
 **Limits.** With four honest sites absent, seed 41006 scores -53: the median site's deviation rises, and too few states count as unconfirmed. Seed 61002 scores 0 with every site.

@@ -10,6 +10,7 @@ Case: `trial-plant-flagged-wrong-unit`. **Found by** a tester of the plant's sid
 deviations, and all its outliers are controlled observations whose means grew less than fourfold.
 
 **Cost.** A sensor in Fahrenheit is missed if it is the only wrong column of a plant that is also run that far below the fleet.
+Six `wrong-unit` and `mixed-faults` fleets flag as many sites after two rounds as before.
 
 **Limits.** A trial that raises an action, or that moves an observation by eight standard deviations and its action by under four, can still be flagged. Neither was seen.
 The test plants have one season, so their spread is narrow.
