@@ -169,6 +169,7 @@ impl Controller {
         let fault = describe_faults(disable_cause, &readings);
         // A restart continues from this copy, so it must include the stored history. The decision reports an error.
         self.advisor.follow_replaced_files().ok();
+        self.record.follow_replaced_file()?;
         let sensor_history = self.reader.get_sensor_history();
         let mut row = self.reader.push_values(step_start, &self.series, &values);
         let poll_time = PollTime { step_start, now, read_duration };
@@ -362,6 +363,70 @@ mod tests {
         let timestamp = controller.record.get_pending_row().unwrap().timestamp + controller.step;
         let row = controller.reader.push_values(timestamp, "", &[("flow", 0.905), ("burner", 1.0), ("setpoint", 90.0)]);
         assert_eq!(row.problem.as_deref(), Some("flow is frozen at 0.905"));
+    }
+
+    fn send_polls(directory: &Path, polls: &[(i64, f64)]) -> Controller {
+        let mut controller = create_controller(TASK_TEXT, directory);
+        for &(seconds, flow) in polls {
+            send_poll(&mut controller, [seconds, 0], flow, 1.0);
+        }
+        controller
+    }
+
+    /// Returns the minute of each recorded row.
+    fn list_recorded_minutes(directory: &Path) -> Vec<i8> {
+        let path = std::fs::read_dir(directory.join("recorded")).unwrap().next().unwrap().unwrap().path();
+        let text = std::fs::read_to_string(path).unwrap();
+        text.lines().skip(2).map(|line| line[14..16].parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn late_mount_keeps_the_pending_row_and_its_violation() {
+        // The polls before the mount, those after it, and the minutes in the disk's log.
+        for (earlier_polls, later_polls, expected) in [
+            (&[(550, 1.0)][..], &[(600, 1.0), (900, 1.0)][..], &[0, 5, 10][..]),
+            (&[(600, 1.0)], &[(900, 1.0)], &[0, 5, 10]),
+            (&[(420, 1.0)], &[(600, 1.0)], &[0, 5, 5]),
+            (&[(600, 1.0)], &[(700, 1.5), (900, 1.0)], &[0, 5, 10]),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let [mount_point, disk] = ["data", "disk"].map(|name| directory.path().join(name));
+            send_polls(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)]);
+            std::fs::rename(&mount_point, &disk).unwrap();
+            let mut controller = send_polls(&mount_point, earlier_polls);
+            std::fs::remove_dir_all(&mount_point).unwrap();
+            std::fs::rename(&disk, &mount_point).unwrap();
+            for &(seconds, flow) in later_polls {
+                send_poll(&mut controller, [seconds, 0], flow, 1.0);
+            }
+            assert_eq!(list_recorded_minutes(&mount_point), expected, "{earlier_polls:?}");
+            assert!(describe_fallbacks(&controller).contains("pump_capacity is 1.5"), "{earlier_polls:?}");
+            assert!(controller.record.get_violation().is_none(), "{earlier_polls:?}");
+        }
+    }
+
+    #[test]
+    fn earlier_or_partial_copy_of_the_pending_row_repeats_no_row_and_no_fallback() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("control/pending-row.json");
+        let mut controller = send_polls(directory.path(), &[(0, 1.0), (100, 1.5)]);
+        let copy = std::fs::read(&path).unwrap();
+        send_poll(&mut controller, [300, 0], 1.0, 1.0);
+        let expected = describe_fallbacks(&controller);
+        for (seconds, length) in [(600, copy.len()), (900, copy.len() / 2), (1200, copy.len())] {
+            std::fs::write(&path, &copy[..length]).unwrap();
+            send_poll(&mut controller, [seconds, 0], 1.0, 1.0);
+        }
+        assert_eq!(describe_fallbacks(&controller), expected);
+
+        // The next process starts from the copy, which is under the mount point.
+        drop(controller);
+        let current = std::fs::read(&path).unwrap();
+        std::fs::write(&path, copy).unwrap();
+        let mut controller = send_polls(directory.path(), &[]);
+        std::fs::write(&path, current).unwrap();
+        send_poll(&mut controller, [1500, 0], 1.0, 1.0);
+        assert_eq!(list_recorded_minutes(directory.path()), [0, 5, 10, 15, 20]);
     }
 
     #[test]

@@ -37,13 +37,24 @@ pub struct PendingRow {
     pub sensor_history: SensorHistory,
 }
 
+/// Which lines of the log may hold a row already.
+#[derive(Clone, Copy, PartialEq)]
+enum DuplicateCheck {
+    None,
+    /// The row is from an earlier process, which may have appended it before it ended. Any other line with its
+    /// timestamp is another step, from before the clock was set back.
+    LastLine,
+    /// The row may be from an earlier copy of the directory.
+    AllLines,
+}
+
 pub struct Recorder {
     log_directory: PathBuf,
     pending_path: PathBuf,
     timestamp_column: String,
     pending_row: Option<PendingRow>,
-    /// Whether `pending_row` is from an earlier process, which may have appended it before it ended.
-    is_restored: bool,
+    /// Applies to `pending_row`.
+    duplicate_check: DuplicateCheck,
 }
 
 fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
@@ -66,12 +77,29 @@ impl Recorder {
             pending_path,
             timestamp_column: timestamp_column.into(),
             pending_row,
-            is_restored: true,
+            duplicate_check: DuplicateCheck::LastLine,
         })
     }
 
     pub fn get_pending_row(&self) -> Option<&PendingRow> {
         self.pending_row.as_ref()
+    }
+
+    /// Returns the file's row if it is not the pending one, as on a disk that was mounted after the start. A file that
+    /// cannot be read has no row to keep, and the next save replaces it.
+    pub fn read_unknown_row(&self) -> Option<PendingRow> {
+        let stored: PendingRow = load_state(&self.pending_path).ok()??;
+        let is_known = |row: &PendingRow| (row.timestamp, &row.cells) == (stored.timestamp, &stored.cells);
+        (!self.pending_row.as_ref().is_some_and(is_known)).then_some(stored)
+    }
+
+    /// Appends a result of [`Self::read_unknown_row`], and returns whether the log lacked it.
+    pub fn append_unknown_row(&mut self, row: &PendingRow) -> anyhow::Result<bool> {
+        // The pending row may be one that an earlier process left under the mount point.
+        if self.duplicate_check == DuplicateCheck::LastLine {
+            self.duplicate_check = DuplicateCheck::AllLines;
+        }
+        self.append_row(row, DuplicateCheck::AllLines)
     }
 
     pub fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
@@ -84,13 +112,19 @@ impl Recorder {
     pub fn start_row(&mut self, outcome: Cells, next_row: PendingRow) -> anyhow::Result<()> {
         if let Some(mut row) = self.pending_row.take() {
             row.cells.extend(outcome);
-            self.append_row(&row).with_context(|| format!("cannot append to {}", self.log_directory.display()))?;
+            self.append_row(&row, self.duplicate_check)?;
         }
-        self.is_restored = false;
+        self.duplicate_check = DuplicateCheck::None;
         save_state(&self.pending_path, self.pending_row.insert(next_row))
     }
 
-    fn append_row(&self, row: &PendingRow) -> anyhow::Result<()> {
+    /// Returns false if `duplicate_check` finds `row` in the log.
+    fn append_row(&self, row: &PendingRow, duplicate_check: DuplicateCheck) -> anyhow::Result<bool> {
+        self.write_line(row, duplicate_check)
+            .with_context(|| format!("cannot append to {}", self.log_directory.display()))
+    }
+
+    fn write_line(&self, row: &PendingRow, duplicate_check: DuplicateCheck) -> anyhow::Result<bool> {
         let header = encode_line(&self.timestamp_column, row.cells.keys())?;
         // A changed set of columns starts another file.
         let name = format!("{}-{}.csv", row.timestamp.strftime("%F"), &blake3::hash(&header).to_hex()[..8]);
@@ -98,23 +132,25 @@ impl Recorder {
         let timestamp = row.timestamp.to_string();
         let line = encode_line(&timestamp, row.cells.values())?;
         let Some(contents) = read_optional_file(&path)? else {
-            return Ok(write_atomically(
-                &path,
-                &[RECORDED_LOG_PREAMBLE.as_bytes(), b"\n", &header, &line].concat(),
-                PRIVATE_MODE,
-            )?);
+            write_atomically(&path, &[RECORDED_LOG_PREAMBLE.as_bytes(), b"\n", &header, &line].concat(), PRIVATE_MODE)?;
+            return Ok(true);
         };
         // A power loss can leave part of a line.
         let complete_length = contents.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
-        // Any other line with this timestamp is another step, from before the clock was set back.
-        let last_line = contents[..complete_length].rsplit(|&byte| byte == b'\n').nth(1).unwrap_or_default();
-        if self.is_restored && last_line.starts_with(timestamp.as_bytes()) {
-            return Ok(());
+        let line_count = match duplicate_check {
+            DuplicateCheck::None => 0,
+            DuplicateCheck::LastLine => 1,
+            DuplicateCheck::AllLines => usize::MAX,
+        };
+        let lines = contents[..complete_length].rsplit(|&byte| byte == b'\n').skip(1);
+        if lines.take(line_count).any(|line| line.starts_with(timestamp.as_bytes())) {
+            return Ok(false);
         }
         let mut file = File::options().append(true).open(&path)?;
         file.set_len(complete_length as u64)?;
         file.write_all(&line)?;
-        Ok(file.sync_data()?)
+        file.sync_data()?;
+        Ok(true)
     }
 }
 

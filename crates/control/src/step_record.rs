@@ -22,6 +22,7 @@ const REASON_COLUMN: &str = "pessimist_reason";
 const INACTIVE_PREFIX: &str = "inactive: ";
 /// Starts the reason of a step whose advice may have applied for part of the time.
 const FALLBACK_PREFIX: &str = "fallback: ";
+const RESTART_CAUSE: &str = "the service restarted";
 /// A poll describes the start of a step if it follows within this share of the step, as a log's row must.
 const POLL_TOLERANCE_SHARE: f64 = 0.01;
 /// A plant's clock may count whole seconds.
@@ -113,7 +114,7 @@ impl StepRecord {
             is_late: false,
             initial_violation: None,
         };
-        record.record_fallback("the service restarted")?;
+        record.record_fallback(RESTART_CAUSE)?;
         Ok(record)
     }
 
@@ -205,7 +206,31 @@ impl StepRecord {
         cells.insert(REASON_COLUMN.into(), reason.unwrap_or_default());
         self.phase = if cause.is_some() { Phase::Inactive } else { Phase::Decided };
         cells.insert(ACTIVE_COLUMN.into(), u8::from(self.is_in_control()).to_string());
-        self.recorder.start_row(outcome, PendingRow { timestamp: step_start, cells, violation: None, sensor_history })
+        let violation = self.recover_stored_row()?;
+        self.recorder.start_row(outcome, PendingRow { timestamp: step_start, cells, violation, sensor_history })
+    }
+
+    /// Appends a row that another process left in the pending row's file, and returns its violation unless the log had
+    /// the row, since the next decision has then seen it. It must precede each save, which overwrites the file.
+    fn recover_stored_row(&mut self) -> anyhow::Result<Option<Violation>> {
+        let Some(mut row) = self.recorder.read_unknown_row() else { return Ok(None) };
+        if let Some(reason) = row.cells.get_mut(REASON_COLUMN).filter(|reason| reason.is_empty())
+            && self.mode != Mode::Shadow
+        {
+            *reason = format_reason(FALLBACK_PREFIX, RESTART_CAUSE);
+        }
+        let is_new = self.recorder.append_unknown_row(&row)?;
+        Ok(row.violation.filter(|_| is_new))
+    }
+
+    /// Keeps the row and the violation from a disk that was mounted after the start.
+    pub fn follow_replaced_file(&mut self) -> anyhow::Result<()> {
+        self.recover_stored_row()?.map_or(Ok(()), |violation| self.record_violation(violation))
+    }
+
+    fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
+        self.follow_replaced_file()?;
+        self.recorder.update_pending_row(update_row)
     }
 
     /// Returns the first violation since the latest decision.
@@ -216,7 +241,7 @@ impl StepRecord {
     pub fn record_violation(&mut self, violation: Violation) -> anyhow::Result<()> {
         match self.get_pending_row() {
             _ if self.get_violation().is_some() => {}
-            Some(_) => self.recorder.update_pending_row(|row| row.violation = Some(violation))?,
+            Some(_) => self.update_pending_row(|row| row.violation = Some(violation))?,
             None => self.initial_violation = Some(violation),
         }
         Ok(())
@@ -237,7 +262,7 @@ impl StepRecord {
         if self.mode == Mode::Control {
             self.setpoint_means.values_mut().for_each(SetpointMean::expect_change);
         }
-        self.recorder.update_pending_row(|row| {
+        self.update_pending_row(|row| {
             let prefix = if phase == Phase::Active { FALLBACK_PREFIX } else { INACTIVE_PREFIX };
             row.cells.insert(REASON_COLUMN.into(), format_reason(prefix, cause));
             if phase == Phase::Decided {
