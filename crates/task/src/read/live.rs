@@ -31,6 +31,14 @@ pub(crate) struct LiveRow {
     pub prorated_sum: Option<f64>,
 }
 
+impl LiveRow {
+    /// Omits the setpoints, which a source may complete after it has first sent the row.
+    pub fn list_reading_bits(&self, settings: &Settings) -> Vec<u64> {
+        let sensors = settings.schema.get_logged_fields().filter(|(_, field)| settings.is_sensor(field));
+        sensors.map(|(_, field)| self.table.get_value(0, field.slot).to_bits()).collect()
+    }
+}
+
 pub(crate) struct LiveReader<'a> {
     batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
     reader: FileReader<'a>,

@@ -10,19 +10,13 @@ use crate::settings::Settings;
 #[derive(Default)]
 pub(super) struct RecentRows(VecDeque<(Row, Vec<u64>)>);
 
-/// Omits the setpoints, which a source may complete after it has first sent the row.
-fn list_reading_bits(row: &LiveRow, settings: &Settings) -> Vec<u64> {
-    let sensors = settings.schema.get_logged_fields().filter(|(_, field)| settings.is_sensor(field));
-    sensors.map(|(_, field)| row.table.get_value(0, field.slot).to_bits()).collect()
-}
-
 impl RecentRows {
     /// Returns the result of the row that `row` repeats, if that precedes the newest. Other readings at an earlier time
     /// mean that the clock was set back.
     pub fn find_original(&self, row: &LiveRow, settings: &Settings) -> Option<&Row> {
         let timestamp = row.table.timestamps[0];
         self.0.back().filter(|(newest, _)| timestamp < newest.timestamp.as_microsecond())?;
-        let bits = list_reading_bits(row, settings);
+        let bits = row.list_reading_bits(settings);
         let original = self.0.iter().find(|entry| entry.0.timestamp.as_microsecond() == timestamp && entry.1 == bits);
         original.map(|(result, _)| result)
     }
@@ -34,6 +28,6 @@ impl RecentRows {
         }
         let expiry = result.timestamp.as_microsecond().saturating_sub(retention_microseconds);
         self.0.drain(..self.0.partition_point(|(earlier, _)| earlier.timestamp.as_microsecond() < expiry));
-        self.0.push_back((result.clone(), list_reading_bits(row, settings)));
+        self.0.push_back((result.clone(), row.list_reading_bits(settings)));
     }
 }
