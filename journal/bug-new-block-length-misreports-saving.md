@@ -7,12 +7,15 @@
 **Cause.** The dither does not depend on `block_hours`. `reconstruct_blocks` therefore found the first trial in the log, and assigned its blocks by the new schedule.
 Most of those baseline blocks had been the policy's.
 
-**Failed attempt.** A test for the dither in the reserved blocks found the change in 399 of 400 simulated trials of 60 days, but missed it on the tester's plant,
-whose setpoints are noisier.
+**Failed attempts.**
 
-**Fix.** A reconstructed trial starts after the last reserved block in which the supervisor's state has advice on record. The nightly fit already used that record.
-The tester's case now gives 30,877 for the new trial, against a true 29,752.
+- A test for the dither in the reserved blocks found the change in 399 of 400 simulated trials of 60 days, but missed it on the tester's plant, whose setpoints are noisier.
+- Starting the trial after the last reserved block with recorded advice lost everything before a pause of six days (trial-pause-erases-reconstructed-saving, found by the fix's tester).
+- Only reassigning such blocks left one month at 8,233 instead of 17,974.
+
+**Fix.** A reconstructed baseline block in which the supervisor's state has advice on record is the policy's. If that concerns most of them, the reconstruction is discarded.
+The nightly fit already used that record. The first case now gives 30,877 for the new trial (true: 29,752), and the pause 55,424 (true: 54,381).
 
 **Cost.** A reconstruction fails with the usual error if the supervisor's state is damaged. Without that state, the change stays undetected, as docs/savings.md says.
 
-**Test.** `trial_with_another_block_length_gives_no_advised_baseline_block`.
+**Test.** `pause_or_another_block_length_gives_no_advised_baseline_block`.

@@ -4,7 +4,6 @@
 //! that a trial ran, and the schedule gives the blocks that are always the baseline's.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::Path;
 
 use jiff::Timestamp;
@@ -79,7 +78,10 @@ impl TrialAssignments {
         }
         if let Some(config) = source.config {
             let dither = DitherCorrelation::from_log(config, &assignments.schedule, task, log);
-            assignments.reconstruct_blocks(log, &dither, source)?;
+            assignments.reconstruct_blocks(log, &dither, source.start);
+            if assignments.blocks.values().any(|assignment| assignment.is_reconstructed) {
+                assignments.reassign_advised_blocks(log, &SupervisorState::load_file(source.policy_path)?);
+            }
         }
         Ok((state.is_some() || !assignments.blocks.is_empty()).then_some(assignments))
     }
@@ -108,7 +110,7 @@ impl TrialAssignments {
     }
 
     /// Looks for a trial in each span without a recorded block.
-    fn reconstruct_blocks(&mut self, log: &Log, dither: &DitherCorrelation, source: TrialSource) -> anyhow::Result<()> {
+    fn reconstruct_blocks(&mut self, log: &Log, dither: &DitherCorrelation, known_start: Option<Timestamp>) {
         let schedule = self.schedule.clone();
         let duration = schedule.block_microseconds;
         let starts = [i64::MIN].into_iter().chain(self.recorded_blocks.iter().map(|index| (index + 1) * duration));
@@ -116,18 +118,12 @@ impl TrialAssignments {
         let gaps = starts.zip(ends).filter(|(start, end)| start < end);
         let find_trial = |(gap_start, end): (i64, i64)| {
             let dither_start = dither.find_start(gap_start..end);
-            let start = source.start.map(|start| start.as_microsecond().max(gap_start)).or(dither_start)?;
+            let start = known_start.map(|start| start.as_microsecond().max(gap_start)).or(dither_start)?;
             let thinning_start = dither_start.map_or(Some(start), |start| dither.find_thinning_start(start..end));
             // The dither may have been small in the first such block.
             Some((start..end, thinning_start.map_or(end, |time| time - 2 * GROUP_BLOCK_COUNT * duration)))
         };
-        let mut trials: Vec<_> = gaps.filter_map(find_trial).collect();
-        if !trials.is_empty() {
-            let supervisor_state = SupervisorState::load_file(source.policy_path)?;
-            for (span, _) in &mut trials {
-                span.start = self.find_schedule_start(log, &supervisor_state, span);
-            }
-        }
+        let trials: Vec<_> = gaps.filter_map(find_trial).collect();
         // The policy's share may have been lower. A baseline block that counts as the policy's adds 0 to the total.
         self.assign_blocks(log, |series, time| {
             let last_time = time + duration - 1;
@@ -137,30 +133,31 @@ impl TrialAssignments {
                 schedule.assign_block(series, schedule.find_block_index(time), policy_block_count);
             Some(Assignment { is_policy, baseline_probability, is_reconstructed: true })
         });
-        Ok(())
     }
 
-    /// Returns the time in `span` from which no advice is on record in a block that is reserved for the baseline.
+    /// Gives the policy each reconstructed block in which advice is on record, as during a pause of the trial.
     ///
-    /// The dither does not depend on `block_hours`, so it also shows a trial that had another schedule.
-    fn find_schedule_start(&self, log: &Log, supervisor_state: &SupervisorState, span: &Range<i64>) -> i64 {
-        let mut reserved_blocks = Vec::new();
-        for segment in &log.segments {
-            let series = &log.series_names[segment.series_index];
-            let [first, last] =
-                [segment.start_row, segment.end_row - 1].map(|row| self.schedule.find_block_index(log.timestamps[row]));
-            // The previous block's advice is on record for half a block longer, so only the last instant is tested.
-            let last_times = (first..=last).map(|index| (index + 1) * self.schedule.block_microseconds - 1);
-            for time in
-                last_times.filter(|time| span.contains(time) && self.schedule.is_reserved_for_baseline(series, *time))
-            {
-                reserved_blocks
-                    .push((time, list_record_names(log, series).any(|name| supervisor_state.is_advised(name, time))));
+    /// If that concerns most baseline blocks, the reconstruction is discarded: the trial had another `block_hours`, on
+    /// which the dither does not depend.
+    fn reassign_advised_blocks(&mut self, log: &Log, supervisor_state: &SupervisorState) {
+        let duration = self.schedule.block_microseconds;
+        let (mut baseline_count, mut advised_count) = (0, 0);
+        for (&(series_index, index), assignment) in &mut self.blocks {
+            if assignment.is_reconstructed && !assignment.is_policy {
+                // The previous block's advice is on record for half a block longer.
+                let mut times =
+                    (index * duration + duration / 2..(index + 1) * duration).step_by(self.step_microseconds as usize);
+                assignment.is_policy = times.any(|time| {
+                    list_record_names(log, &log.series_names[series_index])
+                        .any(|name| supervisor_state.is_advised(name, time))
+                });
+                baseline_count += 1;
+                advised_count += usize::from(assignment.is_policy);
             }
         }
-        reserved_blocks.sort_unstable();
-        let Some(index) = reserved_blocks.iter().rposition(|&(_, is_advised)| is_advised) else { return span.start };
-        reserved_blocks.get(index + 1).map_or(span.end, |&(time, _)| time)
+        if 2 * advised_count > baseline_count {
+            self.blocks.retain(|_, assignment| !assignment.is_reconstructed);
+        }
     }
 
     /// `find_assignment` takes the series and the start of each block that `log` touches.

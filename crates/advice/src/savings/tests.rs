@@ -175,7 +175,7 @@ fn dither_gives_the_start_of_a_long_trial_and_of_no_other() {
 }
 
 #[test]
-fn trial_with_another_block_length_gives_no_advised_baseline_block() {
+fn pause_or_another_block_length_gives_no_advised_baseline_block() {
     let directory = tempfile::tempdir().unwrap();
     let policy_path = &directory.path().join("policy.onnx");
     let other_config: TrialConfig = toml::from_str("amplitude.supply = 1\nblock_hours = 20\nhold_hours = 2").unwrap();
@@ -183,21 +183,25 @@ fn trial_with_another_block_length_gives_no_advised_baseline_block() {
         let trial = Trial::simulate_days(seed, -20..90);
         let schedule = Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds);
         let duration = schedule.block_microseconds;
-        let policy_blocks = (0..216).filter(|&index| schedule.assign_block("", index, 5).0);
+        // The policy also acted without a trial in these blocks.
+        let pause = 100..115;
+        let policy_blocks = (0..216).filter(|index| pause.contains(index) || schedule.assign_block("", *index, 5).0);
         let periods = policy_blocks.map(|index| index * duration..(index + 1) * duration + duration / 2);
         let mut state = SupervisorState::default();
         state.advised_periods.insert(String::new(), periods.collect());
         state.save_file(policy_path).unwrap();
-        let [blocks, other_blocks] = [&*CONFIG, &other_config].map(|config| {
+        let [assignments, other_assignments] = [&*CONFIG, &other_config].map(|config| {
             let source = TrialSource { config: Some(config), policy_path, site_id: Some(&trial.site_id), start: None };
-            TrialAssignments::load_files(source, &TASK, &trial.log)
-                .unwrap()
-                .map(|trial| trial.blocks)
-                .unwrap_or_default()
+            TrialAssignments::load_files(source, &TASK, &trial.log).unwrap()
         });
-        assert_eq!(blocks.len(), trial.load_assignments().unwrap().blocks.len(), "seed {seed}");
-        // The last reserved blocks can be the baseline's under both schedules.
-        assert!(other_blocks.len() <= 24, "seed {seed}: {} of 108 blocks were reconstructed", other_blocks.len());
+        assert!(other_assignments.is_none(), "seed {seed}");
+        let list_baseline_blocks = |assignments: Option<TrialAssignments>| -> Vec<i64> {
+            let blocks = assignments.unwrap().blocks.into_iter();
+            blocks.filter(|(_, block)| !block.is_policy).map(|((_, index), _)| index).collect()
+        };
+        let mut expected = list_baseline_blocks(trial.load_assignments());
+        expected.retain(|index| !pause.contains(index));
+        assert_eq!(list_baseline_blocks(assignments), expected, "seed {seed}");
     }
 }
 
