@@ -30,8 +30,19 @@ trust region's bound in the saving direction. The expected failure then passed. 
 
 It was not kept, because it overrides a fleet's policy that knows better. Probably a hold of two hours shows a tank's discharge as a saving.
 
-**Best repair.** The same search, only where the version's [effect signs](bug-late-site-adopts-reversed-meter.md) are all 0 and the plant's log has no variation. That is the second row. It needs
-the signs in the site policy's metadata, and has not been run with a night every day, hostile faults or the other tests.
+**Second attempt.** The same search ran only if the version's [effect signs](bug-late-site-adopts-reversed-meter.md) and the plant's own mean effects were all 0, which a key
+in the site policy's metadata recorded. The expected failure passed. The Rust test plant, whose policy points the wrong way, saved 3,227 in 40 days instead of losing 250, with no violation.
+Then 16 plants without variation ran `--alone`, once each: those of field and alliance with seeds 201 and 202, and of independent with 201. Nothing had been tuned on these seeds.
+
+| Nights and duration | Without | With | Single plants |
+|---|---|---|---|
+| Every 28 days, 56 days | -1.48 | -1.51 | Eight save more, by up to 0.21. Two save less, by 0.16 and 0.08 |
+| Every 7 days, 28 days | -1.42 | -1.40 | One saves 0.06 more. One saves 0.29 less, and one goes from -0.01 to +0.01 |
+
+It was not kept, because it gains almost nothing on these plants and harms some. The daily offsets confirm the guess about tanks: at both tank plants that did worse in the first 28 days, the search held `tank_rate` below the
+own controller's. With a limit that only the reward shows, 0.5 K below its own controller, the Rust test plant lost 743 in 40 days instead of 271.
+
+**Best repair.** Exclude each action that a sensor integrates from the search, since a hold cannot show its lasting effect. That is untried, and would not help the plant near its limit.
 
 **Expected failure.** `test_a_trial_of_20_days_without_a_night_measures_a_saving` has the old days, nights and assertions. It has two sites, because
 three [depend on timing](bug-advice-test-timing.md).
