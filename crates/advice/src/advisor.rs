@@ -9,6 +9,7 @@ use pessimist_task::{Row, RowReader, SensorHistory, Task};
 
 use crate::decision::Fallback;
 use crate::policy::Proposal;
+use crate::repetitions::{ReceivedRows, Repetition};
 use crate::setpoints::Setpoints;
 use crate::settings::Settings;
 use crate::state::{RowOrder, SeriesState};
@@ -39,6 +40,8 @@ pub struct Advisor {
     state: SupervisorState,
     /// The stored state of each series whose history is being read. `state` has a temporary copy meanwhile.
     histories: BTreeMap<String, (SeriesState, FeedSpeed)>,
+    /// By series. They are apart from `state`, whose series a stored state can replace.
+    received_rows: BTreeMap<String, ReceivedRows>,
     /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
     event_count: usize,
     step_count: usize,
@@ -61,6 +64,7 @@ impl Advisor {
             is_trial_suspended: false,
             state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
             histories: BTreeMap::new(),
+            received_rows: BTreeMap::new(),
             event_count: 0,
             step_count: 0,
         })
@@ -214,7 +218,7 @@ impl Advisor {
     /// Returns a copy that acts as in the policy's blocks, without the dither, at any time, so that a simulator can
     /// score it.
     pub fn copy_for_evaluation(&self) -> Self {
-        let mut copy = Self { is_evaluation_mode: true, ..self.clone() };
+        let mut copy = Self { is_evaluation_mode: true, received_rows: BTreeMap::new(), ..self.clone() };
         copy.state.series.values_mut().for_each(|series| series.reset_clock());
         copy
     }
@@ -234,9 +238,12 @@ impl Advisor {
         if self.is_trial_suspended {
             self.trial_state = suspended_state;
         }
+        if order == RowOrder::Resent(Repetition::Superseded) {
+            return decision;
+        }
         let series = self.state.get_series(&row.series);
         let is_declined = decision.status == Status::Declined && (row.is_running || row.problem.is_some());
-        if order != RowOrder::SameStep || !is_declined {
+        if !matches!(order, RowOrder::SameStep | RowOrder::Resent(_)) || !is_declined {
             series.record_decline(&self.settings, decision.reason.as_deref().filter(|_| is_declined));
         }
         self.event_count += usize::from(series.detect_event(&self.settings, row, decision.reason.is_none()));
@@ -261,10 +268,24 @@ impl Advisor {
         self.observe_timed_row(row, is_current);
     }
 
+    pub(crate) fn find_repetition(&self, row: &Row) -> Option<Repetition> {
+        self.received_rows.get(&row.series)?.find_repetition(row)
+    }
+
     fn advance_clock(&mut self, row: &Row, is_current: bool) -> RowOrder {
         let is_trusted = is_current || self.trial.is_none();
         self.state.inherit_supervisor(&row.series);
+        if let Some(repetition) = self.find_repetition(row) {
+            return self.state.get_series(&row.series).classify_repetition(&self.settings, row, is_trusted, repetition);
+        }
         let order = self.state.get_series(&row.series).advance_clock(&self.settings, row, is_trusted);
+        // A stale row is not observed, so its repetition must be classified again.
+        if order != RowOrder::Stale {
+            self.received_rows.entry(row.series.clone()).or_default().record_row(row);
+        }
+        if self.received_rows.len() > self.state.series.len() {
+            self.received_rows.retain(|name, _| self.state.series.contains_key(name));
+        }
         self.step_count += usize::from(order == RowOrder::New);
         order
     }
@@ -276,7 +297,9 @@ impl Advisor {
             return Err(Fallback::Declined("the timestamp is more than a block before an earlier row's".into()));
         }
         row.earlier_violation.iter().for_each(|sample| supervisor.check_constraints(settings, sample));
-        supervisor.check_constraints(settings, row);
+        if order != RowOrder::Resent(Repetition::Superseded) {
+            supervisor.check_constraints(settings, row);
+        }
         let policy = self.policy.clone()?;
         let explored_ranges = if settings.has_exploration() { supervisor.get_explored_ranges() } else { &[] };
         let proposal = policy.propose_action(&row.observation, explored_ranges);
@@ -289,7 +312,7 @@ impl Advisor {
         match order {
             RowOrder::New => supervisor.observe_row(settings, calibration, row, &proposal.baseline),
             RowOrder::SameStep => supervisor.defer_violation(settings, row),
-            RowOrder::Repeated | RowOrder::Stale => {}
+            RowOrder::Repeated | RowOrder::Resent(_) | RowOrder::Stale => {}
         }
         Ok((policy, proposal))
     }
@@ -320,6 +343,10 @@ impl Advisor {
         }
         check_row(row).and(verdict)?;
         series.supervisor.check_permission(settings, calibration, row)?;
+        // The fallback that a superseded row began may have been forgotten.
+        if let Some(violation) = &row.violation {
+            return Err(Fallback::Baseline(format!("fallback: {violation}")));
+        }
         proposal.check_support()?;
         if !is_policy_block {
             return Err(Fallback::Baseline("the trial assigns this block to the plant's own controller".into()));
@@ -328,12 +355,14 @@ impl Advisor {
         let request = Request { baseline: &proposal.baseline, offsets: proposal.list_offsets(settings), dither_levels };
         let grants = series.supervisor.bound_request(settings, calibration, row, &request);
         let (action, decision) = self.setpoints.recommend_grants(row, &proposal, &grants, &series.step)?;
-        series.step.record_advice(
-            &decision.setpoints,
-            self.setpoints.has_ramp(),
-            self.setpoints.list_ramp_origins(row),
-        );
-        series.supervisor.record_action(settings, &action, &grants, proposal.predict_gain(&action));
+        if order != RowOrder::Resent(Repetition::Superseded) {
+            series.step.record_advice(
+                &decision.setpoints,
+                self.setpoints.has_ramp(),
+                self.setpoints.list_ramp_origins(row),
+            );
+            series.supervisor.record_action(settings, &action, &grants, proposal.predict_gain(&action));
+        }
         self.state.record_advice(settings, &row.series, microseconds);
         Ok(decision)
     }

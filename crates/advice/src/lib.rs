@@ -12,6 +12,7 @@ mod live;
 mod night;
 mod policy;
 mod regression;
+mod repetitions;
 mod resumption;
 mod savings;
 mod sensors;

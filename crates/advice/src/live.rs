@@ -13,6 +13,7 @@ use jiff::Timestamp;
 use pessimist_task::{PlantConfig, Row, RowReader, Task};
 
 use crate::calibration::get_supplement_path;
+use crate::repetitions::Repetition;
 use crate::warm_up::WarmUp;
 use crate::{AdvicePolicy, Advisor, Decision, SupervisorState, TrialConfig, TrialState};
 
@@ -185,8 +186,15 @@ impl LiveAdvisor {
         let needs_checkpoint = is_revocable || self.has_storage_failed || merge_result.is_err();
         self.checkpoint =
             needs_checkpoint.then(|| Checkpoint { advisor: self.advisor.clone(), row: row.clone(), is_current });
+        let repetition = self.advisor.find_repetition(row);
         let decision = self.advisor.decide_timed_row(row, is_current);
-        self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_decision(&decision, row.timestamp, now));
+        if let Some(warm_up) = self.warm_up.as_mut().filter(|_| repetition != Some(Repetition::Superseded)) {
+            // The setpoints in a repeated row are no reaction to its own advice.
+            if repetition.is_none() {
+                warm_up.count_followed_setpoints(&decision);
+            }
+            warm_up.record_decision(&decision, row.timestamp, now);
+        }
         // Advice that is not on record would later count as the plant's own operation.
         let result =
             merge_result.and_then(|_| self.save_state_if_due(self.advisor.has_ramp() && decision.reason.is_none()));

@@ -11,6 +11,7 @@ use pessimist_task::{Row, SensorHistory};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::PolicyOrigin;
+use crate::repetitions::Repetition;
 use crate::settings::{HOURS_PER_DAY, Settings};
 use crate::state_file::{decode_state, load_state, save_state};
 use crate::step::CurrentStep;
@@ -70,6 +71,8 @@ pub(crate) enum RowOrder {
     SameStep,
     /// A restarted feed repeats rows, with their readings.
     Repeated,
+    /// This process has had the same row before.
+    Resent(Repetition),
     /// More than a block older than an earlier row.
     Stale,
 }
@@ -112,8 +115,25 @@ impl SeriesState {
         order
     }
 
+    /// Like [`Self::advance_clock`], but a row that this process has had before moves neither the clock nor the step.
+    pub fn classify_repetition(
+        &mut self,
+        settings: &Settings,
+        row: &Row,
+        is_current: bool,
+        repetition: Repetition,
+    ) -> RowOrder {
+        self.is_observed = true;
+        let is_stale = self.compute_age(row.timestamp.as_microsecond()) > settings.block_microseconds;
+        if is_stale && !is_current { RowOrder::Stale } else { RowOrder::Resent(repetition) }
+    }
+
+    fn compute_age(&self, microseconds: i64) -> i64 {
+        self.confirmed_microseconds.map_or(-1, |confirmed| confirmed - microseconds)
+    }
+
     fn classify_step(&mut self, settings: &Settings, now: i64, is_current: bool) -> RowOrder {
-        let age = self.confirmed_microseconds.map_or(-1, |confirmed| confirmed - now);
+        let age = self.compute_age(now);
         let is_stale = age > settings.block_microseconds;
         // A clock that stays behind for a day was wrong before.
         let is_reset = (is_stale && is_current) || self.late_hours > HOURS_PER_DAY;

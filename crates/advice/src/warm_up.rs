@@ -53,7 +53,8 @@ impl WarmUp {
         self.followed_count > 0
     }
 
-    pub fn record_decision(&mut self, decision: &Decision, timestamp: Timestamp, now: Timestamp) {
+    /// Compares the setpoints in force at `decision` with the advice that was last recorded.
+    pub fn count_followed_setpoints(&mut self, decision: &Decision) {
         let is_equal = |advised: f64, value: f64| (advised - value).abs() <= 1e-3 * advised.abs().max(10.0);
         let (mut votes, mut unchanged_count) = (Vec::new(), 0);
         for (&(advised, earlier), &in_force) in self.latest_setpoints.iter().zip(&decision.current_setpoints) {
@@ -66,6 +67,9 @@ impl WarmUp {
         }
         // Advice that repeats the setpoint in force matches in any plant, so it must not outvote another setpoint.
         self.followed_count += if votes.is_empty() { unchanged_count.min(1) } else { votes.iter().sum() };
+    }
+
+    pub fn record_decision(&mut self, decision: &Decision, timestamp: Timestamp, now: Timestamp) {
         self.latest_setpoints = decision.setpoints.iter().copied().zip(decision.current_setpoints.clone()).collect();
         if self.followed_count < 0 && now.duration_since(timestamp) > MAX_FEED_DELAY {
             self.newest_microseconds.remove(&decision.series);
@@ -100,6 +104,7 @@ mod tests {
             for supply in supplies {
                 let (setpoints, current_setpoints) = (vec![Some(70.0), Some(3.0)], vec![Some(supply), Some(3.0)]);
                 let decision = Decision { setpoints, current_setpoints, ..Decision::default() };
+                warm_up.count_followed_setpoints(&decision);
                 warm_up.record_decision(&decision, Timestamp::UNIX_EPOCH, Timestamp::UNIX_EPOCH);
             }
             assert_eq!(warm_up.is_followed(), expected, "{supplies:?}");

@@ -288,3 +288,41 @@ fn a_trial_pauses_and_books_no_saving_while_its_reward_has_failed_to_zero() {
         assert!(count_status(&plant.run_days(5, &mut advisor), Status::Ok) > STEPS_PER_DAY);
     }
 }
+
+/// See `journal/bug-overlapping-feed-hides-loss.md`.
+#[test]
+fn overlapping_queries_change_no_decision_of_their_newest_rows() {
+    let policy = encode_site_policy(110.0, Adopted, 1);
+    for (trial, rows_per_step) in [(None, 5), (Some(create_trial_config()), 5), (None, 1)] {
+        let run_feed = |query_row_count: usize| {
+            let (mut plant, mut rows) = (Plant::new("limits.supply.ramp_per_hour = 120"), Vec::new());
+            let mut advisor = plant.create_advisor(&policy, trial.as_ref());
+            let mut decide_step = |row: &Row| {
+                let send_query = |minute| {
+                    rows.push(Row { timestamp: row.timestamp + SignedDuration::from_mins(minute), ..row.clone() });
+                    let mut query = rows[rows.len().saturating_sub(query_row_count)..].to_vec();
+                    // The first row of a long query has no lags.
+                    if query.len() > 10 {
+                        query[0].observation[1] = f32::NAN;
+                    }
+                    query.iter().map(|row| advisor.decide_row(row)).collect::<Vec<_>>().pop().unwrap()
+                };
+                (0..rows_per_step).map(send_query).collect::<Vec<_>>().remove(0)
+            };
+            let mut decisions = plant.run_steps(STEPS_PER_DAY / 2, &mut decide_step);
+            plant.stuck_reading = Some((2, -1.0));
+            decisions.extend(plant.run_steps(1, &mut decide_step));
+            (plant.stuck_reading, plant.advice_cost) = (None, 3.0);
+            decisions.extend(plant.run_steps(STEPS_PER_DAY, decide_step));
+            (decisions, serde_json::to_value(advisor.get_supervisor_state()).unwrap())
+        };
+        let (expected, expected_state) = run_feed(1);
+        assert!(expected.iter().flat_map(|decision| &decision.reason).any(|reason| reason.contains("the reward fell")));
+        for query_row_count in [2, 15] {
+            let (decisions, state) = run_feed(query_row_count);
+            assert!(decisions == expected, "rows_per_step {rows_per_step}, query_row_count {query_row_count}");
+            let pointer = "/series//supervisor/margins";
+            assert_eq!(state.pointer(pointer).unwrap(), expected_state.pointer(pointer).unwrap());
+        }
+    }
+}

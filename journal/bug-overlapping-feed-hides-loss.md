@@ -1,0 +1,19 @@
+# Overlapping queries of a one-minute feed disabled the loss supervisor
+
+**Found by** a tester of the site's tools. The stalled trial was a regression against 0.2.0.
+
+**Symptom.** Each minute, a feed sent its last 15 rows to a task with a step of 300 s. Advice that cost 50% more was `ok` in all 5,760 minutes.
+A trial declined 3,818 of them with "the reward is unknown".
+
+**Cause.** Only a step's first row had a fingerprint, so a repetition of its other rows passed for a corrected clock. A recognized repetition still rewound
+`CurrentStep`. The supervisor's steps were thus never consecutive, and it measured no reward. A repeated violation was also charged again.
+
+**Fix.** `ReceivedRows` keeps the time and the values of a series' last 1,440 rows in memory. A row that matches one, apart from unknown values, is answered,
+but moves neither the clock nor the step, and is not observed. It is no evidence either of whether the plant follows the advice.
+
+**Rejected on paper.** A hash of each row differs when a long query's first rows have no lags.
+
+**Test.** `overlapping_queries_change_no_decision_of_their_newest_rows`.
+
+**Cost.** A copy of the observations of 1,440 rows for each series. An earlier row is answered with the current step's dither and ramp.
+A longer query, or a row whose readings the historian has revised, still counts as a corrected clock.
