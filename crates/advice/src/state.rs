@@ -15,7 +15,7 @@ use crate::repetitions::Repetition;
 use crate::settings::{HOURS_PER_DAY, Settings};
 use crate::state_file::{decode_state, load_state, save_state};
 use crate::step::CurrentStep;
-use crate::supervisor::Supervisor;
+use crate::supervisor::{Grant, Supervisor};
 
 const FORMAT_VERSION: u32 = 1;
 /// Beyond this, the supervisor that has been idle longest is forgotten, so that episodes do not accumulate.
@@ -34,6 +34,10 @@ pub struct SupervisorState {
     pub(crate) series: BTreeMap<String, SeriesState>,
     /// For each series, the times in which an advised offset may have affected the plant, in ascending order.
     pub(crate) advised_periods: BTreeMap<String, Vec<Range<i64>>>,
+    /// For each series, the start of a period that only the latest advice supports. A warm-up or a failed write to the
+    /// plant can still remove it.
+    #[serde(default)]
+    provisional_starts: BTreeMap<String, i64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,6 +66,17 @@ pub(crate) struct SeriesState {
     /// Whether this process has had a row of the series since it read this state from the file.
     #[serde(skip)]
     is_observed: bool,
+    /// The first advice that this process gave in the current step.
+    #[serde(skip)]
+    step_advice: Option<Advice>,
+}
+
+/// The arguments of [`Supervisor::record_action`].
+#[derive(Clone)]
+pub(crate) struct Advice {
+    pub action: Vec<f32>,
+    pub grants: Vec<Grant>,
+    pub expected_gain: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +116,7 @@ impl SeriesState {
             },
         };
         if order == RowOrder::New {
+            self.step_advice = None;
             self.fingerprints.push_front(fingerprint);
             self.fingerprints.truncate(MAX_FINGERPRINT_COUNT);
             if let Some(earlier) = self.new_step_microseconds.replace(now)
@@ -168,6 +184,20 @@ impl SeriesState {
             self.supervisor.merge_spending(&stored.supervisor);
         }
         self.supervisor.merge_fallbacks(stored.supervisor);
+    }
+
+    pub fn record_advice(&mut self, settings: &Settings, advice: Advice) {
+        self.supervisor.record_action(settings, &advice.action, &advice.grants, advice.expected_gain);
+        self.step_advice.get_or_insert(advice);
+    }
+
+    /// Takes the supervisor of `observed`, which had the same rows without advice. With `keeps_advice`, it is told of the
+    /// current step's advice.
+    pub fn replace_supervisor(&mut self, settings: &Settings, observed: &Self, keeps_advice: bool) {
+        self.supervisor = observed.supervisor.clone();
+        if let Some(advice) = self.step_advice.take().filter(|_| keeps_advice) {
+            self.record_advice(settings, advice);
+        }
     }
 
     /// Returns whether this state is from an earlier process, which observed a later row than `row`.
@@ -282,8 +312,14 @@ impl SupervisorState {
         let end = microseconds + settings.block_microseconds / 2;
         let index = periods.partition_point(|period| period.start <= microseconds);
         match periods[..index].last_mut().filter(|period| period.end >= microseconds) {
-            Some(period) => period.end = period.end.max(end),
-            None => periods.insert(index, microseconds..end),
+            Some(period) => {
+                period.end = period.end.max(end);
+                self.provisional_starts.remove(series);
+            }
+            None => {
+                periods.insert(index, microseconds..end);
+                self.provisional_starts.insert(series.into(), microseconds);
+            }
         }
     }
 
@@ -298,8 +334,10 @@ impl SupervisorState {
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
         let Ok(current) = Self::load_file(policy_path) else { return false };
-        (earlier.advised_periods.iter())
-            .all(|(series, periods)| periods.iter().all(|period| current.is_advised(series, period.start)))
+        earlier.advised_periods.iter().all(|(series, periods)| {
+            let is_provisional = |start| earlier.provisional_starts.get(series) == Some(&start);
+            periods.iter().all(|period| is_provisional(period.start) || current.is_advised(series, period.start))
+        })
     }
 
     pub fn get_path(policy_path: &Path) -> PathBuf {

@@ -30,6 +30,9 @@ pub(crate) struct SeriesRecord {
     /// For the index of each block that began, the policy's blocks per group at that time.
     pub blocks: BTreeMap<i64, i64>,
     pub fallback_count: usize,
+    /// The index of a block that only the latest row supports. A warm-up or a failed write to the plant can still remove it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provisional_index: Option<i64>,
 }
 
 /// Returns the names under which the log's series `name` may be recorded. Live rows without a series are recorded under
@@ -73,7 +76,7 @@ impl TrialState {
         for (name, mut record) in stored.series {
             let own = self.series.entry(name).or_default();
             record.blocks.append(&mut own.blocks);
-            *own = SeriesRecord { fallback_count: own.fallback_count.max(record.fallback_count), ..record };
+            (own.blocks, own.fallback_count) = (record.blocks, own.fallback_count.max(record.fallback_count));
         }
     }
 
@@ -86,7 +89,8 @@ impl TrialState {
         has_clear_saving: bool,
     ) -> bool {
         let index = self.schedule.find_block_index(microseconds);
-        let SeriesRecord { blocks, fallback_count } = self.series.entry(series.into()).or_default();
+        let SeriesRecord { blocks, fallback_count, provisional_index } = self.series.entry(series.into()).or_default();
+        *provisional_index = (!blocks.contains_key(&index)).then_some(index);
         *fallback_count += new_fallback_count;
         let count = match blocks.len() {
             ..BALANCED_BLOCK_COUNT => GROUP_BLOCK_COUNT / 2,
@@ -106,7 +110,8 @@ impl TrialState {
         for (series, &microseconds) in kept_microseconds {
             let index = self.schedule.find_block_index(microseconds);
             if let Some(&count) = records.get(series).and_then(|record| record.blocks.get(&index)) {
-                self.series.entry(series.clone()).or_default().blocks.insert(index, count);
+                let record = self.series.entry(series.clone()).or_default();
+                record.provisional_index = record.blocks.insert(index, count).is_none().then_some(index);
             }
         }
     }
@@ -138,8 +143,11 @@ impl TrialState {
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
         let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
-        earlier.series.iter().all(|(name, SeriesRecord { blocks, .. })| {
-            blocks.keys().all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
+        earlier.series.iter().all(|(name, SeriesRecord { blocks, provisional_index, .. })| {
+            blocks
+                .keys()
+                .filter(|&&index| Some(index) != *provisional_index)
+                .all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
         })
     }
 

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
 use pessimist_advice::{
-    FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialConfig, TrialState, read_live_problem,
+    Decision, FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialConfig, TrialState, read_live_problem,
     read_pause_reason, record_resumption,
 };
 use pessimist_safety::VerdictKind;
@@ -613,4 +613,87 @@ fn a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs() {
         let offset = plant.deviations.last().unwrap();
         assert!(offset.abs() < 2.2, "the offset survived with observed_step_count {observed_step_count}: {offset}");
     }
+}
+
+fn read_stored_supervisor(path: &Path) -> serde_json::Value {
+    serde_json::to_value(SupervisorState::load_file(path).unwrap()).unwrap()["series"][""]["supervisor"].take()
+}
+
+/// See `journal/bug-piped-history-spends-budgets.md`.
+#[test]
+fn piped_history_counts_as_the_own_controllers_in_the_budgets() {
+    for ends_with_current_row in [false, true] {
+        let [expected, actual] = [false, true].map(|is_decided| {
+            let directory = tempfile::tempdir().unwrap();
+            let (mut plant, path) = install_adopted_policy("", directory.path());
+            let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+            (plant.is_following, plant.price, plant.manual_offset) = (false, 1.2, -1.0);
+            for (stuck_reading, step_count) in [(None, 100), (Some((2, -1.0)), 3), (None, 100), (Some((2, -2.0)), 1)] {
+                plant.stuck_reading = stuck_reading;
+                plant.run_steps(step_count, |row| {
+                    match is_decided {
+                        true => drop(advisor.decide_row(row)),
+                        false => advisor.observe_row(row),
+                    }
+                    Decision::decline_row(1, None)
+                });
+            }
+            plant.stuck_reading = None;
+            if ends_with_current_row {
+                let decisions = plant.run_steps(1, |row| advisor.decide_row_at(row, row.timestamp));
+                assert_eq!(decisions[0].status, Status::Baseline);
+            }
+            advisor.save_state().unwrap();
+            read_stored_supervisor(&path)
+        });
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice() {
+    let [expected, actual] = [false, true].map(|is_restarted| {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        // An advisor clears the rows of its reader.
+        let (reader, mut advisor) = (Plant::new("").reader, None);
+        plant.advice_cost = 1.0;
+        plant.run_steps(20, |row| {
+            advisor.take_if(|_| is_restarted);
+            let advisor = advisor.get_or_insert_with(|| LiveAdvisor::open_files(&TASK, &reader, None, &path).unwrap());
+            let decision = advisor.decide_row_at(row, row.timestamp + SignedDuration::from_mins(25));
+            advisor.save_state().unwrap();
+            decision
+        });
+        read_stored_supervisor(&path)["loss"]["debt"].as_f64().unwrap()
+    });
+    assert!(expected > 0.0 && (actual - expected).abs() < 1e-9, "{actual} {expected}");
+}
+
+/// See `journal/bug-site-backup-refused-after-advise-start.md`.
+#[test]
+fn the_states_continue_a_copy_with_advice_that_was_taken_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let config = TrialConfig { block_hours: Some(4.0), ..create_trial_config() };
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&config), &path).unwrap();
+    let read_files =
+        || [SupervisorState::get_path(&path), TrialState::get_path(&path)].map(|path| fs::read(path).unwrap());
+    let compare_copies = |[supervisor, trial]: &[Vec<u8>; 2]| {
+        [SupervisorState::continues_copy(&path, supervisor), TrialState::continues_copy(&path, trial)]
+    };
+    plant.is_following = false;
+    let mut copies = Vec::new();
+    for _ in 0..6 {
+        plant.run_steps(48, |row| advisor.decide_row_at(row, Timestamp::from_second(21 * 86_400 + 1200).unwrap()));
+        advisor.save_state().unwrap();
+        copies.push(read_files());
+    }
+    plant.run_steps(48, |_| Decision::decline_row(1, None));
+    plant.run_steps(STEPS_PER_DAY / 2, |row| advisor.decide_row_at(row, row.timestamp));
+    assert_eq!(copies.iter().map(compare_copies).collect::<Vec<_>>(), [[true; 2]; 6]);
+    let later_copy = read_files();
+    fs::write(SupervisorState::get_path(&path), &copies[0][0]).unwrap();
+    fs::write(TrialState::get_path(&path), &copies[0][1]).unwrap();
+    assert_eq!(compare_copies(&later_copy), [false; 2]);
 }

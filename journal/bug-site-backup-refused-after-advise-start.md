@@ -1,0 +1,17 @@
+# A site's backup just after the start of `advise --live` made all later ones fail
+
+**Found by** a tester of the operator's tools. 0.2.0 has no site backup.
+
+**Symptom.** After a backup between a feed's history and its first current row, each later backup to that directory said that the intact supervisor's state
+"is missing, damaged or was started anew".
+
+**Cause.** The [backup's guard](bug-site-backup-replaces-state.md) assumed that advised periods and blocks are never removed. The newest row of a history is stored
+in case a delayed feed acts on it, and removed by the first current row. `control` likewise takes back advice that it could not write.
+
+**Fix.** Both states mark a period or a block that only the latest row supports, and the guard does not require that one.
+
+**Rejected on paper.** Ignoring each series' last period would disable the guard without a trial, where months of advice are one period.
+
+**Test.** `the_states_continue_a_copy_with_advice_that_was_taken_back`.
+
+**Cost.** One more optional field in each state. A history that looks followed during the backup, and ignored later, can still cause the refusal.
