@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Row;
 use super::frozen::{Frozen, FrozenDetector, SensorState, StandbyMeter};
+use super::meter_interpolation::MeterInterpolator;
 use super::recent_rows::RecentRows;
 use super::summands::Summands;
 use crate::align::{HeldValues, aggregate_rewards, find_nearest_index};
@@ -35,6 +36,7 @@ struct SeriesHistory {
     /// If every required column is held, the time of each wide row and `held_values` after it.
     held_snapshots: Vec<(i64, HeldValues)>,
     frozen_detector: FrozenDetector,
+    meter_interpolator: MeterInterpolator,
     summands: Summands,
     /// [`LiveRow::prorated_sum`] of the newest row. `summands` has the times of the rows instead of the rewards'.
     prorated_sum: Option<f64>,
@@ -147,6 +149,8 @@ pub(super) struct Chain {
     pub frozen: Option<Frozen>,
     pub has_suspect_zero: bool,
     pub standby_meters: Vec<StandbyMeter>,
+    /// The reward of the step that the newest row ends, if no row begins that step.
+    pub interpolated_reward: Option<f32>,
 }
 
 pub(super) struct History {
@@ -311,6 +315,7 @@ impl History {
             held_values: HeldValues::new(settings),
             held_snapshots: Vec::new(),
             frozen_detector: FrozenDetector::new(settings, states),
+            meter_interpolator: MeterInterpolator::default(),
             summands: Summands::default(),
             prorated_sum: None,
             latest_bases: vec![None; settings.actions.len()],
@@ -344,7 +349,8 @@ impl History {
                 false => drop(chain.append_row(&history.table, step.row)),
             }
         }
-        let (SeriesHistory { table, held_snapshots, frozen_detector, .. }, row_count) = (history, steps.len());
+        let (SeriesHistory { table, held_snapshots, frozen_detector, meter_interpolator, .. }, row_count) =
+            (history, steps.len());
         if let Some(slot) = settings.schema.running_slot {
             derive_running_in_chains(&mut chain, std::iter::once(0..row_count), settings, &self.is_absent);
             table.set_value(newest_row, slot, chain.get_value(row_count - 1, slot));
@@ -357,7 +363,8 @@ impl History {
             chain.set_value(row_count - 1, Slot::Reward, step_sum);
         }
         let derive_table = |mut chain: Table, is_absent: &[bool]| {
-            derive_fields(&mut chain, 0..row_count, settings, is_absent);
+            let rows = 0..chain.count_rows();
+            derive_fields(&mut chain, rows, settings, is_absent);
             estimate_live_constraints(&mut chain, settings, is_absent, |slot| table.get_value(newest_row, slot));
             // A meter's difference from a held reading covers more than one step.
             for (row, _) in steps.iter().enumerate().filter(|(_, step)| step.is_held) {
@@ -368,6 +375,12 @@ impl History {
         let policy_table = (self.is_absent_for_policy != self.is_absent)
             .then(|| derive_table(chain.clone(), &self.is_absent_for_policy));
         let has_suspect_zero = frozen_detector.has_suspect_zero(timestamp, settings);
+        meter_interpolator.record_row(table, settings);
+        let interpolated_step =
+            (row_count == 1).then(|| meter_interpolator.interpolate_step(table, settings)).flatten();
+        let interpolated_reward = interpolated_step
+            .map(|step| derive_table(step, &self.is_absent).rewards[0])
+            .filter(|reward| reward.is_finite());
         let standby_meters = frozen_detector.list_standby_meters();
         let chain = Chain {
             table: derive_table(chain, &self.is_absent),
@@ -375,6 +388,7 @@ impl History {
             frozen,
             has_suspect_zero,
             standby_meters,
+            interpolated_reward,
         };
 
         let mut expiry = timestamp.saturating_sub(retention_microseconds);

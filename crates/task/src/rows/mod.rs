@@ -4,6 +4,7 @@
 mod assembler;
 mod frozen;
 mod history;
+mod meter_interpolation;
 mod poll;
 mod recent_rows;
 mod repeated_times;
@@ -434,12 +435,13 @@ impl RowReader {
         if let Some(original) = history.find_original(row, &self.settings) {
             return original.clone();
         }
-        let Chain { table, policy_table, frozen, has_suspect_zero, standby_meters } =
+        let Chain { table, policy_table, frozen, has_suspect_zero, standby_meters, interpolated_reward } =
             history.derive_chain(row, &self.settings);
         let policy_rows =
             policy_table.as_ref().map(|table| DerivedRows { table, is_absent: &history.is_absent_for_policy });
         let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
         let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
+        result.previous_reward = interpolated_reward.unwrap_or(result.previous_reward);
         standby_meters.iter().for_each(|meter| meter.record_substitution(&mut result, &self.settings));
         history.set_implicit_ramp_origins(&mut result, &self.settings);
         let result = self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen);

@@ -1,6 +1,7 @@
 //! Rewards from a meter that is not updated in every step.
 
-use pessimist_task::{Log, PlantConfig, Segment, Task, import_columns};
+use jiff::Timestamp;
+use pessimist_task::{Log, PlantConfig, RowReader, Segment, Task, import_columns};
 
 const TASK: &str = r#"
 name = "test"
@@ -123,4 +124,41 @@ fn averaging_restores_the_rewards_of_an_hourly_meter_with_jitter() {
     let log = import_meters(read_meter_with_jitter, read_meter);
     assert!(!log.is_meter_updated.is_empty(), "the meter is not recognized");
     assert_true_rewards(log);
+}
+
+/// Returns the previous rewards from the second hour of a live feed. `fuel` gains 30 per step, and is reset to 0 at
+/// `reset_seconds`.
+fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds: i64) -> Vec<f32> {
+    let mut reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &PlantConfig::default()).unwrap();
+    let push_row = |seconds: i64| {
+        let fuel = 0.1 * ((seconds - seconds % update_seconds) % reset_seconds) as f64;
+        let values = [("fuel", fuel), ("pump", seconds as f64), ("load", 10.0), ("setpoint", 50.0)];
+        reader.push_values(Timestamp::from_second(seconds).unwrap(), "", &values).previous_reward
+    };
+    (0..6 * 3600).step_by(interval_seconds).map(push_row).collect::<Vec<_>>().split_off(3600 / interval_seconds + 1)
+}
+
+fn is_expected_reward(reward: &f32) -> bool {
+    (reward + 20.0).abs() < 0.01
+}
+
+/// See `journal/bug-two-minute-feed-hides-metered-loss.md`.
+#[test]
+fn a_live_feed_whose_interval_does_not_divide_the_step_has_rewards() {
+    for interval_seconds in [61, 90, 120, 240, 305] {
+        let rewards = list_live_rewards(interval_seconds, 1, i64::MAX);
+        assert!(rewards.iter().all(is_expected_reward), "{interval_seconds}: {rewards:?}");
+        // Neither a reset nor a slow meter may give a wrong reward.
+        for (update_seconds, reset_seconds) in [(1, 9000), (900, i64::MAX)] {
+            let rewards = list_live_rewards(interval_seconds, update_seconds, reset_seconds);
+            let is_valid = |reward: &f32| reward.is_nan() || is_expected_reward(reward);
+            assert!(rewards.iter().all(is_valid), "{interval_seconds}: {rewards:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the feed has no rewards")]
+fn such_a_feed_has_rewards_from_a_meter_that_is_updated_once_in_a_step() {
+    assert!(list_live_rewards(120, 300, i64::MAX).iter().all(|reward| reward.is_finite()), "the feed has no rewards");
 }
