@@ -13,7 +13,8 @@ missed a change would then keep the old task in the backup for good.
 
 **Test.** `test_backup_keeps_a_task_that_has_run_after_the_nodes_own`.
 
-**Cost.** A deliberate return to an earlier task is saved only after its next run.
+**Cost.** A deliberate return to an earlier task is saved only after its next run or `schedule set`. The first version of the fix ignored the schedule
+(backup-keeps-abandoned-task, found by its tester).
 
 **Still open.** The ledger cannot tell an outdated directory from an update if its task has never run, or if only the reference check's files differ. A backup into a new
 directory also saves the node's own task. The expected failure is `test_backup_keeps_a_script_that_only_its_node_lacks`.

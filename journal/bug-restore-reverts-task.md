@@ -11,6 +11,8 @@ installed a policy with the old range.
 that asks for `schedule set`. A lost run that released nothing does not count, since it may have been an experiment. Putting the returned task into the schedule was
 rejected: the ledger cannot know whether the operator had done so.
 
+A withdrawn release counts too, which the fix first missed (withdrawal-lets-schedule-revert-task, found by its tester).
+
 **Test.** `restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced`.
 
 **Cost.** An operator who had kept the old schedule on purpose loses a night, unless they set it again after the restore.

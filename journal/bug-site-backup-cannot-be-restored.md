@@ -8,6 +8,9 @@
 
 **Fix.** Names are read as Unix paths, and must still be relative without `..`. The check ignores the config, and the backup a dangling link, as the import does.
 
-**Test.** `test_backup_with_unusual_paths_is_restored`.
+**Regression.** Its tester found that a backup then dropped the saved logs behind a link whose disk had failed (site-backup-drops-linked-logs). Such a link now fails the
+backup if the earlier archive has a file at or under it.
+
+**Tests.** `test_backup_with_unusual_paths_is_restored` and `test_backup_keeps_logs_whose_link_has_lost_its_target`.
 
 **Limit.** The archive holds names as UTF-8. Another byte is restored as U+FFFD, and two names that differ only there fail the backup with "Duplicate filename".

@@ -240,6 +240,11 @@ def test_backup_keeps_a_task_that_has_run_after_the_nodes_own(cluster):
     run_task(second_text)
     install_task(first_text, "b")
     assert save_task() == second_text
+    install_task(first_text)
+    cluster.run_command("schedule", "set", f"{(time.gmtime().tm_hour + 12) % 24:02}:00", "--time-zone", "UTC")
+    assert save_task() == first_text
+    run_task(second_text)
+    assert save_task() == second_text
     run_task(first_text)
     (cluster.root / "b/task/.#task.toml").symlink_to("missing")
     assert save_task() == first_text

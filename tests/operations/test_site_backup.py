@@ -78,6 +78,24 @@ def test_backup_and_restore_replace_nothing_that_cannot_be_recovered(cluster):
     assert not (directory / "data").exists()
 
 
+def test_backup_keeps_logs_whose_link_has_lost_its_target(deployment):
+    deployment.start_cluster(names="a")
+    deployment.prepare_site("north")
+    deployment.enrol_site("north").check_returncode()
+    (deployment.root / "north/data").mkdir(exist_ok=True)
+    (deployment.root / "disk").mkdir()
+    (deployment.root / "disk/2023.csv").write_text("rows")
+    (deployment.root / "north/logs/history").symlink_to(deployment.root / "disk")
+    deployment.run_command("backup", "../backup", *CONFIG, machine="north")
+    expected = read_files(deployment.root / "backup")
+    shutil.rmtree(deployment.root / "disk")
+    assert (
+        "logs/history, which is now missing"
+        in deployment.run_process("backup", "../backup", *CONFIG, machine="north").stderr
+    )
+    assert read_files(deployment.root / "backup") == expected
+
+
 @pytest.mark.parametrize("data_directory", ["data", "."])
 def test_backup_with_unusual_paths_is_restored(deployment, data_directory):
     directory = deployment.root / "north"

@@ -120,20 +120,23 @@ fn save_node_files(config: &CoordinatorConfig, directory: &Path, ledger: &impl R
     remove_directory(&previous_path)
 }
 
-/// Tells whether both directories' tasks have run, and that in `saved` more recently. A rebuilt node can be outdated.
+/// Tells whether both directories' tasks have run, and that in `saved` since the other last ran or was scheduled.
+/// A rebuilt node can be outdated.
 fn is_task_outdated(installed: &Path, saved: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
     let identify_task = |text: &str| Task::parse_toml(text).ok().map(|task| (task.compute_hash(), task.reference));
     let [installed, saved] = [installed, saved].map(|path| identify_task(&read_installed_task(path).ok()?));
     if installed.is_none() || saved.is_none() || installed == saved {
         return Ok(false);
     }
+    let schedule = ledger.get_schedule()?.filter(|schedule| identify_task(&schedule.spec.task_text) == installed);
+    let scheduled_at_ms = schedule.map_or(0, |schedule| schedule.effective_from_ms);
     let mut has_saved_task_run = false;
     for run in ledger.list_runs(None, usize::MAX)? {
         let identity = ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text));
         if identity == installed {
             return Ok(has_saved_task_run);
         }
-        has_saved_task_run |= identity == saved;
+        has_saved_task_run |= identity == saved && run.started_at_ms >= scheduled_at_ms;
     }
     Ok(false)
 }

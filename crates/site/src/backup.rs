@@ -253,6 +253,15 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
             }
         }
     }
+    for (entry, directory) in
+        [(DATA_ENTRY, config.data_directory.as_path()), (FILES_ENTRY, get_base_directory(config_path))]
+    {
+        for path in names.iter().filter_map(|name| Some(directory.join(name.strip_prefix(entry).ok()?))) {
+            if let Some(link) = path.ancestors().find(|path| path.is_symlink() && !path.exists()) {
+                return Ok(Some(format!("the target of the link {}, which is now missing", link.display())));
+            }
+        }
+    }
     // Exports come and go, but a path without any file was lost, or is a mount point without its disk.
     let find_entry = |path: &Path| find_file_entry(path, config_path);
     let is_saved_file = |path: &Path| find_entry(path).is_some_and(|entry| names.contains(&entry));

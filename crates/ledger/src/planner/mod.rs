@@ -270,8 +270,11 @@ fn find_unrecorded_start(
 /// Tells whether a lost history has released another task since `schedule` was set. It has probably replaced `schedule`
 /// too, whose task may have wider limits.
 fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Schedule) -> StoreResult<bool> {
-    let Some(release) = store.get_release()? else { return Ok(false) };
-    let Some(version) = store.get_version(release.version)? else { return Ok(false) };
+    // A withdrawal names the version that it withdrew.
+    let Some(version) = store.list_releases(None, 1)?.pop().and_then(|release| release.get_named_version()) else {
+        return Ok(false);
+    };
+    let Some(version) = store.get_version(version)? else { return Ok(false) };
     let task_hash = version.manifest.task_hash;
     Ok(task_hash != schedule.spec.task_hash && has_lost_run_since(store, schedule.effective_from_ms, Some(task_hash))?)
 }

@@ -207,7 +207,13 @@ fn invalid_schedule_names_the_field() {
 
 #[test]
 fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() {
-    for (task_text, is_released, is_refused) in [("task", true, false), ("new", false, false), ("new", true, true)] {
+    let cases = [
+        ("task", true, false, false),
+        ("new", false, false, false),
+        ("new", true, false, true),
+        ("new", true, true, true),
+    ];
+    for (task_text, is_released, is_withdrawn, is_refused) in cases {
         let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
         ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
         let mut lost = ledger.clone();
@@ -219,6 +225,9 @@ fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() 
         let version = lost.get_state().latest_version.unwrap();
         if is_released {
             lost.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms: lost.now_ms });
+        }
+        if is_withdrawn {
+            lost.apply_valid(Command::WithdrawRelease { release: 3, now_ms: lost.now_ms });
         }
         let now_ms = parse_instant("2027-01-08T15:00Z");
         ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
