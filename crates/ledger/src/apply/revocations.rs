@@ -81,7 +81,9 @@ impl Ledger<'_> {
             self.adopt_decisions(text)?;
         }
         let (last_key_count, mut sites) = UNREPORTED_SITES.get_existing(self.store, &())?;
-        if !serde_json::from_str::<SignedDecisions>(text).is_ok_and(|list| list.is_restoring) {
+        if !serde_json::from_str::<SignedDecisions>(text)
+            .is_ok_and(|list| list.is_restoring && self.has_version_4_rules())
+        {
             sites.remove(site);
         }
         Ok(UNREPORTED_SITES.put_record(self.store, &(), &(last_key_count, sites))?)
@@ -129,7 +131,10 @@ impl Ledger<'_> {
         } else if self.has_version_3_rules() {
             self.store_returned_releases(list.epoch, list.releases)?;
         }
-        self.add_lost_reversals(list.lost_reversals)
+        if self.has_version_4_rules() {
+            self.add_lost_reversals(list.lost_reversals)?;
+        }
+        Ok(())
     }
 
     /// Returns the entries that were new.
