@@ -80,7 +80,7 @@ impl Advisor {
     /// `None` removes the trial.
     pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>, keeps_trial: bool) {
         self.swap_history_states();
-        self.state.merge_from(state);
+        self.state.merge_from(&self.settings, state);
         self.swap_history_states();
         match (&mut self.trial_state, trial_state) {
             (Some(own), Some(stored)) if own.schedule == stored.schedule => own.merge_from(stored),

@@ -66,6 +66,9 @@ pub(crate) struct SeriesState {
     /// Whether this process has had a row of the series since it read this state from the file.
     #[serde(skip)]
     is_observed: bool,
+    /// The number of [`RowOrder::New`] rows since then.
+    #[serde(skip)]
+    new_step_count: i64,
     /// The first advice that this process gave in the current step.
     #[serde(skip)]
     step_advice: Option<Advice>,
@@ -117,6 +120,7 @@ impl SeriesState {
         };
         if order == RowOrder::New {
             self.step_advice = None;
+            self.new_step_count += 1;
             self.fingerprints.push_front(fingerprint);
             self.fingerprints.truncate(MAX_FINGERPRINT_COUNT);
             if let Some(earlier) = self.new_step_microseconds.replace(now)
@@ -168,17 +172,33 @@ impl SeriesState {
     /// Keeps the fallbacks of both states. The rest is that of the one with a spent budget, or else of the newer one,
     /// unless only `stored` has given advice. `has_unshared_advice` is, for this state and for `stored`, whether it has
     /// advice that the other lacks, and so spending too.
-    fn merge_from(&mut self, mut stored: Self, is_only_stored_advised: bool, has_unshared_advice: [bool; 2]) {
+    fn merge_from(
+        &mut self,
+        settings: &Settings,
+        mut stored: Self,
+        is_only_stored_advised: bool,
+        has_unshared_advice: [bool; 2],
+    ) {
         let get_priority = |series: &Self| (series.supervisor.get_pause_reason().is_some(), series.latest_microseconds);
         if !self.is_observed {
             *self = stored;
             return;
+        }
+        // As after a restart, only the steps that this process has seen count towards a stored fallback.
+        if let Some((stored_time, own_time)) = stored.new_step_microseconds.zip(self.new_step_microseconds)
+            && self.new_step_count > 0
+        {
+            let due_time = stored_time + self.new_step_count * settings.step_microseconds;
+            if !settings.is_next_step(due_time - settings.step_microseconds, own_time) {
+                stored.supervisor.continue_fallback(due_time, own_time);
+            }
         }
         let prefers_stored = is_only_stored_advised || get_priority(&stored) > get_priority(self);
         if prefers_stored {
             std::mem::swap(self, &mut stored);
             // The steps that this process has seen were no step of the clock.
             (self.is_observed, self.new_step_microseconds) = (true, stored.new_step_microseconds);
+            self.new_step_count = stored.new_step_count;
         }
         if has_unshared_advice[usize::from(!prefers_stored)] {
             self.supervisor.merge_spending(&stored.supervisor);
@@ -242,7 +262,7 @@ impl SupervisorState {
     }
 
     /// Adds the advised periods of `stored`, which another process wrote, and merges the states of each series.
-    pub(crate) fn merge_from(&mut self, stored: Self) {
+    pub(crate) fn merge_from(&mut self, settings: &Settings, stored: Self) {
         let mut other = Self::new(self.task_hash.clone(), self.equipment_changed);
         other.restore_from(stored);
         // A process that has given no advice has spent no budget, however recent its rows are.
@@ -270,7 +290,7 @@ impl SupervisorState {
             if self.policy_origin.rolls_back(other.policy_origin) {
                 series.supervisor.reset_region();
             }
-            self.get_series(&name).merge_from(series, is_only_stored_advised, has_unshared_advice);
+            self.get_series(&name).merge_from(settings, series, is_only_stored_advised, has_unshared_advice);
         }
     }
 

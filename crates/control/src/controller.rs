@@ -380,6 +380,43 @@ mod tests {
         text.lines().skip(2).map(|line| line[14..16].parse().unwrap()).collect()
     }
 
+    /// Returns a controller that got `later_polls` in the empty `mount_point`, before the disk of the one that got
+    /// `earlier_polls` appeared there.
+    fn start_before_mount(mount_point: &Path, earlier_polls: &[(i64, f64)], later_polls: &[(i64, f64)]) -> Controller {
+        let disk = mount_point.with_extension("disk");
+        send_polls(mount_point, earlier_polls).save_state().unwrap();
+        std::fs::rename(mount_point, &disk).unwrap();
+        let controller = send_polls(mount_point, later_polls);
+        std::fs::remove_dir_all(mount_point).unwrap();
+        std::fs::rename(&disk, mount_point).unwrap();
+        controller
+    }
+
+    #[test]
+    fn late_mount_continues_a_fallback_across_a_gap() {
+        // The stored fallback has run for steps 0 and 1. Each case has the steps and flows before the mount, and the
+        // number of fallback steps that remain after them.
+        for (steps, expected_count) in [
+            (&[(2, 1.0)][..], 9),
+            (&[(14, 1.0)], 9),
+            (&[(-20, 1.0), (-19, 1.0)], 8),
+            (&[(2, 1.0), (50, 1.0), (51, 1.0)], 7),
+            (&[(14, 1.5)], 11),
+            (&(14..26).map(|step| (step, 1.0)).collect::<Vec<_>>(), 0),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let polls: Vec<_> = steps.iter().map(|&(step, flow)| (300 * step, flow)).collect();
+            let mut controller = start_before_mount(&directory.path().join("data"), &[(0, 1.5), (300, 1.0)], &polls);
+            let next_seconds = polls.last().unwrap().0 + 300;
+            send_poll(&mut controller, [next_seconds, 0], 1.0, 1.0);
+            let fallbacks: Vec<(std::ops::Range<i64>, String)> =
+                serde_json::from_str(&describe_fallbacks(&controller)).unwrap();
+            let times = (0..).map(|step| 1_000_000 * (1_700_006_400 + next_seconds + 300 * step));
+            let count = times.take_while(|time| fallbacks.iter().any(|(period, _)| period.contains(time))).count();
+            assert_eq!(count, expected_count, "remaining fallback steps after {steps:?}");
+        }
+    }
+
     #[test]
     fn late_mount_keeps_the_pending_row_and_its_violation() {
         // The polls before the mount, those after it, and the minutes in the disk's log.
@@ -390,12 +427,8 @@ mod tests {
             (&[(600, 1.0)], &[(700, 1.5), (900, 1.0)], &[0, 5, 10]),
         ] {
             let directory = tempfile::tempdir().unwrap();
-            let [mount_point, disk] = ["data", "disk"].map(|name| directory.path().join(name));
-            send_polls(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)]);
-            std::fs::rename(&mount_point, &disk).unwrap();
-            let mut controller = send_polls(&mount_point, earlier_polls);
-            std::fs::remove_dir_all(&mount_point).unwrap();
-            std::fs::rename(&disk, &mount_point).unwrap();
+            let mount_point = directory.path().join("data");
+            let mut controller = start_before_mount(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)], earlier_polls);
             for &(seconds, flow) in later_polls {
                 send_poll(&mut controller, [seconds, 0], flow, 1.0);
             }

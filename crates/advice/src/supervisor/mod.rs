@@ -454,7 +454,7 @@ impl Supervisor {
     /// Adds the fallbacks of `other`, which supervised the same loop in another process.
     pub fn merge_fallbacks(&mut self, other: Self) {
         self.fallbacks.extend(other.fallbacks);
-        self.fallbacks.sort_by_key(|(period, _)| std::cmp::Reverse(period.start));
+        self.fallbacks.sort_by_key(|(period, _)| std::cmp::Reverse((period.start, period.end)));
         self.fallbacks.dedup_by_key(|(period, _)| period.start);
     }
 
