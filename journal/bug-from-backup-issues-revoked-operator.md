@@ -9,3 +9,6 @@
 **Fix.** A name that the backup has revoked gets the first unrevoked number, as in `operator-2`.
 
 **Test.** `test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked`.
+
+**Limit.** The command cannot know a revocation that is newer than the backup (later-revocation-locks-out-operator, found by the fix's tester). The refusal asks for new
+credentials, and docs/recovery.md names `cluster issue`.

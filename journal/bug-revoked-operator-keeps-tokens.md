@@ -7,7 +7,8 @@
 **Cause.** A revocation did not look at tokens.
 
 **Fix.** It removes each unused token whose invitation the list of changes attributes to that operator. Removing all tokens would interrupt other operators' enrolments.
+The upgrade to ledger version 4 does the same for earlier revocations (mixed-builds-revocation-keeps-tokens, found by the fix's tester).
 
-**Test.** `revocation_of_an_operator_removes_only_the_tokens_that_it_issued_last`.
+**Tests.** `revocation_of_an_operator_removes_only_the_tokens_that_it_issued_last` and `upgrade_removes_the_tokens_of_an_operator_that_was_revoked_before`.
 
 **Cost.** A site that such an operator has invited in good faith needs a new token. Tokens from before the list of changes existed have no issuer, and stay until they expire.

@@ -12,10 +12,20 @@ impl Ledger<'_> {
     pub(super) fn revoke_identity(&mut self, identity: String) -> Outcome<()> {
         let limit = RunSpec::MAX_LABEL_BYTES;
         require!(identity.len() <= limit, InvalidArgument, "identity must have at most {limit} bytes");
-        if let Some(operator) = identity.strip_prefix("operator ").filter(|_| self.has_version_4_rules()) {
-            self.invalidate_operator_tokens(operator)?;
+        self.append_revocations(vec![Revocation::Identity(identity)])?;
+        self.invalidate_revoked_operators_tokens()
+    }
+
+    pub(super) fn invalidate_revoked_operators_tokens(&mut self) -> Outcome<()> {
+        let list = REVOCATIONS.get_record(self.store, &())?.filter(|_| self.has_version_4_rules());
+        for revocation in list.unwrap_or_default().revocations {
+            if let Revocation::Identity(identity) = revocation
+                && let Some(operator) = identity.strip_prefix("operator ")
+            {
+                self.invalidate_operator_tokens(operator)?;
+            }
         }
-        self.append_revocations(vec![Revocation::Identity(identity)]).map(drop)
+        Ok(())
     }
 
     /// Records that the current key of `site` stops being valid.

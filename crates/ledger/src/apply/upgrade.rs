@@ -28,6 +28,7 @@ impl Ledger<'_> {
         check_supported(version)?;
         self.state.version = version;
         self.reject_interrupted_uploads()?;
+        self.invalidate_revoked_operators_tokens()?;
         if previous.ledger < 3 && self.state.restore.is_some() {
             self.invalidate_restored_tokens()?;
         }

@@ -49,3 +49,18 @@ fn commands_of_version_4_wait_for_its_upgrade() {
         ledger.apply_valid(command);
     }
 }
+
+#[test]
+fn upgrade_removes_the_tokens_of_an_operator_that_was_revoked_before() {
+    let mut ledger = Harness::with_version_1(1);
+    ledger.apply_valid(create_upgrade(3));
+    let token = EnrolmentToken { hash: Hash::digest_bytes(b"token"), expires_at_ms: u64::MAX };
+    ledger.apply_valid(Command::InviteSite { site: get_site_id(0), token }.with_operator("revoked".into(), 1));
+    ledger.apply_valid(Command::RevokeIdentity { identity: "operator revoked".into() });
+    assert!(ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().token.is_some());
+
+    let previous = ledger.get_state().version;
+    let version = ClusterVersion { ledger: FORMAT_VERSION, ..previous };
+    ledger.apply_valid(Command::Upgrade { previous, version, schedule_spec: None, now_ms: 0 });
+    assert_eq!(ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().token, None);
+}

@@ -244,8 +244,9 @@ impl ClusterDirectory {
         }
         // The task directory may hold the sites' logs, or this cluster directory with its keys.
         let excluded = [task_directory.canonicalize()?.join("sites"), self.path.canonicalize()?];
-        for link in copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)? {
-            eprintln!("warning: the link {} has no target, so it is not copied", task_directory.join(link).display());
+        if let Some(link) = copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)?.first()
+        {
+            anyhow::bail!("the link {} has no target", task_directory.join(link).display());
         }
         let config = json!({
             "name": node.name,
