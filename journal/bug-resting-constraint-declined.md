@@ -32,4 +32,9 @@ Import keeps a recurring extreme, but live rows made an exception for 0, and `is
 exempt live at the times, within two hours, that the latest long run of zeros covered a week earlier. Exempting every recurring 0 would miss a sensor's second failure.
 The tests are `a_signed_pressure_may_be_zero_every_weekend` and `a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week`.
 
-The live reader does not know the site's log, so the first weekend is still declined, as are a holiday and the weekend after one in midweek. Nightly rests are unchanged.
+**Regression (repeated-zero-failure-accepted).** Found by a tester of the third fix. A pressure was dead at 0 for 8 days, worked for an hour and failed again. The first failure passed for
+last week's rest, so 1,858 of 2,304 steps were advised instead of 71. Now a run of over four days is no rest, and a run that is already frozen does not become one when it reaches the
+previous week's times. The test is `a_second_failure_of_a_signed_pressure_is_no_weekly_rest`. A failure that starts at the times of a shorter one a week earlier has the readings of a weekly rest,
+and is accepted until two hours after those times.
+
+The live reader does not know the site's log, so the first weekend is still declined, as are a holiday, the weekend after one in midweek, and a rest that starts over eight hours earlier than the last. Nightly rests are unchanged.

@@ -328,8 +328,8 @@ impl FrozenDetector {
                 state.meter_timeout.is_exceeded(step_count)
             } else {
                 // Equipment at its limit, or a heating curve at its floor, stays at the extreme of its fluctuations.
-                // A failed sensor often reads 0 too, but not on a schedule.
-                let is_saturated = (value != 0.0 || state.zero_runs.is_weekly_rest(timestamp))
+                // A failed sensor often reads 0 too, but not on a schedule. A run that began off schedule stays frozen.
+                let is_saturated = (value != 0.0 || !state.is_unexplained && state.zero_runs.is_weekly_rest(timestamp))
                     && !is_weather(field, settings)
                     && [changes.min, changes.max].contains(&value)
                     && state.count_increases().min(state.decrease_count) > 0;

@@ -12,6 +12,8 @@ use crate::sensors::{JUMP_FACTOR, MAX_OUTAGE_FRACTION};
 const SUSPECT_STEP_COUNT: usize = 12;
 /// The times of a weekly rest vary by this much, including a change of daylight saving time.
 const SCHEDULE_TOLERANCE_MICROSECONDS: i64 = DAY_MICROSECONDS / 12;
+/// A longer run than a weekend with two holidays is a failure.
+const MAX_REST_MICROSECONDS: i64 = 4 * DAY_MICROSECONDS;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ZeroRuns {
@@ -19,7 +21,7 @@ pub(super) struct ZeroRuns {
     step_count: usize,
     /// Whether the latest change was a jump.
     is_abrupt: bool,
-    /// The start and the end of the latest run of at least [`FROZEN_ROW_COUNT`] steps that has ended.
+    /// The start and the end of the latest run of at least [`FROZEN_ROW_COUNT`] steps that may have been a rest.
     long_run_microseconds: Option<(i64, i64)>,
 }
 
@@ -31,7 +33,9 @@ impl ZeroRuns {
     }
 
     pub fn record_long_run(&mut self, microseconds: Range<i64>) {
-        self.long_run_microseconds = Some((microseconds.start, microseconds.end));
+        if microseconds.end - microseconds.start <= MAX_REST_MICROSECONDS {
+            self.long_run_microseconds = Some((microseconds.start, microseconds.end));
+        }
     }
 
     /// Returns true if the latest long run covered the same time of the previous week, as on weekends.

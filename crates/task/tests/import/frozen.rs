@@ -210,6 +210,20 @@ fn a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week() {
     }
 }
 
+#[test]
+fn a_second_failure_of_a_signed_pressure_is_no_weekly_rest() {
+    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
+    for day_count in [8, 7, 3] {
+        // The sensor works for an hour between the failures.
+        let repair_step = 300 + 288 * day_count;
+        let is_zero = |step| step >= 300.0 && !(0.0..12.0).contains(&(step - f64::from(repair_step)));
+        let text = format_log(0..repair_step + 2016, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
+        let rows = read_rows(&create_reader(&task, ""), &text);
+        let accepted_count = rows[repair_step as usize + 12..].iter().filter(|row| row.problem.is_none()).count();
+        assert_eq!(accepted_count, 71, "day_count {day_count}");
+    }
+}
+
 /// See `journal/bug-signed-sensor-dead-at-zero-kept.md`.
 #[test]
 #[should_panic(expected = "a failed sensor is kept")]
