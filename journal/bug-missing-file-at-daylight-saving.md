@@ -12,5 +12,7 @@ now lose exactly the missing period. Other local times are not accepted, since c
 
 **Tests.** `a_missing_daily_file_at_a_change_of_daylight_saving_time_ends_a_hold` and `a_missing_monthly_file_ends_a_hold_for_exactly_its_month`.
 
+**Cost.** A complete export of changes at local midnight [loses each period without a change](bug-complete-monthly-export-loses-rows.md).
+
 **Open.** Files that start at another local time, or at a local midnight without `time_zone`, are still compared in UTC. They are files of changes at varying times to this rule, for which
 the expected failure is `a_missing_file_of_changes_at_varying_times_ends_a_hold`.

@@ -113,8 +113,9 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         invalidate_incomplete_sums(&mut table, &all_series, settings);
     }
     if settings.holds_values() {
-        table = hold_values(&table, &mut all_series, &file_coverages, &lost_updates, has_empty_file, settings)
-            .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
+        table =
+            hold_values(&table, &mut all_series, &file_coverages, &lost_updates, has_empty_file, settings, &mut report)
+                .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     }
     let row_count = table.count_rows();
     let chains = select_chains(&mut table, &all_series, &recorded_times, &fine_periods, settings);

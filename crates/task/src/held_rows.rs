@@ -1,6 +1,7 @@
 //! Completes the rows of a log whose values are stored on change, or less often than the step.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::StepBy;
 use std::ops::{Range, RangeInclusive};
 
@@ -8,7 +9,7 @@ use crate::align::{aggregate_rewards, find_grid_time};
 use crate::file_coverage::{DAY_MICROSECONDS, FileCoverage, list_interrupted_fields, list_missing_periods};
 use crate::format::RewardAggregation;
 use crate::read::{LostUpdate, MAX_ROW_COUNT};
-use crate::report::convert_timestamp;
+use crate::report::{ImportReport, WarningKind, convert_timestamp, join_messages};
 use crate::schema::{INVALID, MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table, check_working_memory};
@@ -17,6 +18,9 @@ use crate::table::{SeriesRows, Table, check_working_memory};
 /// setpoint's next change.
 const MAX_HELD_GAP_MICROSECONDS: i64 = 3_600_000_000;
 const MAX_HELD_GAP_STEP_COUNT: i64 = 3;
+
+/// The indexes of the held fields by the start and the end of a period for which their export lacks a file.
+type MissingFiles = BTreeMap<(i64, i64), BTreeSet<usize>>;
 
 /// The newest value of each field in a series, for values that are stored only when they change.
 #[derive(Clone)]
@@ -79,6 +83,7 @@ pub(crate) fn hold_values(
     lost_updates: &[LostUpdate],
     has_empty_file: bool,
     settings: &Settings,
+    report: &mut ImportReport,
 ) -> Result<Table, String> {
     let row_count: usize = all_series.iter().map(|series| count_held_rows(table, series.rows.clone(), settings)).sum();
     let cause = format!("hold_seconds gives {row_count} rows");
@@ -88,11 +93,12 @@ pub(crate) fn hold_values(
     let mut held_table = Table::new(&settings.schema);
     let reservation = held_table.reserve_rows(row_count, 0).and_then(|()| check_working_memory(row_count));
     reservation.map_err(|_| format!("the memory is full, because {cause}"))?;
+    let mut missing_files = MissingFiles::new();
     for (series, files) in all_series.iter_mut().zip(file_coverages) {
         let start = held_table.count_rows();
         let mut lost_updates = list_lost_updates(table, series, files, lost_updates, settings);
         if !has_empty_file {
-            lost_updates.extend(list_missing_file_updates(files, settings));
+            lost_updates.extend(list_missing_file_updates(files, settings, &mut missing_files));
         }
         lost_updates.sort_unstable_by_key(|update| Reverse(update.microseconds));
         if settings.find_shortest_hold_microseconds() == 0 {
@@ -102,7 +108,22 @@ pub(crate) fn hold_values(
         }
         series.rows = start..held_table.count_rows();
     }
+    if !missing_files.is_empty() {
+        report.add_warning(WarningKind::MissingFile, None, || describe_missing_files(&missing_files, settings));
+    }
     Ok(held_table)
+}
+
+fn describe_missing_files(missing_files: &MissingFiles, settings: &Settings) -> String {
+    let describe_period = |(&(start, end), field_indexes): (&(i64, i64), &BTreeSet<usize>)| {
+        let names: Vec<_> = field_indexes.iter().map(|&index| settings.schema.fields[index].name.as_str()).collect();
+        format!("{} from {} to {}", names.join(", "), convert_timestamp(start), convert_timestamp(end))
+    };
+    format!(
+        "a regular export has no file for these periods, so its held values are dropped until their next reading. \
+         If nothing changed in them, put that export's rows in one file:\n  {}",
+        join_messages(&missing_files.iter().map(describe_period).collect::<Vec<_>>())
+    )
 }
 
 /// Returns the series' part of `skipped_updates` and an update of each field that a long gap interrupts.
@@ -146,16 +167,22 @@ fn measure_repeated_time(start: i64, end: i64, settings: &Settings) -> i64 {
 }
 
 /// Returns an update of each held field for each file that its regular export lacks. The rows need not show a long gap
-/// there, if the files are short or the sensors have their own.
-fn list_missing_file_updates(files: &[FileCoverage], settings: &Settings) -> Vec<LostUpdate> {
+/// there, if the files are short or the sensors have their own. Adds the periods to `missing_files`.
+fn list_missing_file_updates(
+    files: &[FileCoverage],
+    settings: &Settings,
+    missing_files: &mut MissingFiles,
+) -> Vec<LostUpdate> {
     let mut updates = Vec::new();
     for field_index in (0..settings.fields.len()).filter(|&index| settings.fields[index].hold_microseconds > 0) {
         let periods = list_missing_periods(files, field_index, settings);
         let is_lost = |&&(start, end): &&(i64, i64)| {
             end - start > 2 * measure_repeated_time(start, end, settings) && !is_scheduled_gap((start, end), &periods)
         };
-        let create_update = |&(microseconds, _): &(i64, i64)| LostUpdate { series: None, field_index, microseconds };
-        updates.extend(periods.iter().filter(is_lost).map(create_update));
+        for &period in periods.iter().filter(is_lost) {
+            updates.push(LostUpdate { series: None, field_index, microseconds: period.0 });
+            missing_files.entry(period).or_default().insert(field_index);
+        }
     }
     updates
 }

@@ -86,6 +86,7 @@ pub struct ColumnReport {
 pub enum WarningKind {
     AbsentColumn,
     SkippedFile,
+    MissingFile,
     SkippedRow,
     DamagedRows,
     ConvertedUnit,

@@ -1,5 +1,7 @@
 //! Exports whose files or rows deviate from a fixed interval.
 
+use pessimist_task::{ImportReport, WarningKind};
+
 use crate::support::*;
 
 #[test]
@@ -40,6 +42,41 @@ fn a_missing_monthly_file_ends_a_hold_for_exactly_its_month() {
     let lost_count = count_transitions(&[1, 2, 3, 4, 5, 6]) - count_transitions(&[1, 2, 4, 5, 6]);
     let expected_count = (get_start(4) - get_start(3)) / 3600;
     assert!((expected_count..expected_count + 3).contains(&lost_count), "{lost_count} of {expected_count}");
+}
+
+/// Imports half a year in which the setpoint changes at the start of each month but March. `file_row_count` is the
+/// number of changes in each file.
+fn import_monthly_changes(file_row_count: usize, has_empty_file: bool) -> ImportReport {
+    let zone = jiff::tz::TimeZone::get("Europe/Copenhagen").unwrap();
+    let get_start = |month| zone.to_timestamp(jiff::civil::date(2025, month, 1).at(0, 0, 0, 0)).unwrap().as_second();
+    let format_step = |seconds: i64| format!("{seconds},3,{},-1\n", seconds / 3600 % 1000);
+    let lines: String = (get_start(1)..get_start(7)).step_by(3600).map(format_step).collect();
+    let changes = [1, 2, 4, 5, 6].map(|month| format!("{},7{month}\n", get_start(month)));
+    let files = changes.chunks(file_row_count).map(|rows| format!("timestamp,setpoint\n{}", rows.concat()));
+    let files = files.chain(has_empty_file.then(|| "timestamp,setpoint\n".to_string()));
+    let files: Vec<_> = files.chain([format!("timestamp,outdoor_temperature,load,reward\n{lines}")]).collect();
+    let task = TASK.replace("step_seconds = 300", "step_seconds = 3600");
+    let format = "time_zone = 'Europe/Copenhagen'\nkeep_suspect_values = true\ncolumns.setpoint.hold_seconds = 9000000";
+    import_files(&task, &files, format).unwrap().1
+}
+
+#[test]
+fn the_period_of_a_missing_file_is_reported() {
+    let report = import_monthly_changes(1, false);
+    let message = find_warning(&report, WarningKind::MissingFile).unwrap();
+    assert!(message.ends_with("\n  setpoint from 2025-02-28T21:59:24Z to 2025-03-31T22:00:00Z"), "{message}");
+    for complete_report in [import_monthly_changes(5, false), import_monthly_changes(1, true)] {
+        assert_eq!(find_warning(&complete_report, WarningKind::MissingFile), None);
+        assert_eq!(complete_report.transition_count, 181 * 24 - 2);
+    }
+}
+
+/// Open: see `journal/bug-complete-monthly-export-loses-rows.md`.
+#[test]
+#[should_panic(expected = "a month without a change is dropped")]
+fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
+    let [count, expected_count] = [1, 5].map(|row_count| import_monthly_changes(row_count, false).transition_count);
+    assert_eq!(count, expected_count, "a month without a change is dropped");
 }
 
 /// Open: see `journal/bug-extra-rows-disable-phase-search.md`.
