@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use pessimist_task::statistics::compute_mean;
-use pessimist_task::{Log, Row, Segment};
+use pessimist_task::{Log, Segment};
 use serde::{Deserialize, Serialize};
 
 /// An interval is a rest of the equipment if the next one's consumption per step is this many times higher. Rounding
@@ -78,12 +78,6 @@ impl MeterProfile {
             },
         };
         (!(is_continuous && has_rests)).then_some(profile)
-    }
-
-    /// Returns true if `row` has a new reading of the meter, or of its substitute while it is on standby. The rests that
-    /// the log shows end by timeout instead, as they did in the log.
-    pub fn is_updated(&self, row: &Row) -> bool {
-        !row.unchanged_meters.contains(&self.name) || !self.has_rests && row.substituted_meters.contains(&self.name)
     }
 
     /// Returns the rewards of `log` as the means of their intervals. A reward in no whole interval is NaN.

@@ -359,7 +359,7 @@ impl Supervisor {
         let is_charged = self.settling_step_count > 0;
         let step = Measurement { residual, step_count: 1, is_charged, has_suspect_zero: row.has_suspect_zero };
         let meter = reference.meter.as_ref();
-        let is_updated = meter.is_none_or(|meter| meter.is_updated(row));
+        let is_updated = meter.is_none_or(|meter| !row.unchanged_meters.contains(&meter.name));
         let interval = match meter.map(|meter| self.pending_steps.interval.advance_step(meter, is_updated)) {
             // One blank reading must not pause a trial, which would then last until a whole interval has ended.
             Some(IntervalState::Unknown(step_count)) => {

@@ -61,8 +61,6 @@ enum Meter {
     Stalling(usize),
     /// Is read with this period in steps, and restarts from 0 every five days.
     Resetting(usize),
-    /// Is constant, since an electric boiler on the pump meter has the load at this fraction of the cost.
-    Standby(f64),
 }
 
 #[derive(Clone)]
@@ -75,7 +73,6 @@ struct MeteredPlant {
     supply: f64,
     fuel: f64,
     fuel_origin: f64,
-    electric_energy: f64,
     reading: f64,
     /// The time of the next hourly reading, in steps.
     reading_time: f64,
@@ -93,7 +90,6 @@ impl MeteredPlant {
             supply: 88.0,
             fuel: 52_000.0,
             fuel_origin: 0.0,
-            electric_energy: 0.0,
             reading: 52_000.0,
             reading_time: 12.0,
             values: [3.0, 0.0, 0.0, 0.0, 0.0, 52_000.0, 0.0, 0.0],
@@ -134,7 +130,7 @@ impl MeteredPlant {
             44.0 + 0.05 * (88.0 - self.supply) + 0.15 * noise[6],
             860.0 * load / (self.supply - 44.0) + noise[7],
             if is_blank { f64::NAN } else { self.reading },
-            900.0 + 0.005 / 12.0 * pump_step_count as f64 + self.electric_energy,
+            900.0 + 0.005 / 12.0 * pump_step_count as f64,
             setpoint,
         ];
     }
@@ -157,10 +153,6 @@ impl MeteredPlant {
             }
             Coarse(resolution) => Some((self.fuel / resolution).floor() * resolution),
             DailyPump => Some(self.fuel),
-            Standby(cost_fraction) => {
-                self.electric_energy += cost_fraction * 0.4 * step_fuel;
-                None
-            }
             Stalling(step_count) => (step_index % 144 >= step_count).then_some(self.fuel),
             Resetting(period) => {
                 if step_index.is_multiple_of(5 * STEPS_PER_DAY) {
@@ -293,15 +285,6 @@ fn a_trial_continues_after_an_hourly_meter_starts_to_jitter() {
     let trial_text = Some("amplitude.supply_setpoint = 1.5");
     let [harmful, saving] = run_advice([Periodic(12), Jittered], 1, trial_text, [0.02, 0.0]);
     assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.7, "{harmful:?} {saving:?}");
-}
-
-#[test]
-fn a_trial_continues_while_the_main_meter_is_on_standby() {
-    let trial_text = Some("amplitude.supply_setpoint = 1.5");
-    let [harmful] = run_advice([Periodic(1), Standby(1.0)], 1, trial_text, [0.02]);
-    // A lower cost beside a constant main meter is what a stalled meter gives too.
-    let [saving] = run_advice([Periodic(1), Standby(0.95)], 1, trial_text, [0.0]);
-    assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.5, "{harmful:?} {saving:?}");
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Row;
 use super::zero_runs::ZeroRuns;
 use crate::schema::{INVALID, Slot};
 use crate::sensors::METER_JUMP_FACTOR;
@@ -12,7 +11,6 @@ use crate::sensors::frozen::{
     COARSE_FROZEN_ROW_COUNT, ChangeStatistics, FROZEN_ROW_COUNT, MeterTimeout, NoisyRun, is_cumulative,
     is_regularly_constant, is_repetition, is_switched_off, is_weather,
 };
-use crate::sensors::standby::{StandbyState, list_reward_meters, update_standby_states};
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -39,22 +37,6 @@ impl Frozen {
     }
 }
 
-/// A constant meter, and the one that records its load.
-pub(super) struct StandbyMeter {
-    field_index: usize,
-    substitute_field_index: usize,
-}
-
-impl StandbyMeter {
-    pub fn record_substitution(&self, row: &mut Row, settings: &Settings) {
-        let [name, substitute_name] =
-            [self.field_index, self.substitute_field_index].map(|index| &settings.schema.fields[index].name);
-        if row.unchanged_meters.contains(name) && !row.unchanged_meters.contains(substitute_name) {
-            row.substituted_meters.push(name.clone());
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct SensorState {
@@ -77,7 +59,6 @@ pub(super) struct SensorState {
     meter_timeout: MeterTimeout,
     noisy_run: NoisyRun,
     zero_runs: ZeroRuns,
-    standby: StandbyState,
     /// An exponential moving average.
     mean_increase: f64,
 }
@@ -159,8 +140,6 @@ struct Sensor {
     is_differenced: bool,
     /// Whether an observation or a constraint depends on it.
     is_observed: bool,
-    /// Whether it is one of several meters of the reward.
-    is_reward_meter: bool,
     state: SensorState,
 }
 
@@ -187,12 +166,10 @@ impl FrozenDetector {
         let fields = schema
             .get_logged_fields()
             .filter(|&(index, field)| (is_observed[index] || is_in_reward[index]) && settings.is_sensor(field));
-        let reward_meters = list_reward_meters(settings);
         let sensors = fields.map(|(field_index, field)| Sensor {
             field_index,
             is_differenced: schema.count_difference_steps(field.slot) > 0,
             is_observed: is_observed[field_index],
-            is_reward_meter: reward_meters.contains(&field_index),
             state: states.remove(&field.name).unwrap_or_default(),
         });
         let setpoints = settings.list_setpoint_fields().map(|field| (schema.find_field_index(field.slot), None));
@@ -229,15 +206,6 @@ impl FrozenDetector {
         self.suspect_zero_time.is_some_and(|time| 2 * (timestamp - time) <= 3 * settings.step_microseconds)
     }
 
-    /// Returns the meters that are on standby in the newest row.
-    pub fn list_standby_meters(&self) -> Vec<StandbyMeter> {
-        let describe_meter = |sensor: &Sensor| {
-            let substitute_field_index = sensor.state.standby.substitute_field_index?;
-            Some(StandbyMeter { field_index: sensor.field_index, substitute_field_index })
-        };
-        self.sensors.iter().filter_map(describe_meter).collect()
-    }
-
     /// Must be called for each row of the series in order, after `running` and before other expressions are evaluated.
     /// Invalidates a frozen input and a meter's reset, so that no reward is computed from them. Reports no field that
     /// `is_untrained` marks, since the policy does not need it.
@@ -255,11 +223,8 @@ impl FrozenDetector {
                 *off_time = is_switched_off(field, table, row).then(|| off_time.unwrap_or(timestamp));
             }
         }
-        let meters = self.sensors.iter_mut().filter(|sensor| sensor.is_reward_meter);
-        let mut meters: Vec<_> = meters.map(|sensor| (sensor.field_index, &mut sensor.state.standby)).collect();
-        update_standby_states(&mut meters, table, row, settings);
         let (mut frozen, mut has_changing_sensor, mut has_constant_sensor) = (None, false, false);
-        for Sensor { field_index, is_differenced, is_observed, state, .. } in &mut self.sensors {
+        for Sensor { field_index, is_differenced, is_observed, state } in &mut self.sensors {
             let field = &settings.schema.fields[*field_index];
             let value = table.get_value(row, field.slot);
             if !value.is_finite() {
@@ -340,12 +305,12 @@ impl FrozenDetector {
                     && !is_saturated
                     && !changes.can_rest(field, table, row, settings)
             };
-            let is_off = state.is_switched_off || is_meter && state.standby.substitute_field_index.is_some();
-            state.is_unexplained = is_unexpected && !is_off;
+            state.is_unexplained = is_unexpected && !state.is_switched_off;
             let is_frozen = state.is_frozen();
             frozen = frozen.or(fault.filter(|_| is_frozen));
             // Until its timeout, a stuck meter would otherwise report steps without any cost.
-            let is_suspect = is_meter && has_lasted_step && !is_off && state.meter_timeout.increases_every_step();
+            let is_suspect =
+                is_meter && has_lasted_step && !state.is_switched_off && state.meter_timeout.increases_every_step();
             if (is_frozen || is_suspect || is_reset) && !matches!(field.slot, Slot::Observation(_)) {
                 table.set_value(row, field.slot, INVALID);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 
 use super::Row;
-use super::frozen::{Frozen, FrozenDetector, SensorState, StandbyMeter};
+use super::frozen::{Frozen, FrozenDetector, SensorState};
 use super::meter_interpolation::MeterInterpolator;
 use super::recent_rows::RecentRows;
 use super::summands::Summands;
@@ -148,7 +148,6 @@ pub(super) struct Chain {
     pub policy_table: Option<Table>,
     pub frozen: Option<Frozen>,
     pub has_suspect_zero: bool,
-    pub standby_meters: Vec<StandbyMeter>,
     /// The reward of the step that the newest row ends, if no row begins that step.
     pub interpolated_reward: Option<f32>,
 }
@@ -381,13 +380,11 @@ impl History {
         let interpolated_reward = interpolated_step
             .map(|step| derive_table(step, &self.is_absent).rewards[0])
             .filter(|reward| reward.is_finite());
-        let standby_meters = frozen_detector.list_standby_meters();
         let chain = Chain {
             table: derive_table(chain, &self.is_absent),
             policy_table,
             frozen,
             has_suspect_zero,
-            standby_meters,
             interpolated_reward,
         };
 

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use assembler::{Assembled, Assembler};
-use frozen::{Frozen, FrozenDetector, StandbyMeter};
+use frozen::{Frozen, FrozenDetector};
 pub use history::SensorHistory;
 use history::{Chain, History};
 use jiff::Timestamp;
@@ -53,8 +53,6 @@ pub struct Row {
     pub previous_reward: f32,
     /// The names of the reward's meters whose reading equals that of one step earlier.
     pub unchanged_meters: Vec<String>,
-    /// Those of them that are on standby, while the meter that records their load has a new reading.
-    pub substituted_meters: Vec<String>,
     /// False also if the task's `running` cannot be evaluated.
     pub is_running: bool,
     /// Why a required observation, or `running`, is unusable, or which sensor or meter is frozen.
@@ -120,8 +118,6 @@ pub struct RowTable<'a> {
     /// The rows and the absent fields as the policy reads them, if it lacks a column that the files have.
     policy_rows: Option<(Table, Vec<bool>)>,
     frozen_states: Vec<Option<Frozen>>,
-    /// Sorted by their row.
-    standby_meters: Vec<(usize, StandbyMeter)>,
     pub report: ImportReport,
 }
 
@@ -142,11 +138,7 @@ impl RowTable<'_> {
         let chain = self.rows.find_chain(index);
         let policy_rows = self.policy_rows.as_ref().map(|(table, is_absent)| DerivedRows { table, is_absent });
         let (rows, series) = (DerivedRows { table, is_absent }, &series_names[chain.series_index]);
-        let mut row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series);
-        let standby_meters = &self.standby_meters[self.standby_meters.partition_point(|&(row, _)| row < index)..];
-        for (_, meter) in standby_meters.iter().take_while(|&&(row, _)| row == index) {
-            meter.record_substitution(&mut row, &self.reader.settings);
-        }
+        let row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series);
         self.reader.add_frozen_problem(row, self.frozen_states[index])
     }
 }
@@ -305,16 +297,15 @@ impl RowReader {
             read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed, Purpose::Advice)?,
             settings,
         )?;
-        let (mut frozen_states, mut standby_meters) = (Vec::with_capacity(rows.table.count_rows()), Vec::new());
+        let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
         derive_running(&mut rows, settings);
         let is_untrained = self.lock_history().is_untrained.clone();
         let new_detector = FrozenDetector::new(settings, BTreeMap::new());
         for chains in rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
             let mut detector = new_detector.clone();
-            for row in chains.iter().flat_map(|chain| chain.rows.clone()) {
-                frozen_states.push(detector.push_row(&mut rows.table, row, &is_untrained, settings));
-                standby_meters.extend(detector.list_standby_meters().into_iter().map(|meter| (row, meter)));
-            }
+            let series_rows = chains.iter().flat_map(|chain| chain.rows.clone());
+            frozen_states
+                .extend(series_rows.map(|row| detector.push_row(&mut rows.table, row, &is_untrained, settings)));
         }
         let is_absent = settings.schema.mark_absent_fields(|index| rows.is_absent[index] || is_untrained[index]);
         let policy_rows = (is_absent != rows.is_absent).then(|| {
@@ -329,7 +320,7 @@ impl RowReader {
             let message = format!("{} has no usable row among {}: {cause}", rows.log_name, report.row_count);
             return Err(ImportError::new(crate::ImportErrorKind::NoTransitions, message));
         }
-        Ok(RowTable { reader: self, rows, policy_rows, frozen_states, standby_meters, report })
+        Ok(RowTable { reader: self, rows, policy_rows, frozen_states, report })
     }
 
     /// Returns each row of CSV or JSON Lines as soon as it is complete, or why a line is unreadable. As in
@@ -435,14 +426,13 @@ impl RowReader {
         if let Some(original) = history.find_original(row, &self.settings) {
             return original.clone();
         }
-        let Chain { table, policy_table, frozen, has_suspect_zero, standby_meters, interpolated_reward } =
+        let Chain { table, policy_table, frozen, has_suspect_zero, interpolated_reward } =
             history.derive_chain(row, &self.settings);
         let policy_rows =
             policy_table.as_ref().map(|table| DerivedRows { table, is_absent: &history.is_absent_for_policy });
         let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
         let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
         result.previous_reward = interpolated_reward.unwrap_or(result.previous_reward);
-        standby_meters.iter().for_each(|meter| meter.record_substitution(&mut result, &self.settings));
         history.set_implicit_ramp_origins(&mut result, &self.settings);
         let result = self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen);
         history.record_result(row, &result, &self.settings);

@@ -50,8 +50,6 @@ pub(super) struct FaultFinder<'a> {
     pub settings: &'a Settings,
     pub field_index: usize,
     pub statistics: &'a Statistics,
-    /// The sorted rows in which another meter has taken over from this one.
-    pub standby_rows: &'a [Range<usize>],
 }
 
 fn sort_sample(values: impl Iterator<Item = f64>) -> Vec<f64> {
@@ -148,13 +146,6 @@ impl FaultFinder<'_> {
         runs.retain(|run| !self.is_switched_off(run));
         // A run's first reading is still real.
         runs.iter_mut().for_each(|run| (run.start_row, run.row_count) = (run.start_row + 1, run.row_count - 1));
-        runs.retain_mut(|run| {
-            let Range { start, end } = run.get_rows();
-            let earlier_rows = &self.standby_rows[..self.standby_rows.partition_point(|rows| rows.start < end)];
-            run.start_row = earlier_rows.last().map_or(start, |rows| rows.end.clamp(start, end));
-            run.row_count = end - run.start_row;
-            run.row_count > 0
-        });
         self.create_frozen_fault(&runs)
     }
 

@@ -2,13 +2,11 @@
 
 mod faults;
 pub(crate) mod frozen;
-pub(crate) mod standby;
 mod statistics;
 
 use faults::{Fault, FaultFinder};
 pub(crate) use faults::{JUMP_FACTOR, MAX_OUTAGE_FRACTION, METER_JUMP_FACTOR};
 use frozen::FROZEN_ROW_COUNT;
-use standby::list_standby_rows;
 use statistics::{Statistics, compute_statistics};
 
 use crate::align::AlignedRows;
@@ -32,17 +30,13 @@ pub(crate) fn inspect_columns(
         (0..fields.len()).filter(|&index| !rows.is_absent[index] && is_selected(&fields[index])).collect();
     let get_column = |&index: &usize| (fields[index].slot, settings.fields[index].conversion.offset);
     let all_statistics = compute_statistics(rows, &indexes.iter().map(get_column).collect::<Vec<_>>());
-    // It needs all meters before any of their faults is marked.
-    let has_logged_field = indexes.iter().any(|&index| fields[index].expression.is_none());
-    let all_standby_rows = if has_logged_field { list_standby_rows(rows, settings) } else { Vec::new() };
     let mut reports = Vec::new();
     for (field_index, statistics) in indexes.into_iter().zip(&all_statistics) {
         let field = &fields[field_index];
         check_variation(rows, settings, field, statistics);
         let mut report = statistics.create_report(&field.name);
         if !settings.fields[field_index].keeps_suspect_values {
-            let standby_rows = all_standby_rows.get(field_index).map_or(&[][..], Vec::as_slice);
-            let faults = FaultFinder { rows, settings, field_index, statistics, standby_rows }.find_faults();
+            let faults = FaultFinder { rows, settings, field_index, statistics }.find_faults();
             faults.iter().for_each(|fault| apply_fault(rows, field, fault));
             if faults.iter().any(|fault| fault.is_dropped) {
                 let invalid_count = report.invalid_count;

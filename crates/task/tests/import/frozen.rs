@@ -83,7 +83,9 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(shut_down), None);
 }
 
+/// See `journal/bug-standby-boiler-stops-advice.md`.
 #[test]
+#[should_panic(expected = "with switch_step 200: meter is frozen")]
 fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
     let task = METER_TASK
         .replace("inputs = [", r#"inputs = [{ name = "second_meter", min = 0, max = 1e9 }, "#)

@@ -1,7 +1,5 @@
 //! Rewards with several meters, of which one is constant because its boiler is on standby, or because it has failed.
 
-use std::ops::Range;
-
 use pessimist_task::WarningKind;
 
 use crate::rows::{create_reader, read_live_rows};
@@ -26,20 +24,17 @@ const GAS: usize = 0;
 const OIL: usize = 1;
 const PUMP: usize = 2;
 
-#[derive(Clone)]
 struct Plant<'a> {
     /// The gas boiler's share of the load in a step.
     get_gas_share: &'a dyn Fn(usize) -> f64,
     update_step_count: usize,
-    stopped_steps: Range<usize>,
-    missing_steps: Range<usize>,
     /// A meter, and the step from which it is stuck.
     fault: Option<(usize, usize)>,
 }
 
 impl<'a> Plant<'a> {
     fn new(get_gas_share: &'a dyn Fn(usize) -> f64, update_step_count: usize) -> Self {
-        Self { get_gas_share, update_step_count, stopped_steps: 0..0, missing_steps: 0..0, fault: None }
+        Self { get_gas_share, update_step_count, fault: None }
     }
 
     /// Returns the header, and a line for each step. The load has a daily cycle, a morning peak and noise.
@@ -49,8 +44,7 @@ impl<'a> Plant<'a> {
         for step in 0..step_count {
             let hour = (step % 288) as f64 / 12.0;
             let cycle = 0.15 * (hour * std::f64::consts::TAU / 24.0).sin() + 0.25 * (-(hour - 7.0).powi(2) / 2.0).exp();
-            let load =
-                f64::from(!self.stopped_steps.contains(&step)) * (1.0 + cycle + 0.03 * (step as f64).powi(2).sin());
+            let load = 1.0 + cycle + 0.03 * (step as f64).powi(2).sin();
             let share = (self.get_gas_share)(step);
             for (meter, increase) in
                 [share * load, 100.0 * (1.0 - share) * load, 0.01 * load.powi(3)].into_iter().enumerate()
@@ -61,10 +55,8 @@ impl<'a> Plant<'a> {
                 }
                 totals[meter] += increase;
             }
-            if !self.missing_steps.contains(&step) {
-                let [gas, oil, pump] = readings;
-                lines.push(format!("{},{gas},{oil},{pump},{},80\n", 300 * step, 300.0 * load));
-            }
+            let [gas, oil, pump] = readings;
+            lines.push(format!("{},{gas},{oil},{pump},{},80\n", 300 * step, 300.0 * load));
         }
         lines
     }
@@ -81,49 +73,8 @@ impl<'a> Plant<'a> {
     }
 }
 
-#[track_caller]
-fn assert_no_frozen_meter(plant: &Plant) {
-    assert_eq!(plant.list_frozen_steps(700), (vec![], vec![]), "a working meter is frozen");
-}
-
 fn alternate_boilers(step: usize) -> f64 {
     f64::from(!(250..500).contains(&step))
-}
-
-#[test]
-fn boilers_may_take_over_from_each_other() {
-    let overlap = |step: usize| (1.0 - (step as f64 - 250.0) / 18.0).clamp(0.0, 1.0);
-    let end_parallel_operation = |step: usize| 0.6 * f64::from(step < 250);
-    let test_second_boiler = |step: usize| if (250..265).contains(&step) { 0.5 } else { 1.0 };
-    let schedules: [&dyn Fn(usize) -> f64; 4] =
-        [&alternate_boilers, &overlap, &end_parallel_operation, &test_second_boiler];
-    for get_gas_share in schedules {
-        for update_step_count in [1, 12] {
-            assert_no_frozen_meter(&Plant::new(get_gas_share, update_step_count));
-        }
-    }
-}
-
-#[test]
-fn a_takeover_may_span_a_stop_or_a_gap() {
-    for steps in [230..270, 350..420] {
-        assert_no_frozen_meter(&Plant { stopped_steps: steps.clone(), ..Plant::new(&alternate_boilers, 1) });
-        assert_no_frozen_meter(&Plant { missing_steps: steps, ..Plant::new(&alternate_boilers, 1) });
-    }
-}
-
-#[test]
-fn a_meter_stays_on_standby_across_a_restart() {
-    let lines = Plant::new(&alternate_boilers, 1).format_lines(400);
-    for restart_line in [255, 350] {
-        let [reader, new_reader] = [(); 2].map(|()| create_reader(BOILER_TASK, ""));
-        read_live_rows(&reader, &lines[..restart_line].concat());
-        let history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
-        new_reader.set_sensor_history(serde_json::from_str(&history).unwrap());
-        let rows = read_live_rows(&new_reader, &(lines[0].clone() + &lines[restart_line..].concat()));
-        assert!(rows.iter().all(|row| row.problem.is_none()), "restart_line {restart_line}");
-        assert_eq!(rows.last().unwrap().substituted_meters, ["gas"]);
-    }
 }
 
 #[test]
@@ -136,16 +87,6 @@ fn a_stuck_meter_is_frozen_beside_working_ones_at_any_time_of_day() {
             assert_eq!(plant.list_frozen_steps(start + 50), expected, "gas_share {gas_share}");
         }
     }
-}
-
-#[test]
-fn a_load_that_neither_meter_records_is_declined() {
-    let (steps, columns) =
-        Plant { fault: Some((OIL, 400)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(480);
-    assert_eq!((steps, columns.is_empty()), ((404..480).collect(), false));
-    let (steps, columns) =
-        Plant { fault: Some((GAS, 300)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(700);
-    assert_eq!((steps, columns), ((504..700).collect(), vec!["gas".to_string()]));
 }
 
 #[test]
@@ -172,9 +113,24 @@ fn a_feed_that_repeats_earlier_rows_has_the_same_frozen_steps() {
     }
 }
 
-/// See `journal/bug-standby-boiler-stops-advice.md`.
+/// The gas boiler has the load on even days.
+fn alternate_boilers_daily(step: usize) -> f64 {
+    f64::from((step / 288).is_multiple_of(2))
+}
+
 #[test]
-#[should_panic(expected = "a working meter is frozen")]
-fn a_peak_boiler_may_stop_gradually() {
-    assert_no_frozen_meter(&Plant::new(&|step| (0.7 + step as f64 / 1000.0).min(1.0), 1));
+fn a_meter_that_sticks_on_standby_is_frozen_when_its_boiler_resumes() {
+    let (steps, columns) =
+        Plant { fault: Some((GAS, 300)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(700);
+    assert!((504..700).all(|step| steps.contains(&step)) && columns.contains(&"gas".to_string()), "{columns:?}");
+}
+
+/// Open: see `journal/bug-standby-extends-frozen-timeout.md`.
+#[test]
+#[should_panic(expected = "a stuck meter is accepted")]
+fn a_stuck_meter_is_frozen_within_three_hours_after_daily_changeovers() {
+    let fault_step = 16 * 288 + 100;
+    let plant = Plant { fault: Some((GAS, fault_step)), ..Plant::new(&alternate_boilers_daily, 1) };
+    let (steps, _) = plant.list_frozen_steps(17 * 288);
+    assert!((fault_step + 36..17 * 288).all(|step| steps.contains(&step)), "a stuck meter is accepted");
 }
