@@ -18,3 +18,8 @@ removing the key must still take back a column that it added. `local` clears the
 The tests are `test_start_on_a_truncated_config_keeps_shared_columns` and `default_of_shared_columns_is_within_both_the_first_task_and_the_last_list`.
 
 **Cost.** Removing the key no longer shares a column that its last value lacked. The import's error says to list that column.
+
+**Remainder (`rebuilt-directory-shares-omitted-column`).** A tester of that fix deleted the data directory under the agent, after the key was gone. The agent rebuilt it
+without `listed-columns.json`, and uploaded a model that was trained on the omitted column. The rebuild now writes that file first. A loss under a stopped agent had the same
+effect, since the default then comes from the task of the last upload. So the file also has a copy in `credentials_directory`, if that is writable. The tests are
+`rebuilt_directory_keeps_the_last_value_of_shared_columns` and the end of `default_of_shared_columns_is_within_both_the_first_task_and_the_last_list`.

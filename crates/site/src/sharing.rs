@@ -1,6 +1,7 @@
 //! Which columns a task may read. A plant consents to the task that it joins with, and its site.toml to any more.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use anyhow::anyhow;
 use pessimist_nn::TensorMap;
@@ -16,12 +17,17 @@ use crate::records::{SHARED_COLUMNS_FILE, SharedColumns, read_record, write_reco
 use crate::storage::{Slot, Storage, read_if_present, remove_durably};
 
 const OUTBOX_CONSENT_FILE: &str = "outbox-consent.json";
-const LISTED_COLUMNS_FILE: &str = "listed-columns.json";
+pub(crate) const LISTED_COLUMNS_FILE: &str = "listed-columns.json";
 
 /// `shared_columns` at the agent's last start with that key.
 #[derive(Serialize, Deserialize)]
 struct ListedColumns {
     columns: Vec<String>,
+}
+
+/// The second file is a copy, which outlasts the loss of `data_directory`.
+fn get_listed_columns_paths(config: &SiteConfig) -> [PathBuf; 2] {
+    [&config.data_directory, &config.credentials_directory].map(|directory| directory.join(LISTED_COLUMNS_FILE))
 }
 
 /// Returns the columns that a task may read, or `None` if the site has neither trained nor listed any.
@@ -33,7 +39,8 @@ pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<Str
     }
     let first_record = read_record::<SharedColumns>(&config.data_directory.join(SHARED_COLUMNS_FILE))?;
     let first_columns = first_record.map(|record| record.columns);
-    let Some(ListedColumns { mut columns }) = read_record(&config.data_directory.join(LISTED_COLUMNS_FILE))? else {
+    let listed_record = get_listed_columns_paths(config).iter().find_map(|path| read_record(path).transpose());
+    let Some(ListedColumns { mut columns }) = listed_record.transpose()? else {
         return Ok(first_columns);
     };
     if let Some(first_columns) = first_columns {
@@ -48,7 +55,11 @@ pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<Str
 /// Stores `shared_columns` for a later start without that key.
 pub(crate) fn record_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
     let Some(columns) = config.shared_columns.clone() else { return Ok(()) };
-    write_record(&config.data_directory.join(LISTED_COLUMNS_FILE), &ListedColumns { columns }, PUBLIC_MODE)
+    let record = ListedColumns { columns };
+    let [result, copy_result] = get_listed_columns_paths(config).map(|path| write_record(&path, &record, PUBLIC_MODE));
+    // `credentials_directory` may be read-only.
+    copy_result.unwrap_or_else(|error| tracing::debug!("{error:#}"));
+    result
 }
 
 /// The settings under which the outbox was filled.
@@ -91,7 +102,7 @@ pub(crate) fn record_first_columns(config: &SiteConfig, task: &Task) -> anyhow::
 /// Records consent to the columns of `task`, in place of any earlier record or value of `shared_columns`.
 pub fn share_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
     record_task_columns(config, task)?;
-    Ok(remove_durably(&config.data_directory.join(LISTED_COLUMNS_FILE))?)
+    Ok(get_listed_columns_paths(config).iter().try_for_each(|path| remove_durably(path))?)
 }
 
 fn record_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
@@ -247,7 +258,9 @@ mod tests {
             actions = [{ name = 'inflow', min = 0, max = 100 }]
             reward.expression = '-inflow'";
         let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
+        let credentials = tempfile::tempdir().unwrap();
         let default_config = SiteConfig {
+            credentials_directory: credentials.path().into(),
             data_directory: directory.path().into(),
             ..toml::from_str("format.columns.outflow = 'FT 1'").unwrap()
         };
@@ -267,6 +280,10 @@ mod tests {
         record_list(&["Inflow", "FT 1", "level"]);
         assert!(is_task_allowed());
         assert_eq!(list_shared_columns(&default_config).unwrap().unwrap(), ["Inflow", "FT 1"]);
+        // After the loss of `data_directory`, the first task's columns are those of the last upload.
+        record_list(&["inflow"]);
+        std::fs::remove_file(directory.path().join(LISTED_COLUMNS_FILE)).unwrap();
+        assert!(!is_task_allowed());
     }
 
     #[test]

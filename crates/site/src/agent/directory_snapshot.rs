@@ -15,12 +15,16 @@ use crate::history::HISTORY_FILE;
 use crate::policy_directory::POLICY_FILE;
 use crate::policy_store::PolicyStore;
 use crate::records::SHARED_COLUMNS_FILE;
+use crate::sharing::LISTED_COLUMNS_FILE;
+use crate::storage::read_if_present;
 
 pub(super) struct DirectorySnapshot {
     config: SiteConfig,
     /// It stays readable after its deletion.
     history: File,
     shared_columns: Option<Vec<u8>>,
+    /// It restricts `shared_columns`, and changes only at the agent's start.
+    listed_columns: Option<Vec<u8>>,
     /// It is never cleared, since a deletion in progress looks like the end of that state.
     has_seen_plant_state: bool,
 }
@@ -28,7 +32,8 @@ pub(super) struct DirectorySnapshot {
 impl DirectorySnapshot {
     pub(super) fn open_directory(config: &SiteConfig) -> anyhow::Result<Self> {
         let history = File::open(config.data_directory.join(HISTORY_FILE))?;
-        Ok(Self { config: config.clone(), history, shared_columns: None, has_seen_plant_state: false })
+        let listed_columns = read_if_present(&config.data_directory.join(LISTED_COLUMNS_FILE))?;
+        Ok(Self { config: config.clone(), history, shared_columns: None, listed_columns, has_seen_plant_state: false })
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -70,11 +75,35 @@ impl DirectorySnapshot {
         // Without this copy, `credentials_directory` is read-only, and may lack that of a last-second hold too.
         let id = fs::read(self.config.credentials_directory.join(DIRECTORY_ID_FILE))?;
         fs::create_dir_all(&self.config.data_directory)?;
+        if let Some(listed_columns) = &self.listed_columns {
+            write_atomically(&self.get_path(LISTED_COLUMNS_FILE), listed_columns, PUBLIC_MODE)?;
+        }
         write_atomically(&self.get_path(SHARED_COLUMNS_FILE), shared_columns, PUBLIC_MODE)?;
         copy_atomically(&self.get_path(HISTORY_FILE), &self.history, PRIVATE_MODE)?;
         // The ID comes last, so that an interrupted rebuild counts as a loss.
         write_atomically(&self.get_path(DIRECTORY_ID_FILE), &id, PUBLIC_MODE)?;
         tracing::warn!("data_directory was deleted; rebuilt {HISTORY_FILE} and {SHARED_COLUMNS_FILE}");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rebuilt_directory_keeps_the_last_value_of_shared_columns() {
+        let root = tempfile::tempdir().unwrap();
+        let (data_directory, credentials_directory) = (root.path().join("data"), root.path().into());
+        let config = SiteConfig { data_directory, credentials_directory, ..SiteConfig::default() };
+        fs::create_dir(&config.data_directory).unwrap();
+        fs::write(root.path().join(DIRECTORY_ID_FILE), "id").unwrap();
+        let names = [HISTORY_FILE, SHARED_COLUMNS_FILE, LISTED_COLUMNS_FILE];
+        names.iter().for_each(|name| fs::write(config.data_directory.join(name), name).unwrap());
+        let mut snapshot = DirectorySnapshot::open_directory(&config).unwrap();
+        snapshot.update_contents(true);
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        snapshot.rebuild_deleted_directory().unwrap();
+        assert_eq!(names.map(|name| fs::read_to_string(snapshot.get_path(name)).unwrap_or_default()), names);
     }
 }
