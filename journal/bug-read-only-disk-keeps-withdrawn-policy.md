@@ -11,7 +11,13 @@
 files, by a counter, since a restore can lower release numbers. The copy names the data directory's ID, so that it does not block the releases of a new
 cluster that uses the same credentials directory. `policy show` and the plant's page say that the policy was withdrawn (`is_removal_pending`).
 
-Clearing `has_policy` was rejected: the file is still there for a program that runs it by itself.
+**Remainder (`heartbeat-reports-withdrawn-policy-adopted`).** A tester of this fix saw `sites list` keep `adopted` and the estimated gain, because the heartbeat
+tested only `has_policy`. It now reports `no_policy` and no gain while the removal is pending. The test is `policy_whose_removal_is_pending_is_not_reported_as_adopted`.
+
+**The first test's earlier assertion stays replaced.** As an expected failure, it required `has_policy` to be false on the read-only disk. That field says whether `policy.onnx`
+exists, and no program can delete a file there, so only a false report could pass. It would tell the engineer that the file is gone while another program can still run it,
+and would weaken every test that takes the field as proof of a removal. Users need that nothing uses the policy or reports it as adopted. The test asserts this of
+`policy show`, of `advise` and now of the heartbeat, and requires the removal once the disk is writable.
 
 **Tests.** `test_alliances_withdrawal_applies_while_the_data_directory_is_read_only`, which removes the write permissions instead of remounting, and
 `copy_of_the_release_state_applies_only_if_it_is_newer_and_of_the_same_data_directory`.

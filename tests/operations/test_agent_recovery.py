@@ -329,6 +329,7 @@ def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(clus
         cluster.wait_for_health("north", "problem", lambda problem: "release 2" in (problem or ""))
         # The agent logs this after it has tried both directories.
         wait_until(lambda: "policy.onnx: Permission denied" in cluster.read_output("north"), "the failed removal")
+        cluster.wait_for_health("north", "adoption", lambda adoption: adoption == "no_policy")
         if not show_policy(cluster)["is_removal_pending"]:
             pytest.fail("the plant has a policy after the agent received its withdrawal")
         assert cluster.run_process("policy", "show", machine="north").stdout.startswith("The policy was withdrawn")

@@ -45,7 +45,8 @@ impl Report {
         let derivation_problem = latest.filter(|_| self.is_derivation_current).map(|record| &record.problem);
         let policy_problems = [&self.installation_problem].into_iter().chain(derivation_problem);
         let policy_problems = policy_problems.chain([&self.renewal_problem]).filter(|_| !self.is_run_active);
-        let usable = installed.filter(|_| policy.is_some_and(|policy| policy.has_policy));
+        let current = installed.filter(|_| policy.is_some_and(|policy| !policy.is_removal_pending));
+        let usable = current.filter(|_| policy.is_some_and(|policy| policy.has_policy));
         let adoption = match usable {
             Some(record) if record.adopted => Adoption::Adopted,
             Some(record) if record.verdict == Some(VerdictKind::InsufficientEvidence) => Adoption::InsufficientEvidence,
@@ -68,8 +69,8 @@ impl Report {
                 .map(|record| record.reason.clone()),
             violation_rises: latest.map(|record| record.violation_rises.clone()).unwrap_or_default(),
             live_problem: self.live_problem.clone(),
-            estimated_gain_percent: installed.and_then(|record| record.estimated_gain_percent),
-            estimated_gain: installed.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
+            estimated_gain_percent: current.and_then(|record| record.estimated_gain_percent),
+            estimated_gain: current.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
             measured_savings: latest.and_then(|record| record.measured_savings.clone()).map(|savings| SavingsReport {
                 total: savings.total.filter(|_| self.share_costs),
                 baseline_cost: savings.baseline_cost.filter(|_| self.share_costs),
@@ -102,6 +103,27 @@ mod tests {
 
     use super::*;
     use crate::records::PolicyRecord;
+
+    #[test]
+    fn policy_whose_removal_is_pending_is_not_reported_as_adopted() {
+        let gain = Some(GainInterval { mean: 2.0, lower: 1.0, upper: 3.0 });
+        let record = PolicyRecord {
+            adopted: true,
+            estimated_gain: gain,
+            estimated_gain_percent: gain,
+            ..PolicyRecord::default()
+        };
+        for (is_removal_pending, adoption, expected_gain) in
+            [(false, Adoption::Adopted, gain), (true, Adoption::NoPolicy, None)]
+        {
+            let (installed, latest) = (Some(record.clone()), Some(record.clone()));
+            let status =
+                PolicyStatus { share_costs: true, has_policy: true, installed, latest, ..PolicyStatus::default() };
+            let health = PolicyStatus { is_removal_pending, ..status }.update_health(None);
+            assert_eq!(health.adoption, Some(adoption));
+            assert_eq!([health.estimated_gain, health.estimated_gain_percent], [expected_gain; 2]);
+        }
+    }
 
     #[test]
     fn reward_units_are_reported_only_with_share_costs() {
