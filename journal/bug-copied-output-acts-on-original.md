@@ -10,4 +10,9 @@
 
 **Test.** `test_nights_in_an_output_directory_and_in_its_copy_run_apart`.
 
-**Cost.** An output directory of an earlier release keeps absolute paths until its next night.
+**Remainder (`withdrawal-in-old-copy-hits-original`).** An output directory of an earlier release keeps absolute paths until its next night, and a tester repeated the
+symptom in a copy of one. Loading a `site.toml` in `local`'s layout now replaces an absolute `.../state/sites/SITE/data` or `credentials` with the directory beside the file.
+Doing so only in `policy` was rejected, since `advise` and `control` in the copy would still run the original's policy.
+The test is `absolute_directories_in_a_copy_of_the_output_of_local_refer_to_the_copy`.
+
+**Cost.** The loader of `site.toml` recognizes the layout of `local`, by `state/membership.toml`.

@@ -141,6 +141,11 @@ impl SiteConfig {
         let text = read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Self = toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
         let path = resolve_config_path(path, &text)?;
+        for directory in [&mut config.credentials_directory, &mut config.data_directory] {
+            if let Some(copy) = find_copied_directory(&path, directory) {
+                *directory = copy;
+            }
+        }
         let base_directory = path.parent().unwrap_or(Path::new(""));
         let paths = config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]);
         for path in paths.filter(|path| !path.as_os_str().is_empty()) {
@@ -156,9 +161,42 @@ impl SiteConfig {
     }
 }
 
+/// Earlier releases of `local` wrote absolute paths to OUT/state/sites/<site>/site.toml. If `config_path` is in a
+/// copied or moved OUT, returns the counterpart of `directory` there.
+fn find_copied_directory(config_path: &Path, directory: &Path) -> Option<PathBuf> {
+    let config_path = config_path.canonicalize().ok()?;
+    let output_directory = config_path.ancestors().nth(4)?;
+    let copy = config_path.with_file_name(directory.file_name()?);
+    let is_copy = directory.is_absolute()
+        && directory.ends_with(copy.strip_prefix(output_directory).ok()?)
+        && output_directory.join("state/membership.toml").exists()
+        && copy.is_dir();
+    is_copy.then_some(copy)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn absolute_directories_in_a_copy_of_the_output_of_local_refer_to_the_copy() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        let [original, copy] = ["out", "copy"].map(|name| root.join(name).join("state/sites/north"));
+        let join_directories = |base: &Path| ["credentials", "data"].map(|name| base.join(name));
+        join_directories(&copy).iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
+        let load_directories = |base: &Path| {
+            let [credentials, data] = join_directories(base);
+            let text = format!("credentials_directory = {credentials:?}\ndata_directory = {data:?}");
+            std::fs::write(copy.join("site.toml"), text).unwrap();
+            let config = SiteConfig::load_partial(&copy.join("site.toml")).unwrap();
+            [config.credentials_directory, config.data_directory]
+        };
+        assert_eq!(load_directories(&original), join_directories(&original));
+        std::fs::write(root.join("copy/state/membership.toml"), "").unwrap();
+        assert_eq!(load_directories(&original), join_directories(&copy));
+        assert_eq!(load_directories(&root.join("disk")), join_directories(&root.join("disk")));
+    }
 
     #[test]
     fn a_config_without_logs_is_checked_against_the_log_with_its_name() {
