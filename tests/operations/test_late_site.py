@@ -38,3 +38,31 @@ def test_site_with_a_reversed_meter_adopts_no_release_before_its_first_merge(dep
     latest = wait_for_derivation(deployment, "late")
     assert not latest["adopted"] and "opposite way" in latest["reason"], latest
     assert wait_for_derivation(deployment, "honest")["adopted"]
+
+
+def test_later_merge_replaces_the_effect_signs_of_the_release(deployment):
+    def read_latest():
+        return wait_for_derivation(deployment, "south")
+
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (deployment.root / "task/task.toml").write_text(task_text)
+    deployment.start_cluster(names="a")
+    add_metered_site(deployment, "north", mean_inflow=650, meter_gain=1)
+    deployment.complete_run()
+    deployment.run_command("releases", "hold")
+    # These sites are on the other side of the optimum.
+    for name in ["south", "west", "east"]:
+        add_metered_site(deployment, name, mean_inflow=350, meter_gain=-1)
+    for name in ["south", "west", "east"]:
+        assert "opposite way" in wait_for_derivation(deployment, name)["reason"]
+    deployment.complete_run()
+    assert deployment.get_site("south")["statistics"]["last_diagnosis"] is None
+    wait_until(lambda: "opposite way" not in read_latest()["reason"], "the end of the refusal")
+
+    # The result also applies after a restart without the cluster.
+    deployment.stop_process("south")
+    deployment.stop_process("a")
+    previous_ms = read_latest()["checked_at_ms"]
+    deployment.start_agent("south")
+    wait_until(lambda: read_latest()["checked_at_ms"] != previous_ms, "a derivation after the restart")
+    assert "opposite way" not in read_latest()["reason"]

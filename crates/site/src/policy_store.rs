@@ -375,6 +375,7 @@ impl PolicyStore {
                     measured_savings,
                     violation_rises,
                     diagnosis,
+                    diagnosis_version: record.diagnosis_version,
                     reason: UNDONE_REASON.into(),
                     ..PolicyRecord::default()
                 };

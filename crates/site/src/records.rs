@@ -42,6 +42,9 @@ pub struct PolicyRecord {
     pub violation_rises: Vec<ViolationRise>,
     /// The fault that the merge had found in the site's data, such as `wrong_unit`.
     pub diagnosis: Option<String>,
+    /// `diagnosis` replaced the effect signs of the versions up to this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub diagnosis_version: Option<u64>,
     /// Why the last derivation failed. It never quotes the log.
     pub problem: Option<String>,
     /// The value in site.toml when the policy was derived.

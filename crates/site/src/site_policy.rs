@@ -26,6 +26,15 @@ pub(crate) struct ReleaseContents {
     pub(crate) task_text: Option<Bytes>,
 }
 
+/// The last merge's result for this site.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct MergeDiagnosis {
+    /// Such as `wrong_unit`.
+    pub(crate) finding: Option<String>,
+    /// Absent if no merge has judged the site.
+    pub(crate) version: Option<u64>,
+}
+
 pub(crate) enum Derivation {
     Policy(Box<PolicyRecord>, PolicyFiles),
     Withdrawn,
@@ -54,7 +63,7 @@ fn is_only_series_renamed(source: &LogSource, task: &Task, later_task: &Task) ->
 }
 
 impl ReleaseContents {
-    pub(crate) fn derive_policy(&self, source: &LogSource, diagnosis: Option<&str>) -> Derivation {
+    pub(crate) fn derive_policy(&self, source: &LogSource, diagnosis: &MergeDiagnosis) -> Derivation {
         if self.release.is_withdrawal {
             return Derivation::Withdrawn;
         }
@@ -101,7 +110,7 @@ impl ReleaseContents {
         task: &Task,
         task_text: &str,
         model: &GlobalModel,
-        diagnosis: Option<&str>,
+        diagnosis: &MergeDiagnosis,
     ) -> Result<Derivation, Problem> {
         let analysis = source.analyze_log(task)?;
         let train_policy =
@@ -109,8 +118,11 @@ impl ReleaseContents {
         let site_model = analysis.get_site_model()?;
         let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
         let mut policy = policy.map_err(Problem::from_training_error)?;
-        site_model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
-        policy.verdict.apply_diagnosis(diagnosis);
+        // A merge that is at least as recent as the release has compared the site with the current fleet.
+        if diagnosis.version.is_none_or(|version| version < self.release.version) {
+            site_model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
+        }
+        policy.verdict.apply_diagnosis(diagnosis.finding.as_deref());
         policy.metadata.insert("site_id".into(), source.site.to_string());
         policy.metadata.insert("version".into(), self.release.version.to_string());
         policy.metadata.insert("version_hash".into(), self.release.hash.to_string());
@@ -151,7 +163,7 @@ impl Derivation {
     pub(crate) fn store_result(
         self,
         release: Release,
-        diagnosis: Option<String>,
+        MergeDiagnosis { finding: diagnosis, version: diagnosis_version }: MergeDiagnosis,
         store: &PolicyStore,
     ) -> anyhow::Result<()> {
         let checked_at_ms = Some(get_now_ms());
@@ -159,6 +171,7 @@ impl Derivation {
             release,
             checked_at_ms,
             diagnosis: diagnosis.clone(),
+            diagnosis_version,
             problem: is_problem.then(|| reason.clone()),
             reason,
             ..PolicyRecord::default()
@@ -172,7 +185,8 @@ impl Derivation {
                     reason = record.reason,
                     "derived the site policy"
                 );
-                store.store_latest(&PolicyRecord { release, checked_at_ms, diagnosis, ..*record }, Some(&files))
+                let record = PolicyRecord { release, checked_at_ms, diagnosis, diagnosis_version, ..*record };
+                store.store_latest(&record, Some(&files))
             }
             Self::Withdrawn => {
                 tracing::warn!(release = release.release, "the alliance withdrew the policy");

@@ -193,6 +193,8 @@ fn read_site_view(
             restored_releases: ledger.list_restored_releases(&releases)?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
+            // A refused candidate leaves evidence too, but no version.
+            diagnosis_version: statistics.last_merged_version.or(statistics.last_evidence.and(state.latest_version)),
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger)?,

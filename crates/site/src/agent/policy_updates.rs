@@ -19,7 +19,7 @@ use crate::policy_directory::{POLICY_FILE, TASK_FILE, compute_task_hash};
 use crate::policy_store::PolicyStore;
 use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
-use crate::site_policy::{Derivation, ReleaseContents};
+use crate::site_policy::{Derivation, MergeDiagnosis, ReleaseContents};
 use crate::state::get_current_release;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ struct Schedule {
     /// The current release has no stored result yet.
     is_release_new: bool,
     /// The last diagnosis of a finished run.
-    diagnosis: Option<String>,
+    diagnosis: MergeDiagnosis,
     refresh_at: Instant,
     derived_at: Instant,
     postponed_since: Option<Instant>,
@@ -49,9 +49,10 @@ impl Schedule {
     fn update_diagnosis(&mut self, view: &SiteView, is_same_task: impl FnOnce() -> bool) {
         let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
         // A restored cluster may report a fault that the site has not heard of, but cannot end one.
-        let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.is_some();
-        if is_final && !is_outdated && view.diagnosis != self.diagnosis && is_same_task() {
-            self.diagnosis.clone_from(&view.diagnosis);
+        let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.finding.is_some();
+        let reported = MergeDiagnosis { finding: view.diagnosis.clone(), version: view.diagnosis_version };
+        if is_final && !is_outdated && reported != self.diagnosis && is_same_task() {
+            self.diagnosis = reported;
             (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
         }
     }
@@ -95,7 +96,9 @@ impl PolicyUpdater<'_> {
         let stored_release = releases.borrow().as_ref().map(|contents| contents.release);
         let mut schedule = Schedule {
             is_release_new: latest.as_ref().map(|record| record.release) != stored_release,
-            diagnosis: latest.and_then(|record| record.diagnosis),
+            diagnosis: latest
+                .map(|record| MergeDiagnosis { finding: record.diagnosis, version: record.diagnosis_version })
+                .unwrap_or_default(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
@@ -165,7 +168,7 @@ impl PolicyUpdater<'_> {
         });
         *schedule = Schedule {
             is_release_new: result.is_err(),
-            diagnosis: schedule.diagnosis.take(),
+            diagnosis: std::mem::take(&mut schedule.diagnosis),
             refresh_at: if has_failed { compute_next_import_time(start) } else { start + REFRESH_INTERVAL },
             derived_at: start,
             postponed_since: None,
@@ -188,7 +191,7 @@ impl PolicyUpdater<'_> {
             }
         }
         let (source, diagnosis) = (self.source.clone(), schedule.diagnosis.clone());
-        let result = run_log_job(move || Ok(contents.derive_policy(&source, diagnosis.as_deref()))).await;
+        let result = run_log_job(move || Ok(contents.derive_policy(&source, &diagnosis))).await;
         Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint)))
     }
 
@@ -234,7 +237,7 @@ mod tests {
         let diagnosis = Some("reversed_effect".to_owned());
         let mut schedule = Schedule {
             is_release_new: false,
-            diagnosis: None,
+            diagnosis: MergeDiagnosis::default(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
@@ -245,7 +248,7 @@ mod tests {
         {
             let view = SiteView { diagnosis: reported.clone(), is_diagnosis_outdated, ..SiteView::default() };
             schedule.update_diagnosis(&view, || true);
-            assert_eq!(&schedule.diagnosis, expected);
+            assert_eq!(&schedule.diagnosis.finding, expected);
         }
     }
 
@@ -254,7 +257,7 @@ mod tests {
         let start = Instant::now();
         let schedule = Schedule {
             is_release_new: false,
-            diagnosis: None,
+            diagnosis: MergeDiagnosis::default(),
             refresh_at: start,
             derived_at: start,
             postponed_since: None,
@@ -271,7 +274,7 @@ mod tests {
         for (is_run_active, first_hour, expected_hour) in [(true, 1, 24), (true, 23, 25), (false, 1, 24)] {
             let mut schedule = Schedule {
                 is_release_new: false,
-                diagnosis: None,
+                diagnosis: MergeDiagnosis::default(),
                 refresh_at: start + REFRESH_INTERVAL,
                 derived_at: start,
                 postponed_since: None,
