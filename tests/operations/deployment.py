@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import fcntl
 import json
 import os
 import random
@@ -90,6 +91,17 @@ def write_task_directory(directory):
     (directory / "check.sh").write_text("echo 1.0\n")
 
 
+def is_unlocked(directory):
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return True
+    except BlockingIOError:
+        return False
+    finally:
+        os.close(descriptor)
+
+
 class Deployment(Cluster):
     def __init__(self, binary, root):
         super().__init__(binary, root)
@@ -165,7 +177,10 @@ class Deployment(Cluster):
         return wait_until(get_matching_health, f"the {key} of {name}")[key]
 
     def wait_for_policy(self, name, version):
-        """Returns the site's policy file once it is that of `version`."""
-        path = self.root / name / "data/released/release.json"
+        """Returns the site's policy file once it is that of `version` and its installation is complete."""
+        directory = self.root / name / "data"
+        path = directory / "released/release.json"
         wait_until(lambda: path.exists() and json.loads(path.read_text())["version"] == version, f"version {version}")
+        # The agent writes latest/ after released/, and holds the lock for both.
+        wait_until(lambda: is_unlocked(directory), f"the lock of {directory}")
         return path.with_name("policy.onnx").read_bytes()
