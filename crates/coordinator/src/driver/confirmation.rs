@@ -6,12 +6,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
-use pessimist_ledger::{Baselines, Queries, Run, check_gate, is_within_tolerance};
+use pessimist_ledger::{Queries, Run, check_gate, is_within_tolerance};
 
 use super::Driver;
-use super::baselines::score_model;
 
 /// The rounding error of a deterministic command, relative to the score or to 1.
 const ROUNDING_TOLERANCE: f64 = 1e-6;
@@ -22,43 +20,19 @@ fn is_reproduced(left: f64, right: f64) -> bool {
     (left - right).abs() <= ROUNDING_TOLERANCE * left.abs().max(1.0)
 }
 
-/// Whether the difference between two consecutive scores of one model can explain `change`.
-fn is_noise(change: f64, first_score: f64, second_score: f64) -> bool {
-    MIN_CHANGE_TO_NOISE_RATIO * (first_score - second_score).abs() > change.abs()
-}
-
-/// Whether a candidate with `score` overtakes a version, or passes the gate, only after its fall from `earlier` to `current`.
-fn is_decisive_fall(score: f64, earlier: f64, current: f64) -> bool {
-    score < earlier && (score > current || is_within_tolerance(score, current) && !is_within_tolerance(score, earlier))
-}
-
 impl Driver {
-    /// Scores the parent again, and outdates `check` if an earlier version's score has changed against the `score` of
-    /// `candidate`. Returns why a candidate that passes the gate must be refused, if the command is not deterministic.
+    /// Scores the parent again, and outdates `check` if a changed score of an earlier version exceeds the candidate's `score`.
+    /// Returns why the candidate must be refused, if the command is not deterministic.
     pub(super) async fn confirm_baselines(
         &self,
         check: &Arc<ReferenceCheck>,
         run: &Run,
-        candidate: Bytes,
         score: f64,
     ) -> anyhow::Result<Option<anyhow::Error>> {
-        if !check.is_command() || check.is_outdated() {
+        let baselines = run.baselines.as_ref().expect("a round opens after its run's baselines");
+        if !check.is_command() || check.is_outdated() || check_gate(score, baselines).is_err() {
             return Ok(None);
         }
-        let result = self.compare_current_scores(check, run, candidate, score).await;
-        // The gate's own refusal keeps its reason.
-        if check_gate(score, get_baselines(run)).is_ok() { result } else { Ok(None) }
-    }
-
-    async fn compare_current_scores(
-        &self,
-        check: &Arc<ReferenceCheck>,
-        run: &Run,
-        candidate: Bytes,
-        score: f64,
-    ) -> anyhow::Result<Option<anyhow::Error>> {
-        let baselines = get_baselines(run);
-        let is_refused = check_gate(score, baselines).is_err();
         let state = self.coordinator.read_ledger(|ledger| ledger.get_state())?;
         let (parent, best) = state.latest_version.zip(state.best_version).expect("a sealed round has a parent");
         let score_again = async |version| {
@@ -73,7 +47,9 @@ impl Driver {
         } else {
             // New baselines would be as noisy as the stored ones.
             let repeated_score = score_again(parent).await?;
-            if is_noise(parent_score - baselines.previous_score, parent_score, repeated_score) {
+            if MIN_CHANGE_TO_NOISE_RATIO * (parent_score - repeated_score).abs()
+                > (parent_score - baselines.previous_score).abs()
+            {
                 return Ok((!is_within_tolerance(score, parent_score.min(repeated_score))).then(|| {
                     anyhow!(
                         "the reference command scored the candidate {score}, and then version {parent} {parent_score} \
@@ -87,32 +63,19 @@ impl Driver {
             others.chain([(best, baselines.best_score), (parent, baselines.previous_score)]).collect();
         for (version, earlier) in earlier_scores.into_iter().rev() {
             let current = if version == parent { parent_score } else { score_again(version).await? };
-            // A faulty command can give all policies one score, which would pass any candidate.
-            if is_reproduced(current, earlier) || is_reproduced(current, score) {
-                continue;
-            }
-            if is_decisive_fall(score, earlier, current) {
-                // Such a fault can also have started after the candidate's call.
-                if !is_noise(current - earlier, score, score_model(check.clone(), candidate.clone()).await?) {
-                    // With the repeats spent, the stored scores apply, which are stricter.
-                    check.record_unwatched_change().ok();
-                }
-            } else if current > score && !is_refused {
+            // A fall below `score` is ignored: a faulty command's low scores would pass any later candidate.
+            if current > score && !is_reproduced(current, score) && !is_reproduced(current, earlier) {
                 if score >= earlier || !is_within_tolerance(score, current) {
                     let cause = format!("the reference command scored version {version} {earlier}, and now {current}");
                     return Ok(check.record_unwatched_change().context(cause).err());
                 }
                 // A version that the candidate does not overtake is compared with later candidates too.
                 check.record_drift();
-            }
-            if check.is_outdated() {
-                break;
+                if check.is_outdated() {
+                    break;
+                }
             }
         }
         Ok(None)
     }
-}
-
-fn get_baselines(run: &Run) -> &Baselines {
-    run.baselines.as_ref().expect("a round opens after its run's baselines")
 }

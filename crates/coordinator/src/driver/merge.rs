@@ -64,7 +64,7 @@ impl Driver {
         let mut decision = decision?;
         let mut refusal_cause = None;
         if let Some(score) = decision.get_score() {
-            match self.confirm_baselines(&check, &run_record, decision.list_blobs().swap_remove(0), score).await {
+            match self.confirm_baselines(&check, &run_record, score).await {
                 Ok(cause) => refusal_cause = cause,
                 Err(error) => decision.set_check_error(&error),
             }

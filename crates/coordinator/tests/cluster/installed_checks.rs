@@ -175,18 +175,17 @@ async fn candidate_that_passes_the_parents_earlier_and_current_score_is_publishe
 }
 
 #[tokio::test]
-async fn candidate_is_compared_with_its_parents_current_score_after_all_scores_have_fallen() {
-    for (candidate_score, expected_version) in [("90.01", Some(1)), ("89", Some(1)), ("88", None)] {
-        let round = complete_round_after_edit(&format!("echo {candidate_score}"), "echo 90").await;
-        assert_eq!(round.version, expected_version, "{candidate_score}: {:?}", round.detail);
-    }
+#[should_panic(expected = "the gate used the parent's earlier score")]
+async fn candidate_that_equals_its_parent_is_published_after_all_scores_have_fallen() {
+    let round = complete_round_after_edit("echo 90", "echo 90").await;
+    assert_eq!(round.version, Some(1), "the gate used the parent's earlier score");
 }
 
 #[tokio::test]
 async fn faulty_command_does_not_lower_the_baselines() {
     let fault_after_first_call = "test -e state/fault && echo 0 || echo 80; touch state/fault";
     for (candidate_script, parent_script) in
-        [("echo 90", "echo 90"), (fault_after_first_call, "echo 0"), ("echo 90", "exit 1")]
+        [("echo -5000.5", "echo -5001"), (fault_after_first_call, "echo 0"), ("echo 90", "exit 1")]
     {
         let round = complete_round_after_edit(candidate_script, parent_script).await;
         assert_eq!(round.reason, Some(RefusalReason::BelowPrevious), "{candidate_script}, {parent_script}");

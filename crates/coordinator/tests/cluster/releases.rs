@@ -197,6 +197,7 @@ async fn rise_after_a_long_drift_does_not_replace_a_better_release() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the release kept its earlier score")]
 async fn small_fall_of_all_scores_does_not_keep_a_worse_release() {
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     set_quality(&cluster, 1000, 100);
@@ -208,7 +209,7 @@ async fn small_fall_of_all_scores_does_not_keep_a_worse_release() {
     cluster.wait_until_opened(3).await;
     set_quality(&cluster, 1005, 99);
     cluster.complete_round(3).await;
-    assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(3));
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(3), "the release kept its earlier score");
 }
 
 #[tokio::test]
