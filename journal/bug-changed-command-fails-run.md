@@ -12,7 +12,11 @@ A command that an earlier run named marks outdated nodes, so the run still fails
 
 Letting followers keep the run's command would run one that their administrators have removed, against `docs/security.md`.
 
-**Tests.** `run_continues_under_a_new_leader_after_another_command_was_installed`, `run_continues_after_a_failover_with_baselines_of_the_new_command` and
+**Incomplete at first.** A tester of that fix found `renamed-check-script-fails-run`: with the old script deleted, the same leader still failed the run, since it kept the
+check that it had loaded. `replace_command` now discards that check, and also accepts a second replacement in one run.
+
+**Tests.** `run_continues_under_the_same_leader_after_its_script_was_renamed`,
+`run_continues_under_a_new_leader_after_another_command_was_installed`, `run_continues_after_a_failover_with_baselines_of_the_new_command` and
 `run_does_not_continue_with_the_command_of_an_earlier_run_or_of_another_task`.
 
 **Cost.** The run's stored task names the earlier command; only `check_id` in the manifests shows the change. The replicas do not compare the new command's files until the next run.

@@ -79,7 +79,7 @@ impl Coordinator {
         let identity = identify_task(&text);
         Ok(is_update
             && self.fetch_installed_tasks().await?.iter().all(|(_, text)| identify_task(text) == identity)
-            && context.replacement_task.set(task).is_ok())
+            && context.replace_command(task).await)
     }
 
     /// Applies `identify_task` to the runs, newest first.

@@ -1,7 +1,7 @@
 //! A run's parsed task and settings, and the reference files that this node loads for it.
 
 use std::path::{Component, Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::{Settings, UploadLayout};
@@ -22,7 +22,7 @@ pub struct RunContext {
     pub settings: Settings,
     pub layout: UploadLayout,
     /// The installed task, whose reference command applies if no replica has that of `task` any more.
-    pub replacement_task: OnceLock<Task>,
+    replacement_task: parking_lot::Mutex<Option<Task>>,
     task_directory: PathBuf,
     reference_log: OnceCell<Arc<ReferenceLog>>,
     reference_check: Mutex<Option<Arc<ReferenceCheck>>>,
@@ -66,7 +66,7 @@ impl RunContext {
             spec,
             task,
             settings,
-            replacement_task: OnceLock::new(),
+            replacement_task: parking_lot::Mutex::default(),
             task_directory: task_directory.to_owned(),
             reference_log: OnceCell::new(),
             reference_check: Mutex::default(),
@@ -107,12 +107,24 @@ impl RunContext {
 
     /// Loads the check from the files that are on the disk now.
     pub fn load_reference_check(&self) -> Result<ReferenceCheck> {
-        let task = self.replacement_task.get().unwrap_or(&self.task);
+        let replacement_task = self.replacement_task.lock().clone();
+        let task = replacement_task.as_ref().unwrap_or(&self.task);
         if task.reference.command.is_some() {
             self.require_installed(task, "reference.command", |task| &task.reference.command)?;
         }
         ReferenceCheck::from_task(task, &self.task_directory)
             .map_err(|error| Error::from_invalid_input(error.context("invalid reference check")))
+    }
+
+    /// Makes the next check use the reference command of `task`. Returns false if that command already applies.
+    pub async fn replace_command(&self, task: Task) -> bool {
+        let mut cached_check = self.reference_check.lock().await;
+        let mut replacement_task = self.replacement_task.lock();
+        let is_new = replacement_task.as_ref().unwrap_or(&self.task).reference.command != task.reference.command;
+        if is_new {
+            (*replacement_task, *cached_check) = (Some(task), None);
+        }
+        is_new
     }
 
     pub fn is_task_installed(&self) -> bool {

@@ -222,6 +222,23 @@ async fn run_continues_after_a_failover_with_baselines_of_the_new_command() {
 }
 
 #[tokio::test]
+async fn run_continues_under_the_same_leader_after_its_script_was_renamed() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    cluster.set_check_behavior("echo 100");
+    let (directory, run) = (cluster.directory.path(), cluster.start_run(2).await.run);
+    for (number, old_name, new_name) in [(1, "check.sh", "second.sh"), (2, "second.sh", "third.sh")] {
+        let round = cluster.wait_until_opened(number).await;
+        fs::copy(directory.join(old_name), directory.join(new_name)).unwrap();
+        fs::write(directory.join("task.toml"), TASK_TEXT.replace("check.sh", new_name)).unwrap();
+        fs::remove_file(directory.join(old_name)).unwrap();
+        cluster.send_upload(0, &round).await;
+        let round = cluster.wait_until_closed(number).await;
+        assert_eq!(round.version, Some(number), "{:?}", round.detail);
+    }
+    assert_eq!(cluster.wait_until_finished(run).await.status, RunStatus::Completed);
+}
+
+#[tokio::test]
 async fn run_does_not_continue_with_the_command_of_an_earlier_run_or_of_another_task() {
     let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     let task_path = cluster.directory.path().join("task.toml");
