@@ -1,4 +1,4 @@
-# A leader whose large packets are lost keeps its term
+# A leader whose large packets are lost keeps its term (partly open)
 
 Cases `leader-loses-large-packets` and `leader-cannot-replicate-large-entry`. **Found by** a tester of the core. 0.2.0 has both.
 
@@ -38,3 +38,15 @@ the leader suspended its appends and heartbeats for 6 s. That repaired the case,
 
 The watchdog took a voter that answers for one that can replace the leader. A slow disk also delays commits, and an election must persist its votes on the same disks.
 So a leader that still served reads gave way to an election that nobody could win. We reverted the commit, since slow shared storage is likelier than the black hole.
+
+## Open
+
+A tester of the watchdog found two gaps. Nothing is lost in either, and no replica reports a problem. Repair the link, or stop the leader.
+
+| Fault | Effect | Cause |
+|---|---|---|
+| Large packets are lost in both directions between the leader and its followers, and `task.toml` has 3 kB (`two-way-black-hole-blocks-run-start`) | `runs start` fails through every replica for over 90 s (2 of 2 runs). 0.2.0 fails too | The leader fails in `fetch_installed_tasks`, and no large proposal reaches it. So it has no uncommitted entry, which the watchdog requires |
+| Of five voters, one is dead, and two lose the leader's large packets | Nothing commits for 75 s (one run) | `are_large_packets_lost` needs a majority of affected voters, and does not count the healthy follower |
+
+No fix was tried: both need a wider rule for forcing an election, and the last such rule stopped reads (see above).
+Neither has an expected failure. The tests' transport limits the request size only by sender, and a test must outwait the watchdog's 14 s to show that it does not act.
