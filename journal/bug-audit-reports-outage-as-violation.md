@@ -8,6 +8,9 @@
 
 **Fix.** If no replica answers, the audit ends with that error, as it does for the upload lists. A model with a wrong hash remains a violation.
 
-**Test.** `test_outage_during_the_model_downloads_is_no_violation`.
+**Regression.** A tester of that fix found `audit-calls-lost-model-an-outage`. With one replica down, a model that the other two had lost ended the audit without a report:
+`not_found` needs every node's reply, so they answer `unavailable`. That reply from a node in a quorum is a violation again. Earlier builds send the same message.
+
+**Tests.** `test_outage_during_the_model_downloads_is_no_violation` and `model_that_the_running_majority_has_lost_is_no_download_outage`.
 
 **Cost.** None.

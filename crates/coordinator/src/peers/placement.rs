@@ -12,7 +12,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::ErrorCode;
+use pessimist_protocol::wire::{BLOB_FETCH_FAILURE, ErrorCode};
 
 use super::{Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};
@@ -198,7 +198,7 @@ impl Coordinator {
             if causes.iter().all(|cause| cause.get_code() == ErrorCode::NotFound) {
                 Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
             } else {
-                Error::from_causes(ErrorCode::Unavailable, &format!("cannot fetch blob {}", key.hash), &causes)
+                Error::from_causes(ErrorCode::Unavailable, &format!("{BLOB_FETCH_FAILURE} {}", key.hash), &causes)
             }
         })
     }

@@ -2,11 +2,13 @@
 
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
 use pessimist_ledger::{Hash, RejectionReason, RoundStatus, SiteHistory};
 use pessimist_protocol::wire::PageQuery;
+use pessimist_protocol::{Client, ClientOptions};
 
 use crate::harness::{Cluster, get_site_id, has_content, wait_until};
 
@@ -194,4 +196,31 @@ async fn rounds_continue_after_an_override_without_the_merge_state_while_a_lost_
     .await;
     let run = cluster.start_run(1).await;
     assert_eq!(cluster.complete_round(run.first_round).await.status, RoundStatus::Published);
+}
+
+#[tokio::test]
+async fn model_that_the_running_majority_has_lost_is_no_download_outage() {
+    let mut cluster = Cluster::start_with_sites(1).await;
+    let run = cluster.start_run(1).await.run;
+    cluster.complete_round(1).await;
+    cluster.wait_until_finished(run).await;
+    let manifest = cluster.operator.get_status().await.unwrap().latest_version.unwrap().manifest;
+    for index in 0..3 {
+        wait_for_models(&cluster, index, &[manifest.model_hash]).await;
+    }
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
+    let client = Client::new(cluster.operator.get_credentials().clone(), options).unwrap();
+    assert!(client.download_model(&manifest).await.unwrap_err().is_download_outage());
+
+    for index in 0..2 {
+        fs::write(cluster.get_model_path(index, manifest.model_hash), "corrupt").unwrap();
+        cluster.start_node(index);
+    }
+    // The first replies can report an election.
+    let error = wait_until("a replica reports the missing copy", async || {
+        client.download_model(&manifest).await.err().filter(|error| error.to_string().contains("no valid copy"))
+    })
+    .await;
+    assert!(!error.is_download_outage(), "{error}");
 }

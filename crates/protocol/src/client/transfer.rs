@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::exchange::Activity;
 use super::{Client, ClientError, Failure};
-use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
+use crate::wire::{BLOB_FETCH_FAILURE, DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
 const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link, 1 Mbit/s.
@@ -21,10 +21,11 @@ const MIN_BYTES_PER_SECOND: u64 = 125_000;
 const WRONG_HASH_CAUSE: &str = "has a wrong hash";
 
 impl ClientError {
-    /// Whether [`Client::download_model`] has failed because no node answered, and not for what a node sent.
+    /// Whether [`Client::download_model`] has failed because of an outage, and not because of a wrong or missing model.
     pub fn is_download_outage(&self) -> bool {
-        matches!(self, Self::Unavailable(causes) | Self::Misconfigured(causes)
-            if !causes.values().any(|cause| cause.ends_with(WRONG_HASH_CAUSE)))
+        let is_model_fault =
+            |cause: &String| cause.ends_with(WRONG_HASH_CAUSE) || cause.starts_with(BLOB_FETCH_FAILURE);
+        matches!(self, Self::Unavailable(causes) | Self::Misconfigured(causes) if !causes.values().any(is_model_fault))
     }
 }
 
