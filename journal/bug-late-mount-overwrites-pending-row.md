@@ -1,4 +1,4 @@
-# A late data disk lost the pending row and its violation
+# A late data disk lost the pending row and its violation (partly open)
 
 Case: `late-mount-overwrites-pending-row`. **Found by** a tester of the site's programs. Release 0.2.0 stored no violation in the pending row.
 
@@ -18,4 +18,7 @@ recorded with its setpoints and reward `unavailable`.
 
 **Cost.** Two reads of the file per step. If steps passed before the mount, the fallback starts that much later and still lasts 12 steps.
 
-**Not changed.** `control/lock` stays under the mount point until a restart, so only the heartbeat and a trial's lock detect a second `control` until then.
+**Still open.** `control/lock` stays under the mount point until a restart, so only the heartbeat and a trial's lock detect a second `control` until then.
+The rows that were appended to `recorded/` before the mount stay hidden there too, and never reach the disk's log. No fix was attempted.
+
+**Expected failures.** `late_mount_keeps_the_lock_against_a_second_service` and `late_mount_keeps_the_rows_that_were_recorded_before_it`.

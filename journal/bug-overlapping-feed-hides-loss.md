@@ -1,4 +1,4 @@
-# Overlapping queries of a one-minute feed disabled the loss supervisor
+# Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
 
 **Found by** a tester of the site's tools. The stalled trial was a regression against 0.2.0.
 
@@ -16,4 +16,9 @@ but moves neither the clock nor the step, and is not observed. It is no evidence
 **Test.** `overlapping_queries_change_no_decision_of_their_newest_rows`.
 
 **Cost.** A copy of the observations of 1,440 rows for each series. An earlier row is answered with the current step's dither and ramp.
-A longer query, or a row whose readings the historian has revised, still counts as a corrected clock.
+
+**Still open.** A longer query, or a row whose readings the historian has revised, counts as a corrected clock. The supervisor missed a loss of 50% when each step
+resent 1,500 rows, or 15 rows with a revision of those older than five minutes. It detected the loss when the newest rows were revised too, or only one row per step. No fix was attempted.
+
+**Expected failures.** `a_loss_is_detected_in_a_feed_that_resends_1500_rows` and `a_loss_is_detected_in_a_feed_that_resends_revised_readings`.
+Their control, `a_loss_is_detected_in_a_feed_that_resends_1440_rows`, passes.

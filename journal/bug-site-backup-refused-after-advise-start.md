@@ -1,4 +1,4 @@
-# A site's backup just after the start of `advise --live` made all later ones fail
+# A site's backup just after the start of `advise --live` made all later ones fail (partly open)
 
 **Found by** a tester of the operator's tools. 0.2.0 has no site backup.
 
@@ -14,4 +14,9 @@ in case a delayed feed acts on it, and removed by the first current row. `contro
 
 **Test.** `the_states_continue_a_copy_with_advice_that_was_taken_back`.
 
-**Cost.** One more optional field in each state. A history that looks followed during the backup, and ignored later, can still cause the refusal.
+**Cost.** One more optional field in each state.
+
+**Still open.** While a history looks followed, its advised period is stored without the mark. If later rows ignore the advice, the warm-up removes that period,
+and the guard refuses each backup to a directory that holds it. No fix was attempted.
+
+**Expected failure.** `the_state_continues_a_copy_from_a_history_that_first_looked_followed`.

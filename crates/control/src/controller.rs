@@ -302,6 +302,9 @@ impl Controller {
 
 #[cfg(test)]
 mod tests {
+    use tokio::net::TcpListener;
+    use tokio_util::sync::CancellationToken;
+
     use super::*;
 
     const TASK_TEXT: &str = r#"
@@ -435,6 +438,57 @@ mod tests {
             assert_eq!(list_recorded_minutes(&mount_point), expected, "{earlier_polls:?}");
             assert!(describe_fallbacks(&controller).contains("pump_capacity is 1.5"), "{earlier_polls:?}");
             assert!(controller.record.get_violation().is_none(), "{earlier_polls:?}");
+        }
+    }
+
+    /// See `journal/bug-late-mount-overwrites-pending-row.md`.
+    #[test]
+    #[should_panic(expected = "the log lacks the rows from before the mount")]
+    fn late_mount_keeps_the_rows_that_were_recorded_before_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let mount_point = directory.path().join("data");
+        let polls = [0, 300, 600, 900, 1200, 1500, 1800].map(|seconds| (seconds, 1.0));
+        let mut controller = start_before_mount(&mount_point, &polls[..2], &polls[2..5]);
+        for &(seconds, flow) in &polls[5..] {
+            send_poll(&mut controller, [seconds, 0], flow, 1.0);
+        }
+        let mut minutes = list_recorded_minutes(&mount_point);
+        minutes.sort_unstable();
+        assert_eq!(minutes, [0, 5, 10, 15, 20, 25], "the log lacks the rows from before the mount");
+    }
+
+    /// See `journal/bug-late-mount-overwrites-pending-row.md`.
+    #[tokio::test]
+    #[should_panic(expected = "a second service started after the mount")]
+    async fn late_mount_keeps_the_lock_against_a_second_service() {
+        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (mount_point, address) = (directory.path().join("data"), listener.local_addr().unwrap());
+        let mut config_text = format!("poll_seconds = 0.01\nmodbus = {{ address = '{address}', unit_id = 1 }}\n");
+        for (index, tag) in ["flow", "burner", "setpoint", "reward"].iter().enumerate() {
+            config_text += &format!("read.{tag} = {{ input = {index}, type = 'i16' }}\n");
+        }
+        let control = toml::from_str(&config_text).unwrap();
+        let site = SiteConfig { data_directory: mount_point.clone(), control, ..SiteConfig::default() };
+        let (task, policy_path) = (Task::parse_toml(TASK_TEXT).unwrap(), &mount_point.join("policy.onnx"));
+        let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
+        let (first_shutdown, second_shutdown) = (CancellationToken::new(), CancellationToken::new());
+        second_shutdown.cancel();
+        let start_second_service = async {
+            listener.accept().await.unwrap();
+            assert!(crate::run_control(&inputs, &second_shutdown).await.is_err());
+            std::fs::rename(&mount_point, directory.path().join("hidden")).unwrap();
+            for name in ["control", "recorded"] {
+                std::fs::create_dir_all(mount_point.join(name)).unwrap();
+            }
+            // Between these connections, the first service runs a whole iteration on the mounted disk.
+            for _ in 0..2 {
+                listener.accept().await.unwrap();
+            }
+            crate::run_control(&inputs, &second_shutdown).await
+        };
+        tokio::select! {
+            result = crate::run_control(&inputs, &first_shutdown) => panic!("the first service ended: {result:?}"),
+            result = start_second_service => assert!(result.is_err(), "a second service started after the mount"),
         }
     }
 

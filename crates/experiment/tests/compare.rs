@@ -7,8 +7,11 @@ use anyhow::Result;
 use clap::Parser;
 use pessimist_experiment::{Experiment, evaluate_site_policies};
 use pessimist_plant::field::FieldFleet;
-use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
+use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form, Scenario};
 use pessimist_task::write_parquet;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
 use serde_json::Value;
 
 /// A budget that exercises the code without learning anything.
@@ -74,6 +77,46 @@ fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_
     let fleet = "--sites 12 --scale 0.1 --scenario unmetered-shortfall --dominant-faults --seed 8106";
     let gain = &run_night(&format!("{fleet} --rounds 10 --fleet-check"))["gain_over_best_plant"];
     assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
+}
+
+/// See `journal/bug-noisy-site-disables-shared-range.md`.
+#[test]
+#[should_panic(expected = "the release loses to the best operator")]
+fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_operator() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = FleetSettings { site_count: 12, scale: 0.1, seed: 73000, ..FleetSettings::default() };
+    let settings = FleetSettings { scenario: Scenario::UnmeteredShortfall, dominant_faults: true, ..settings };
+    let fleet = Fleet::new(settings).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+
+    // Site 2 is honest. Only its logged setpoints have the noise.
+    let (mut log, task, mut rng) = (fleet.generate_site_log(2), fleet.create_task(), ChaCha8Rng::seed_from_u64(0));
+    for actions in log.actions.chunks_mut(log.action_count) {
+        for (action, (deviation, min, max)) in actions.iter_mut().zip([(9.0, -5.0, 45.0), (0.25, -0.2, 1.2)]) {
+            *action = (*action + deviation * rng.sample::<f32, _>(StandardNormal)).clamp(min, max);
+        }
+    }
+    write_parquet(&task, &log, &directory.path().join("sites/site-002.parquet")).unwrap();
+    let night = run_night(&format!("{} --rounds 10 --fleet-check --seed 73000", directory.path().display()));
+    let share = get_number(&night, "headroom_share");
+    assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
+}
+
+/// See `journal/bug-offline-quarter-beside-poor-explorers.md`.
+#[test]
+#[should_panic(expected = "the shared policy is far below the best operator")]
+fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings = FleetSettings { site_count: 12, scale: 0.1, seed: 73060, ..FleetSettings::default() };
+    let fleet = Fleet::new(FleetSettings { scenario: Scenario::PoorExploring, ..settings }).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+    for index in [1, 9, 11] {
+        fs::remove_file(directory.path().join(format!("sites/site-{index:03}.parquet"))).unwrap();
+    }
+    let night = run_night(&format!("{} --rounds 8 --no-check --seed 73060", directory.path().display()));
+    // The six other honest sites reach about -0.1 by themselves.
+    let share = get_number(&night, "headroom_share");
+    assert!(share > -0.5, "the shared policy is far below the best operator: headroom_share {share}");
 }
 
 #[test]

@@ -326,3 +326,49 @@ fn overlapping_queries_change_no_decision_of_their_newest_rows() {
         }
     }
 }
+
+/// Sends one-minute rows whose advice costs 50% more, and asserts that the supervisor detects the loss.
+/// `list_resent_rows` gets all earlier rows, and returns those that precede the next one.
+fn assert_loss_is_detected(mut list_resent_rows: impl FnMut(&[Row]) -> Vec<Row>) {
+    let (mut plant, mut rows) = (Plant::new(""), Vec::new());
+    let mut advisor = plant.create_advisor(&encode_site_policy(110.0, Adopted, 1), None);
+    let mut decide_step = |row: &Row, has_overlap: bool| {
+        if has_overlap {
+            list_resent_rows(&rows).iter().for_each(|row| drop(advisor.decide_row(row)));
+        }
+        let send_row = |minute| {
+            rows.push(Row { timestamp: row.timestamp + SignedDuration::from_mins(minute), ..row.clone() });
+            advisor.decide_row(rows.last().unwrap())
+        };
+        (0..5).map(send_row).collect::<Vec<_>>().remove(0)
+    };
+    plant.run_steps(2 * STEPS_PER_DAY, |row| decide_step(row, false));
+    plant.advice_cost = 3.0;
+    let decisions = plant.run_steps(STEPS_PER_DAY / 2, |row| decide_step(row, true));
+    let mut reasons = decisions.iter().flat_map(|decision| &decision.reason);
+    assert!(reasons.any(|reason| reason.contains("the reward fell")), "the supervisor missed the loss");
+}
+
+#[test]
+fn a_loss_is_detected_in_a_feed_that_resends_1440_rows() {
+    assert_loss_is_detected(|rows| rows[rows.len() - 1440..].to_vec());
+}
+
+/// See `journal/bug-overlapping-feed-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the supervisor missed the loss")]
+fn a_loss_is_detected_in_a_feed_that_resends_1500_rows() {
+    assert_loss_is_detected(|rows| rows[rows.len() - 1500..].to_vec());
+}
+
+/// See `journal/bug-overlapping-feed-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the supervisor missed the loss")]
+fn a_loss_is_detected_in_a_feed_that_resends_revised_readings() {
+    assert_loss_is_detected(|rows| {
+        let mut resent_rows = rows[rows.len() - 15..].to_vec();
+        // The historian revises each reading after five minutes.
+        resent_rows[..10].iter_mut().for_each(|row| row.observation[1] += 0.01);
+        resent_rows
+    });
+}

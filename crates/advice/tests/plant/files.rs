@@ -697,3 +697,26 @@ fn the_states_continue_a_copy_with_advice_that_was_taken_back() {
     fs::write(TrialState::get_path(&path), &copies[0][1]).unwrap();
     assert_eq!(compare_copies(&later_copy), [false; 2]);
 }
+
+/// See `journal/bug-site-backup-refused-after-advise-start.md`.
+#[test]
+#[should_panic(expected = "the intact state does not continue its copy")]
+fn the_state_continues_a_copy_from_a_history_that_first_looked_followed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let now = Timestamp::from_second(21 * 86_400).unwrap();
+    // The advice equals the own controller's supply until the operator lowers that.
+    plant.is_following = false;
+    plant.run_steps(12, |row| advisor.decide_row_at(row, now));
+    advisor.save_state().unwrap();
+    let copy = fs::read(SupervisorState::get_path(&path)).unwrap();
+    assert!(SupervisorState::continues_copy(&path, &copy));
+
+    // The surplus stays within the log's range, so that the rows still get advice.
+    (plant.manual_offset, plant.own_surplus) = (-1.0, 13.0);
+    plant.run_steps(STEPS_PER_DAY - 12, |row| advisor.decide_row_at(row, now));
+    plant.run_steps(12, |row| advisor.decide_row_at(row, row.timestamp));
+    advisor.save_state().unwrap();
+    assert!(SupervisorState::continues_copy(&path, &copy), "the intact state does not continue its copy");
+}
