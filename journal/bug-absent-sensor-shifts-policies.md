@@ -15,3 +15,27 @@ columns that its site lacks. The case now publishes 16 of 16 rounds on two seeds
 
 **Cost.** None measured. With `compare --form field --sites 8 --scale 0.25 --rounds 12` on seeds 11 to 16, the shared policy's mean return went from -2.795 to -2.784
 (two seeds fell, by at most 0.016), and the plants' mean saving from 1.08% to 1.14%.
+
+## A repaired sensor ruined the shared policy
+
+Case `replaced-sensor-ruins-shared-policy`. **Found by** the tester of this fix.
+
+**How it showed.** The only holder logged 0 ± 0.01 in one night and 45 ± 2 in the next. The shared `policy.onnx` then cost up to 7.6 instead of 4.05 at plants without the sensor.
+Before the fix above, those rounds were refused.
+
+**Cause.** The shared file has no absence flag and reads an absent input as the pooled mean, which now lay 4,500 scales from the network's training data. The holder's own
+policy extrapolated as far. The conversion was exact, but later fits did not recover from its weights. The fleet check does not score the shared file.
+
+**Fix.** No conversion can keep the shared file's function both at a reading of 45 and at an absent input that now means 45. So both networks drop an optional input whose new
+typical values lie over 32 scales away and shift the first layer by over 2, and learn it again. Plants without the sensor keep their function, and a holder
+gets the action for the earlier mean reading. The second condition keeps an input whose wider normalization returns with an absent holder.
+
+**Test.** `policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor`.
+
+**Failed attempts.** Mean error of an action with range 1, two rounds after the change, on two or three tuning seeds. It was 0.10 to 0.24 at plants without the sensor, and is now 0.01 to 0.02.
+
+- A limit of 128 scales left up to 0.17 for a first deviation of 0.4.
+- Dropping the input only if every holder is far left 0.11 when a working sensor joins a stuck one.
+- The first layer's shift alone also dropped inputs with large trained weights, and gave a holder 0.5.
+
+**Limits.** A jump of 23 scales (0 ± 2 to 45 ± 2) is still extrapolated: the error was up to 0.06 without the sensor, and up to 0.34 at the holder. A required observation is never dropped.

@@ -4,7 +4,12 @@ use pessimist_nn::{Architecture, Matrix, Mlp};
 use pessimist_task::{Coverage, Log, Task, Variable};
 use serde::{Deserialize, Serialize};
 
-use crate::statistics::sum_deviations;
+use crate::statistics::{compute_root_mean_square, sum_deviations};
+
+/// A network's output is arbitrary at an input that is more than this many scales from the mean...
+const MAX_EXTRAPOLATION_DISTANCE: f32 = 32.0;
+/// ...unless the first layer's preactivations change by less than this, as when a wider normalization returns.
+const MAX_PREACTIVATION_SHIFT: f32 = 2.0;
 
 /// Defines `normalized = (raw - mean) / scale` for each column.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -115,6 +120,22 @@ impl Normalization {
                 *weight *= conversion.scale[input];
             }
         }
+    }
+
+    /// Replaces by 0 each of `columns` at whose typical values in `target` the output of `network` is arbitrary, as after
+    /// the repair of a stuck sensor. The shared policy reads an absent input as `target`'s mean, and a fit does not recover
+    /// from the weights that the conversion would give.
+    pub fn reset_extrapolated_inputs(&self, network: &mut Mlp, target: &Self, columns: &[usize]) {
+        let conversion = self.get_conversion(target);
+        let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
+        let is_extrapolated = |column: usize| {
+            let rows = network.get_parameters()[layer.get_weight_range()].chunks_exact(layer.input_width);
+            let distance = conversion.mean[column].abs() + conversion.scale[column];
+            distance > MAX_EXTRAPOLATION_DISTANCE
+                && distance * compute_root_mean_square(rows.map(|row| row[column])) > MAX_PREACTIVATION_SHIFT
+        };
+        let get_constant = |input| (columns.contains(&input) && is_extrapolated(input)).then_some(0.0);
+        *network = replace_inputs(network, layer.input_width, get_constant);
     }
 
     /// Prepares `network` for a conversion to `target`. An absent input is 0 in all coordinates, so its flag must cancel the

@@ -128,7 +128,8 @@ fn get_inverse_size(site: &LogStatistics, size_scaling: &SizeScaling, index: usi
     if site.profile.is_absent(index) { f32::NAN } else { size_scaling.get_factor(&site.profile, index).recip() }
 }
 
-/// Replaces the statistics in `model` by those of `sites`. Each site's policy stays the same function.
+/// Replaces the statistics in `model` by those of `sites`. Each site's policy stays the same function, except that it
+/// ignores an optional observation that has moved far beyond the trained range, until it is trained further.
 pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut size_scaling: SizeScaling) {
     if sites.is_empty() {
         return;
@@ -151,6 +152,9 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         }
     }
     let optional_columns: Vec<_> = (0..count).filter(|&column| header.observations[column].optional).collect();
+    for network in [&mut model.network].into_iter().chain(&mut model.size_independent_network) {
+        earlier.reset_extrapolated_inputs(network, &normalizations.observation, &optional_columns);
+    }
     earlier.compensate_absent_inputs(&mut model.network, &normalizations.observation, &optional_columns);
     model.network = header.normalizations.convert_policy(&model.network, &normalizations);
     model.size_independent_network = model

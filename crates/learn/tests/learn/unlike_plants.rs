@@ -522,3 +522,38 @@ fn first_policy_imitates_the_plants_that_lack_an_optional_sensor() {
         }
     }
 }
+
+#[test]
+fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
+    let mut task = create_pump_task("");
+    task.observations[1].max = 100.0;
+    // At every plant, the best speed is the load.
+    let generate_log = |seed, sensor_range: Option<[f32; 2]>| {
+        let (mut log, [min, max]) = (generate_pump_log(&task, seed, 1.0, true), sensor_range.unwrap_or_default());
+        log.observations.iter_mut().skip(1).step_by(2).for_each(|wind| *wind = min + *wind * (max - min));
+        Log { is_observation_absent: vec![false, sensor_range.is_none()], ..log }
+    };
+    let generate_fleet_logs = |[first, second]: [_; 2]| {
+        [generate_log(0, first), generate_log(1, second), generate_log(2, None), generate_log(3, None)]
+    };
+    let (stuck_range, repaired_range) = (Some([0.0, 0.01]), Some([42.0, 48.0]));
+    // The stuck sensor is repaired, or a second plant gets a working one.
+    for ranges in [[repaired_range, None], [stuck_range, repaired_range]] {
+        let mut fleet = Fleet::new(&task, &generate_fleet_logs([stuck_range, None]), create_settings());
+        fleet.run_night(8, |_, _| ());
+        let logs = generate_fleet_logs(ranges);
+        fleet.replace_logs(&task, &logs);
+        let model = fleet.run_night(3, |_, _| ()).model;
+        // The ONNX file reads an absent observation as the offset.
+        let mut cases = vec![(model.get_policy(), model.get_policy().get_observation_offset()[1])];
+        for log in &logs[..3] {
+            cases.push((model.get_site_policy(&SiteProfile::from_log(log)), log.get_observation(0)[1]));
+        }
+        for (index, (policy, wind)) in cases.iter().enumerate() {
+            for load in [0.2, 0.5, 0.8] {
+                let speed = compute_action(policy, &[load, *wind]);
+                assert!((speed - load).abs() < 0.1, "{ranges:?}, case {index}: speed {speed}, expected {load}");
+            }
+        }
+    }
+}
