@@ -1,4 +1,4 @@
-# History that was piped into `advise --live` spent the plant's budgets
+# History that is piped into `advise --live` spends the plant's budgets (open)
 
 **Found by** a tester of the site's tools. A regression against 0.2.0.
 
@@ -8,12 +8,15 @@
 **Cause.** [Discarding a history](bug-live-dry-run-vetoes-policy.md) restored the advised periods and the trial's blocks, but kept the supervisor, which had
 charged the own controller's losses and violations to advice that never reached the plant.
 
-**Fix.** The warm-up's copy of the advisor observes each row without advice. Discarding the history takes its supervisors, and tells them of the newest step's advice
-where that stays on record. The history's violations still start a fallback.
+**Undone attempt.** The warm-up's copy of the advisor observed each row without advice, and discarding the history took its supervisors. Its tester found two worse bugs:
+
+- `hourly-timer-underspends-violation-budget`: a timer sends 12 rows each hour, and the plant holds the last answer. Each batch counted as unadvised, and violations in a
+  trial of 21 days rose from 31.7 to 149 hours.
+- `accelerated-feed-erases-loss-budget`: with rounded or omitted setpoints, a 50% loss was accepted in 2,242 of 2,304 steps instead of 412.
+
+This bug only withholds advice or leaves a credit, so the attempt was undone.
 
 **Rejected on paper.** Restoring the initial supervisor would never charge a delayed feed that starts a process for each row.
 
-**Tests.** `piped_history_counts_as_the_own_controllers_in_the_budgets`, and for that feed `a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice`.
-
-**Cost.** The policy is evaluated twice for each row of a warm-up. The answers to the history itself can still name a spent budget.
-An accelerated simulation whose rows do not show the advised setpoints is history too, so it spends no stored budget.
+**Expected failure.** `piped_history_counts_as_the_own_controllers_in_the_budgets`. A fix must keep `a_process_for_each_batch_spends_the_violation_budget_like_one_process`
+and `a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice` passing.

@@ -12,7 +12,7 @@ use crate::policy::Proposal;
 use crate::repetitions::{ReceivedRows, Repetition};
 use crate::setpoints::Setpoints;
 use crate::settings::Settings;
-use crate::state::{Advice, RowOrder, SeriesState};
+use crate::state::{RowOrder, SeriesState};
 use crate::step::CurrentStep;
 use crate::supervisor::Request;
 use crate::warm_up::FeedSpeed;
@@ -126,33 +126,22 @@ impl Advisor {
         }
     }
 
-    /// Takes the blocks, the advice and the supervisors of `observer`, a copy of this advisor that has only observed the
-    /// later rows. The advice for the row of each series at `kept_microseconds` stays.
-    pub(crate) fn restore_records(&mut self, observer: &Self, kept_microseconds: &BTreeMap<String, i64>) {
-        for (name, observed) in &observer.state.series {
-            let keeps_advice = kept_microseconds.contains_key(name);
-            self.state.get_series(name).replace_supervisor(&self.settings, observed, keeps_advice);
-        }
+    /// Forgets the blocks and the advice since `earlier`, a copy of this advisor, except for the row of each series at
+    /// `kept_microseconds`. Violations since then still count.
+    pub(crate) fn restore_records(&mut self, earlier: &Self, kept_microseconds: &BTreeMap<String, i64>) {
         let advised_rows: Vec<_> =
             kept_microseconds.iter().filter(|&(series, &time)| self.state.is_advised(series, time)).collect();
-        self.state.advised_periods.clone_from(&observer.state.advised_periods);
+        self.state.advised_periods.clone_from(&earlier.state.advised_periods);
         advised_rows.into_iter().for_each(|(series, &time)| self.state.record_advice(&self.settings, series, time));
         if let Some(state) = &mut self.trial_state {
-            state.restore_blocks(observer.trial_state.as_ref(), kept_microseconds);
+            state.restore_blocks(earlier.trial_state.as_ref(), kept_microseconds);
         }
         self.event_count += 1;
     }
 
     /// After an error, all rows are declined with its message.
     pub fn set_policy(&mut self, policy: anyhow::Result<AdvicePolicy>) {
-        self.set_shared_policy(&policy.map(Arc::new));
-    }
-
-    pub(crate) fn set_shared_policy(&mut self, policy: &anyhow::Result<Arc<AdvicePolicy>>) {
-        let describe_error = |error: &anyhow::Error| Fallback::Declined(format!("{error:#}"));
-        let policy = policy.as_ref().map_err(describe_error).and_then(|policy| {
-            self.start_trial(policy).map(|()| policy.clone()).map_err(|error| describe_error(&error))
-        });
+        let policy = policy.and_then(|policy| self.start_trial(&policy).map(|()| Arc::new(policy)));
         if let Ok(policy) = &policy {
             let is_rollback = policy.origin.rolls_back(std::mem::replace(&mut self.state.policy_origin, policy.origin));
             self.settings.amplitudes = policy.restrict_amplitudes(&self.amplitudes);
@@ -160,7 +149,7 @@ impl Advisor {
                 self.reset_regions();
             }
         }
-        self.policy = policy;
+        self.policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")));
     }
 
     /// Applies the limits and the constraints' bounds of `reader` from the next row on.
@@ -372,7 +361,7 @@ impl Advisor {
                 self.setpoints.has_ramp(),
                 self.setpoints.list_ramp_origins(row),
             );
-            series.record_advice(settings, Advice { expected_gain: proposal.predict_gain(&action), action, grants });
+            series.supervisor.record_action(settings, &action, &grants, proposal.predict_gain(&action));
         }
         self.state.record_advice(settings, &row.series, microseconds);
         Ok(decision)

@@ -6,7 +6,6 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -112,28 +111,20 @@ impl LiveAdvisor {
             return false;
         }
         match version[0] {
-            Err(ErrorKind::NotFound) => self.list_advisors().for_each(Advisor::remove_policy),
-            _ => {
-                let policy = AdvicePolicy::load_file(&self.policy_path, &self.task)
-                    .inspect(|policy| self.reader.set_untrained_columns(policy.get_absent_columns()))
-                    .map(Arc::new);
-                self.list_advisors().for_each(|advisor| advisor.set_shared_policy(&policy));
-            }
+            Err(ErrorKind::NotFound) => self.advisor.remove_policy(),
+            _ => self.advisor.set_policy(
+                AdvicePolicy::load_file(&self.policy_path, &self.task)
+                    .inspect(|policy| self.reader.set_untrained_columns(policy.get_absent_columns())),
+            ),
         }
         true
-    }
-
-    /// Returns the advisor and, during the warm-up, its observer.
-    fn list_advisors(&mut self) -> impl Iterator<Item = &mut Advisor> {
-        std::iter::once(&mut self.advisor).chain(self.warm_up.as_mut().map(|warm_up| &mut warm_up.observer))
     }
 
     /// Applies the limits of `plant`, and returns the reader that must give the later rows.
     pub fn replace_limits(&mut self, plant: &PlantConfig) -> anyhow::Result<RowReader> {
         self.reader = self.reader.replace_limits(plant)?;
-        let (task, reader) = (self.task.clone(), self.reader.clone());
-        self.list_advisors().for_each(|advisor| advisor.set_limits(&task, &reader));
-        Ok(reader)
+        self.advisor.set_limits(&self.task, &self.reader);
+        Ok(self.reader.clone())
     }
 
     pub fn get_advisor(&self) -> &Advisor {
@@ -179,7 +170,7 @@ impl LiveAdvisor {
         };
         let is_current = self.is_row_current(row, now);
         if let Some(warm_up) = self.warm_up.take_if(|_| is_current).filter(|warm_up| !warm_up.is_followed()) {
-            self.advisor.restore_records(&warm_up.observer, &BTreeMap::new());
+            self.advisor.restore_records(&warm_up.initial_advisor, &BTreeMap::new());
         }
         if let Some(warm_up) = &mut self.warm_up {
             match warm_up.speed.detect_live_feed(now, row.timestamp, self.task.step_seconds) {
@@ -190,8 +181,7 @@ impl LiveAdvisor {
         }
         self.has_decided = true;
         self.reload_policy();
-        self.list_advisors().for_each(|advisor| advisor.track_history(row, now));
-        self.warm_up.iter_mut().for_each(|warm_up| warm_up.observer.observe_timed_row(row, is_current));
+        self.advisor.track_history(row, now);
         // A checkpoint copies the states of all series, which is too slow for each row of a large feed.
         let needs_checkpoint = is_revocable || self.has_storage_failed || merge_result.is_err();
         self.checkpoint =
@@ -229,11 +219,8 @@ impl LiveAdvisor {
         self.follow_replaced_files().ok();
         self.reload_policy();
         let now = Timestamp::now();
-        let is_current = self.is_row_current(row, now);
-        for advisor in self.list_advisors() {
-            advisor.track_history(row, now);
-            advisor.observe_timed_row(row, is_current);
-        }
+        self.advisor.track_history(row, now);
+        self.advisor.observe_timed_row(row, self.is_row_current(row, now));
         // The save stays due after a failure, and the next decision is declined with its error.
         self.save_state_if_due(false).ok();
     }
@@ -294,9 +281,9 @@ impl LiveAdvisor {
             // The running trial has no file until the next save.
             self.saved_event_count = usize::MAX;
         }
-        let observer = self.warm_up.as_mut().map(|warm_up| &mut warm_up.observer);
+        let initial_advisor = self.warm_up.as_mut().map(|warm_up| &mut warm_up.initial_advisor);
         let earlier_advisor = self.checkpoint.as_mut().map(|checkpoint| &mut checkpoint.advisor);
-        for advisor in [Some(&mut self.advisor), observer, earlier_advisor].into_iter().flatten() {
+        for advisor in [Some(&mut self.advisor), initial_advisor, earlier_advisor].into_iter().flatten() {
             advisor.merge_states(state.clone(), trial_state.clone(), keeps_trial);
         }
         if trial_state.is_some() || self.advisor.has_trial() && !keeps_trial {

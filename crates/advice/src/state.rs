@@ -15,7 +15,7 @@ use crate::repetitions::Repetition;
 use crate::settings::{HOURS_PER_DAY, Settings};
 use crate::state_file::{decode_state, load_state, save_state};
 use crate::step::CurrentStep;
-use crate::supervisor::{Grant, Supervisor};
+use crate::supervisor::Supervisor;
 
 const FORMAT_VERSION: u32 = 1;
 /// Beyond this, the supervisor that has been idle longest is forgotten, so that episodes do not accumulate.
@@ -69,17 +69,6 @@ pub(crate) struct SeriesState {
     /// The number of [`RowOrder::New`] rows since then.
     #[serde(skip)]
     new_step_count: i64,
-    /// The first advice that this process gave in the current step.
-    #[serde(skip)]
-    step_advice: Option<Advice>,
-}
-
-/// The arguments of [`Supervisor::record_action`].
-#[derive(Clone)]
-pub(crate) struct Advice {
-    pub action: Vec<f32>,
-    pub grants: Vec<Grant>,
-    pub expected_gain: f64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -119,7 +108,6 @@ impl SeriesState {
             },
         };
         if order == RowOrder::New {
-            self.step_advice = None;
             self.new_step_count += 1;
             self.fingerprints.push_front(fingerprint);
             self.fingerprints.truncate(MAX_FINGERPRINT_COUNT);
@@ -204,20 +192,6 @@ impl SeriesState {
             self.supervisor.merge_spending(&stored.supervisor);
         }
         self.supervisor.merge_fallbacks(stored.supervisor);
-    }
-
-    pub fn record_advice(&mut self, settings: &Settings, advice: Advice) {
-        self.supervisor.record_action(settings, &advice.action, &advice.grants, advice.expected_gain);
-        self.step_advice.get_or_insert(advice);
-    }
-
-    /// Takes the supervisor of `observed`, which had the same rows without advice. With `keeps_advice`, it is told of the
-    /// current step's advice.
-    pub fn replace_supervisor(&mut self, settings: &Settings, observed: &Self, keeps_advice: bool) {
-        self.supervisor = observed.supervisor.clone();
-        if let Some(advice) = self.step_advice.take().filter(|_| keeps_advice) {
-            self.record_advice(settings, advice);
-        }
     }
 
     /// Returns whether this state is from an earlier process, which observed a later row than `row`.

@@ -33,8 +33,7 @@ impl FeedSpeed {
 }
 
 pub(crate) struct WarmUp {
-    /// A copy of the advisor that gets the same rows and gives no advice.
-    pub observer: Advisor,
+    pub initial_advisor: Advisor,
     /// For each action, the latest advice and the setpoint that was in force before it.
     latest_setpoints: Vec<(Option<f64>, Option<f64>)>,
     /// The advised setpoints that were in force in the next row, minus the others.
@@ -45,9 +44,9 @@ pub(crate) struct WarmUp {
 }
 
 impl WarmUp {
-    pub fn new(observer: Advisor) -> Self {
+    pub fn new(initial_advisor: Advisor) -> Self {
         let (latest_setpoints, followed_count, speed, newest_microseconds) = Default::default();
-        Self { observer, latest_setpoints, followed_count, speed, newest_microseconds }
+        Self { initial_advisor, latest_setpoints, followed_count, speed, newest_microseconds }
     }
 
     pub fn is_followed(&self) -> bool {
@@ -79,10 +78,10 @@ impl WarmUp {
         }
     }
 
-    /// Removes the history from the records and the budgets of `advisor`. The newest rows stay, since a delayed feed may act on them.
+    /// Removes the history from the records of `advisor`. The newest rows stay, since a delayed feed may act on them.
     pub fn discard_history(&self, advisor: &mut Advisor) {
         if !self.is_followed() {
-            advisor.restore_records(&self.observer, &self.newest_microseconds);
+            advisor.restore_records(&self.initial_advisor, &self.newest_microseconds);
         }
     }
 }

@@ -10,4 +10,5 @@ mod meters;
 mod monitoring;
 mod supervisor;
 mod support;
+mod timer_feeds;
 mod trials;
