@@ -19,3 +19,5 @@ The nightly fit already used that record. The first case now gives 30,877 for th
 **Cost.** A reconstruction fails with the usual error if the supervisor's state is damaged. Without that state, the change stays undetected, as docs/savings.md says.
 
 **Test.** `pause_or_another_block_length_gives_no_advised_baseline_block`.
+
+**Limit.** If the trial's file is lost too and most reconstructed blocks had the other length, `savings` says that the log shows no trial. Pass only the logs since the change.

@@ -1,4 +1,4 @@
-# A plant whose trial succeeds is flagged as `wrong_unit`
+# A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
 
 Case: `trial-plant-flagged-wrong-unit`. **Found by** a tester of the plant's side. Release 0.2.0 flags the plant too.
 
@@ -16,3 +16,12 @@ Six `wrong-unit` and `mixed-faults` fleets flag as many sites after two rounds a
 The test plants have one season, so their spread is narrow.
 
 **Test.** `a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it`.
+
+## The fix misses some sensors in Fahrenheit
+
+Case `fahrenheit-plant-not-flagged`. **Found by** the tester of this fix, who measured no harm. Any action excuses the column: an unrelated one that is low, or one that only varies widely.
+The fix stays, since the old bug vetoed an honest plant.
+
+**Fix left to try.** Require a lower mean of the action, and a partial R-squared that shows its effect on the column. A first version was not finished.
+
+**Expected failure.** `a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit`.

@@ -4,7 +4,9 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, MergeInput, RoundPosition, Settings, evaluate_upload, merge_contributions,
 };
 use pessimist_nn::TensorMap;
-use pessimist_task::{Coverage, Log, Role};
+use pessimist_task::{Coverage, Log, LogBuilder, Role, Variable};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
 use crate::fixture::{Fleet, change_tensor, create_settings, create_task, generate_log, generate_logs, measure_cost};
 
@@ -239,6 +241,42 @@ fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
     };
     let cases = [(-22.0, 1.0), (4.0, 2.2), (-22.0, 3.6), (-22.0, 0.01)];
     assert_eq!(cases.map(|(margin, flow_factor)| has_wrong_unit(margin, flow_factor)), [false, true, true, true]);
+}
+
+/// See `journal/bug-trial-plant-flagged-wrong-unit.md`.
+#[test]
+#[should_panic(expected = "the sensor in Fahrenheit is not flagged")]
+fn a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit() {
+    let mut task = create_task();
+    task.observations[1].role = Some(Role::Controlled);
+    task.actions.push(Variable::new("pump", 0.0, 100.0));
+    // The temperature follows the setpoint, and not the pump.
+    let generate_log = |seed, [setpoint_width, pump_mean, unit_factor]: [f32; 3]| {
+        let (mut builder, mut rng, mut temperature) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(seed), 45.0);
+        builder.start_segment("loop", 0);
+        for _ in 0..3000 {
+            let [demand, setpoint, pump, noise] = rng.random::<[f32; 4]>().map(|value| 10.0 * (value - 0.5));
+            let actions = [79.0 + setpoint_width * setpoint - setpoint_width, pump_mean + pump];
+            builder.push_row(
+                &[80.0 + demand, unit_factor * temperature],
+                &actions,
+                -(demand - setpoint).powi(2),
+                false,
+            );
+            temperature = 45.0 + 0.1 * (actions[0] - 78.0) + noise;
+        }
+        builder.build_log()
+    };
+    for parameters in [[5.0, 60.0, 2.5], [1.0, 30.0, 2.5]] {
+        let logs =
+            [0, 1, 2, 3, 4, 5].map(|site| generate_log(site, if site == 0 { parameters } else { [1.0, 60.0, 1.0] }));
+        let candidate = Fleet::new(&task, &logs, create_settings()).run_night(1, |_, _| ());
+        assert_eq!(
+            candidate.evidence[0].diagnosis,
+            Some(Diagnosis::WrongUnit),
+            "the sensor in Fahrenheit is not flagged with {parameters:?}"
+        );
+    }
 }
 
 /// The first three of 12 sites have operators with `margin`, and rewards that put the optimum `optimum_error` too low.
