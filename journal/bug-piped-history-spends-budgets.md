@@ -18,5 +18,5 @@ This bug only withholds advice or leaves a credit, so the attempt was undone.
 
 **Rejected on paper.** Restoring the initial supervisor would never charge a delayed feed that starts a process for each row.
 
-**Expected failure.** `piped_history_counts_as_the_own_controllers_in_the_budgets`. A fix must keep `a_process_for_each_batch_spends_the_violation_budget_like_one_process`
-and `a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice` passing.
+**Expected failure.** `piped_history_counts_as_the_own_controllers_in_the_budgets`. `a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice` covers one row
+per process. No test covers a process for each batch, so a new attempt must check both feeds above. A first test for that never spent the budget, and was removed.

@@ -2,12 +2,13 @@
 
 import random
 
+import pytest
 from deployment import TASK, create_rows, write_log
 
 from tools.harness.cluster import wait_until
 
 
-def add_metered_site(cluster, name, mean_inflow, meter_gain):
+def create_metered_rows(name, mean_inflow, meter_gain):
     """The true cost rises with `inflow`, and the logged one by `meter_gain` times as much."""
     generator, rows = random.Random(name), create_rows(name, row_count=4000)
     level, offset = 500.0, 0.0
@@ -16,8 +17,12 @@ def add_metered_site(cluster, name, mean_inflow, meter_gain):
         offset = generator.gauss(0, 40) if index % 6 == 0 else offset
         cost = 100 + 0.2 * meter_gain * offset + 0.02 * level + generator.gauss(0, 0.5)
         row.update(level=level, inflow=mean_inflow + offset, reward=-cost)
+    return rows
+
+
+def add_metered_site(cluster, name, mean_inflow, meter_gain):
     cluster.prepare_site(name)
-    write_log(cluster.root / name / "logs/log.csv", rows)
+    write_log(cluster.root / name / "logs/log.csv", create_metered_rows(name, mean_inflow, meter_gain))
     assert cluster.enrol_site(name).returncode == 0
     cluster.start_agent(name)
 
@@ -66,3 +71,26 @@ def test_later_merge_replaces_the_effect_signs_of_the_release(deployment):
     deployment.start_agent("south")
     wait_until(lambda: read_latest()["checked_at_ms"] != previous_ms, "a derivation after the restart")
     assert "opposite way" not in read_latest()["reason"]
+
+
+@pytest.mark.xfail(
+    strict=False, raises=pytest.fail.Exception, reason="journal/bug-merged-site-adopts-reversed-meter.md"
+)
+@pytest.mark.parametrize("is_reversed_after_merge", [False, True])
+def test_merged_site_with_a_reversed_meter_adopts_no_release(deployment, is_reversed_after_merge):
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (deployment.root / "task/task.toml").write_text(task_text)
+    deployment.start_cluster(names="a")
+    for name in ["north", "south"]:
+        add_metered_site(deployment, name, mean_inflow=600, meter_gain=1)
+    add_metered_site(deployment, "west", mean_inflow=400, meter_gain=1 if is_reversed_after_merge else -1)
+    if not is_reversed_after_merge:
+        deployment.stop_process("south")
+    deployment.wait_for_policy("west", deployment.complete_run()["released_version"])
+    deployment.stop_process("west")
+    write_log(deployment.root / "west/logs/log.csv", create_metered_rows("west", mean_inflow=400, meter_gain=-1))
+    previous_ms = wait_for_derivation(deployment, "west")["checked_at_ms"]
+    deployment.start_agent("west")
+    wait_until(lambda: wait_for_derivation(deployment, "west")["checked_at_ms"] != previous_ms, "a new derivation")
+    if wait_for_derivation(deployment, "west")["adopted"]:
+        pytest.fail("the site with a reversed meter adopted the release")

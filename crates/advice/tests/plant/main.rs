@@ -10,5 +10,4 @@ mod meters;
 mod monitoring;
 mod supervisor;
 mod support;
-mod timer_feeds;
 mod trials;

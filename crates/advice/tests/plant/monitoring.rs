@@ -286,3 +286,26 @@ fn a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero() {
         assert_eq!(advised_count, 0, "the trial continued with cost_fraction {cost_fraction} unmetered");
     }
 }
+
+/// See journal/bug-small-offsets-exceed-violation-budget.md.
+#[test]
+#[should_panic(expected = "the violations exceed the budget")]
+fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.start_trial();
+    let (mut rows, mut held_decision) = (Vec::new(), pessimist_advice::Decision::decline_row(1, None));
+    let (mut advised_step_count, mut violation_count) = (0, 0);
+    plant.run_steps(21 * STEPS_PER_DAY, |row| {
+        advised_step_count = held_decision.setpoints[0].map_or(0, |_| advised_step_count + 1);
+        let is_violating = advised_step_count >= 3;
+        violation_count += usize::from(is_violating);
+        rows.push(if is_violating { replace_constraint(row, -1.0 - 0.01 * rows.len() as f32) } else { row.clone() });
+        if rows.len() == STEPS_PER_DAY / 24 {
+            rows.drain(..).for_each(|row| held_decision = advisor.decide_row(&row));
+        }
+        held_decision.clone()
+    });
+    // The budget is 7 hours. Its refill and the last batch add under 3.
+    let hours = 24.0 * violation_count as f64 / STEPS_PER_DAY as f64;
+    assert!(hours <= 10.0, "the violations exceed the budget: {hours} hours, {} spent", sum_spent_fractions(&advisor));
+}
