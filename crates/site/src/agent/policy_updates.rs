@@ -16,7 +16,7 @@ use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
 use crate::policy_directory::{POLICY_FILE, TASK_FILE, compute_task_hash};
-use crate::policy_store::PolicyStore;
+use crate::policy_store::{PolicyStatus, PolicyStore};
 use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
 use crate::site_policy::{Derivation, MergeDiagnosis, ReleaseContents};
@@ -78,6 +78,14 @@ impl Schedule {
     }
 }
 
+/// Without a hold, `released/` is written before `latest/`, so a crash can leave a new fault only there.
+fn get_stored_diagnosis(status: &PolicyStatus) -> MergeDiagnosis {
+    let installed = status.installed.as_ref().filter(|record| !status.is_held && record.diagnosis.is_some());
+    (installed.or(status.latest.as_ref()))
+        .map(|record| MergeDiagnosis { finding: record.diagnosis.clone(), version: record.diagnosis_version })
+        .unwrap_or_default()
+}
+
 pub(super) struct PolicyUpdater<'a> {
     pub(super) source: Arc<LogSource>,
     pub(super) store: PolicyStore,
@@ -92,13 +100,11 @@ impl PolicyUpdater<'_> {
         mut releases: watch::Receiver<Option<ReleaseContents>>,
     ) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
-        let latest = self.store.read_status().ok().and_then(|status| status.latest);
+        let status = self.store.read_status().unwrap_or_default();
         let stored_release = releases.borrow().as_ref().map(|contents| contents.release);
         let mut schedule = Schedule {
-            is_release_new: latest.as_ref().map(|record| record.release) != stored_release,
-            diagnosis: latest
-                .map(|record| MergeDiagnosis { finding: record.diagnosis, version: record.diagnosis_version })
-                .unwrap_or_default(),
+            is_release_new: status.latest.as_ref().map(|record| record.release) != stored_release,
+            diagnosis: get_stored_diagnosis(&status),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
@@ -231,6 +237,25 @@ impl PolicyUpdater<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::records::PolicyRecord;
+
+    #[test]
+    fn fault_survives_a_crash_between_the_writes_of_released_and_latest() {
+        let create_record = |has_fault: bool| {
+            Some(PolicyRecord { diagnosis: has_fault.then(|| "wrong_unit".into()), ..PolicyRecord::default() })
+        };
+        for (is_held, has_installed_fault, has_latest_fault, expected) in [
+            (false, true, false, true),
+            (false, false, true, true),
+            (false, false, false, false),
+            (true, true, false, false),
+            (true, false, true, true),
+        ] {
+            let (installed, latest) = (create_record(has_installed_fault), create_record(has_latest_fault));
+            let status = PolicyStatus { is_held, installed, latest, ..PolicyStatus::default() };
+            assert_eq!(get_stored_diagnosis(&status).finding.is_some(), expected, "{status:?}");
+        }
+    }
 
     #[test]
     fn restored_cluster_ends_a_fault_only_after_another_merge() {
