@@ -35,36 +35,48 @@ impl Summands {
         newest.map_or(MISSING, |&(end, _)| self.sum_since(end - settings.step_microseconds, settings))
     }
 
-    /// Returns the sum over one step up to the newest reward, if it is known. Whole rewards would cover
-    /// more or less than that. As in import, rewards that usually cover a longer time are not split.
+    /// Returns the sum over one step up to the newest reward, which is NaN if a regular feed has missed a reward. Whole
+    /// rewards would cover more or less than that. Returns `None` if the rewards cannot be split: their intervals are
+    /// unknown or, as in import, usually longer than the step.
     pub fn prorate_sum(&self, settings: &Settings) -> Option<f64> {
         let mut intervals = self.list_intervals();
         intervals.sort_unstable();
         let (&median_interval, &(end, _)) = intervals.get(intervals.len() / 2).zip(self.0.last())?;
         let is_divisible = median_interval <= settings.step_microseconds + settings.tolerance_microseconds;
-        is_divisible.then(|| self.sum_since(end - settings.step_microseconds, settings)).filter(|sum| sum.is_finite())
+        let start_time = end - settings.step_microseconds;
+        let sum = is_divisible.then(|| self.sum_since(start_time, settings));
+        sum.filter(|sum| sum.is_finite() || self.has_missing_summand(start_time, settings))
     }
 
     fn list_intervals(&self) -> Vec<i64> {
         self.0.windows(2).map(|pair| pair[1].0 - pair[0].0).collect()
     }
 
-    fn sum_since(&self, start_time: i64, settings: &Settings) -> f64 {
-        let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
-        let times = self.0.iter().map(|&(time, _)| time);
-        let nearest = times.min_by_key(|time| (time - start_time).abs());
-        let start = nearest.filter(|time| (time - start_time).abs() <= tolerance).unwrap_or(start_time);
-        let Some(first) = self.0.iter().rposition(|&(time, _)| time <= start) else { return MISSING };
+    /// Returns `start_time`, or the time of a reward within the tolerance, and the index of the last reward until then.
+    fn find_start(&self, start_time: i64, settings: &Settings) -> Option<(i64, usize)> {
+        let nearest = self.0.iter().map(|&(time, _)| time).min_by_key(|time| (time - start_time).abs());
+        let start =
+            nearest.filter(|time| (time - start_time).abs() <= settings.tolerance_microseconds).unwrap_or(start_time);
+        Some((start, self.0.iter().rposition(|&(time, _)| time <= start)?))
+    }
+
+    fn has_missing_summand(&self, start_time: i64, settings: &Settings) -> bool {
         let intervals = self.list_intervals();
         let usual_interval = find_regular_interval(&intervals[intervals.len().saturating_sub(RATE_INTERVAL_COUNT)..]);
+        self.find_start(start_time, settings).zip(usual_interval).is_some_and(|((_, first), usual_interval)| {
+            intervals[first..].iter().any(|&interval| has_missing_reward(interval, usual_interval, settings))
+        })
+    }
+
+    fn sum_since(&self, start_time: i64, settings: &Settings) -> f64 {
+        let start = self.find_start(start_time, settings).filter(|_| !self.has_missing_summand(start_time, settings));
+        let Some((start, first)) = start else { return MISSING };
         let compute_share = |pair: &[(i64, f32)]| {
             let ((earlier_time, _), (time, amount)) = (pair[0], pair[1]);
             let interval = time - earlier_time;
-            let is_gap = 2 * interval > 3 * step
-                || usual_interval.is_some_and(|usual| has_missing_reward(interval, usual, settings));
             // An irregular feed has no row at the step's start, so its first amount counts in part.
             let fraction = (time - earlier_time.max(start)) as f64 / interval as f64;
-            if is_gap { MISSING } else { fraction * f64::from(amount) }
+            if 2 * interval > 3 * settings.step_microseconds { MISSING } else { fraction * f64::from(amount) }
         };
         self.0[first..].windows(2).map(compute_share).sum()
     }

@@ -379,7 +379,6 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
 
 /// See `journal/bug-partial-reward-sum-hides-loss.md`.
 #[test]
-#[should_panic(expected = "the partial sum passed for the step's reward")]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
     let [complete_sum, partial_sum] = [None, Some(2820)].map(|lost_seconds| {
@@ -389,6 +388,32 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     });
     assert_eq!(complete_sum, -5.0);
     assert!(partial_sum.is_nan() || partial_sum == -5.0, "the partial sum passed for the step's reward: {partial_sum}");
+}
+
+#[test]
+fn a_held_feed_loses_only_the_sums_that_lack_a_summand() {
+    for format in ["format.hold_seconds = 300", "format.columns.setpoint.hold_seconds = 3600"] {
+        let reader = create_reader(TASK, &format!("format.reward_aggregation = 'sum'\n{format}"));
+        let variants = [2760, 2820, 2940].into_iter().flat_map(|seconds| [(seconds, false), (seconds, true)]);
+        for (blank_seconds, is_long) in variants {
+            let format_line = |seconds: i64| {
+                format!("\n{seconds},1,{seconds},80,{}", if seconds == blank_seconds { "" } else { "-1" })
+            };
+            let text = format!("{HEADER}{}", (0..=3660).step_by(60).map(format_line).collect::<String>());
+            let text = if is_long {
+                convert_to_long_layout(&text).replace(&format!("\n{blank_seconds},reward,\n"), "\n")
+            } else {
+                text
+            };
+            let rows = read_live_rows(&reader, &text);
+            let get_sum = |load: f32| rows.iter().find(|row| row.observation[1] == load).unwrap().previous_reward;
+            let [incomplete_sum, complete_sums @ ..] = [3000.0, 2700.0, 3300.0, 3600.0].map(get_sum);
+            let context = format!("{format}, {blank_seconds}, {is_long}");
+            assert_eq!(complete_sums, [-5.0; 3], "{context}");
+            // A row that does not wait for its reward has the sum of an earlier interval of one step.
+            assert!(incomplete_sum.is_nan() || incomplete_sum == -5.0, "{incomplete_sum}, {context}");
+        }
+    }
 }
 
 /// Returns the rows of a feed with a lag of 6 steps. Each of `samples` is a step's index and its load.
