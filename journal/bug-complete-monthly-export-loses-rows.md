@@ -3,7 +3,7 @@
 Case: `complete-monthly-export-loses-rows`. **Found by** a tester of the fixes to sensors and import. A regression of 284ea24; 0.2.0 keeps these rows, and notices no missing file.
 
 **Symptom.** A price changes at local midnight on the first of 10 of 12 months, with one file for each change. Import keeps 87,837 of 105,407 transitions, and gave no warning.
-The same holds for daily and weekly changes that are stamped in the first minute of a day in `time_zone`.
+The same holds for daily and weekly changes that are stamped in the first minute of a day in `time_zone`, or at any fixed local time.
 
 **Cause.** `find_calendar_end` makes these files a regular export, so a month without a change is a missing file.
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use jiff::Span;
-use jiff::civil::{Date, Time};
+use jiff::civil::{DateTime, Time};
 
 use crate::report::convert_timestamp;
 use crate::reward_rows::find_regular_interval;
@@ -63,24 +63,25 @@ pub(crate) fn list_interrupted_fields(
     (0..settings.fields.len()).filter(is_interrupted).collect()
 }
 
-/// Returns the local date of the first row of `file`, if that row is at midnight.
-fn find_start_date(file: &FileCoverage, settings: &Settings) -> Option<Date> {
+/// Returns the local time of the first row of `file`, or midnight if it precedes [`LATEST_EXPORT_START`].
+fn find_local_start(file: &FileCoverage, settings: &Settings) -> DateTime {
     let time = settings.time_zone.to_datetime(convert_timestamp(file.first_microseconds));
-    (time.time() < LATEST_EXPORT_START).then(|| time.date())
+    if time.time() < LATEST_EXPORT_START { time.start_of_day() } else { time }
 }
 
-/// Returns the end of the period of `file`, if it and `next_file` start at local midnight, and `interval` is about a
-/// whole number of days. Local days and months vary in length.
+/// Returns the end of the period of `file`, if it and `next_file` start at the same local time of day, and `interval`
+/// is about a whole number of days. Local days and months vary in length.
 fn find_calendar_end(file: &FileCoverage, next_file: &FileCoverage, interval: i64, settings: &Settings) -> Option<i64> {
-    let (date, next_date) = (find_start_date(file, settings)?, find_start_date(next_file, settings)?);
+    let (start, next_start) = (find_local_start(file, settings), find_local_start(next_file, settings));
+    let time_difference = start.time().duration_until(next_start.time()).as_micros().abs();
     let day_count = (interval + DAY_MICROSECONDS / 2) / DAY_MICROSECONDS;
     let period = match day_count {
+        _ if time_difference > settings.tolerance_microseconds.into() => return None,
         _ if 12 * (interval - day_count * DAY_MICROSECONDS).abs() > interval.min(DAY_MICROSECONDS) => return None,
-        28..=31 if date.day() == 1 && next_date.day() == 1 => Span::new().months(1),
+        28..=31 if start.day() == next_start.day() => Span::new().months(1),
         _ => Span::new().try_days(day_count).ok()?,
     };
-    let end = date.checked_add(period).ok()?.to_datetime(Time::midnight());
-    Some(settings.time_zone.to_timestamp(end).ok()?.as_microsecond())
+    Some(settings.time_zone.to_timestamp(start.checked_add(period).ok()?).ok()?.as_microsecond())
 }
 
 /// Returns, in order, the periods for which the regular export of the field `field_index` lacks a file.

@@ -44,6 +44,35 @@ fn a_missing_monthly_file_ends_a_hold_for_exactly_its_month() {
     assert!((expected_count..expected_count + 3).contains(&lost_count), "{lost_count} of {expected_count}");
 }
 
+#[test]
+fn a_missing_file_ends_a_hold_in_an_export_that_starts_at_another_local_time() {
+    let zone = jiff::tz::TimeZone::get("Europe/Copenhagen").unwrap();
+    let task = TASK.replace("step_seconds = 300", "step_seconds = 3600");
+    let format = "time_zone = 'Europe/Copenhagen'\nkeep_suspect_values = true\ncolumns.setpoint.hold_seconds = 9000000";
+    // Daylight saving time starts on 30 March, and ends on 26 October.
+    let (day, week, month) = (jiff::Span::new().days(1), jiff::Span::new().weeks(1), jiff::Span::new().months(1));
+    for (period, first_month, first_day) in [(day, 3, 26), (day, 10, 22), (week, 3, 3), (month, 1, 1), (month, 1, 15)] {
+        let first_start = jiff::civil::date(2025, first_month, first_day).at(6, 0, 0, 0);
+        let get_start = |index: i64| zone.to_timestamp(first_start + period * index).unwrap().as_second();
+        let format_step = |seconds: i64| format!("{seconds},3,{},-1\n", seconds / 3600 % 1000);
+        let lines: String = (get_start(0)..get_start(8)).step_by(3600).map(format_step).collect();
+        let sensors = format!("timestamp,outdoor_temperature,load,reward\n{lines}");
+        let count_transitions = |missing_index: Option<i64>| {
+            let format_file = |index: i64| format!("timestamp,setpoint\n{},7{index}\n", get_start(index));
+            let files = (0..8).filter(|&index| Some(index) != missing_index).map(format_file);
+            import_files(&task, &files.chain([sensors.clone()]).collect::<Vec<_>>(), format).unwrap().1.transition_count
+        };
+        let complete_count = count_transitions(None);
+        assert_eq!(complete_count as i64, (get_start(8) - get_start(0)) / 3600 - 1);
+        for index in 1..7 {
+            let lost_count = (complete_count - count_transitions(Some(index))) as i64;
+            let expected_count = (get_start(index + 1) - get_start(index)) / 3600;
+            let context = format!("{lost_count} of {expected_count}, for file {index} of {period} from {first_start}");
+            assert!((expected_count..expected_count + 3).contains(&lost_count), "{context}");
+        }
+    }
+}
+
 /// Imports half a year in which the setpoint changes at the start of each month but March. `file_row_count` is the
 /// number of changes in each file.
 fn import_monthly_changes(file_row_count: usize, has_empty_file: bool) -> ImportReport {
