@@ -31,7 +31,13 @@ Test: `a_late_first_change_or_a_day_without_a_change_is_no_missing_file`.
 **Cost.** A setpoint that changes at exactly the same time on most days, with no file on the others, looks like an export that lacks those files. Without periodic values, the hold therefore
 ends only if the next file restores it, and such a day is dropped and counted. A file with only a header may stand for any period, so the rule does not apply to a log that has one.
 
-**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost file of only held tags is unknown.
+**A corrupt file** of only held tags was skipped whole, although its decodable rows name the tag and the time. `corrupt_files.rs` reads such a file again into a separate table, up to the
+error, and each reading of a held field there is a lost update. Tests: `a_corrupt_file_of_only_a_held_tag_ends_its_hold` and `a_corrupt_archive_ends_only_the_holds_that_its_decodable_rows_update`.
+The control is `a_corrupt_copy_of_an_intact_file_ends_no_hold`.
+
+**Cost.** With held values, an unreadable file is opened twice. A garbled time can end a hold too: beside an intact copy, 1 of 366 bit flips cost 16 transitions, and none of 366 truncations cost any.
+
+**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost or undecodable part of a file of only held tags is unknown.
 A missing file of only changes at varying times cannot be told from a period without a change. The expected failures are
-`a_corrupt_file_of_only_a_held_tag_ends_its_hold`, `a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
+`an_update_in_the_undecodable_part_of_a_file_ends_a_hold`, `a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
 The last has the same kind of input as `a_late_first_change_or_a_day_without_a_change_is_no_missing_file`, so a fix needs more than the rows, such as a declared export period.

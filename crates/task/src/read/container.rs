@@ -38,10 +38,19 @@ pub(crate) type Visitor<'a> = &'a mut dyn FnMut(&DocumentName, io::Result<Conten
 
 /// Tells each format by its content, since historians give text exports any extension.
 pub(crate) fn visit_documents(path: &Path, visit: Visitor) {
+    unpack_file(path, false, visit);
+}
+
+/// Like [`visit_documents`], but a stream ends without an error where it fails to decode, so its text may be wrong.
+pub(super) fn visit_decodable_documents(path: &Path, visit: Visitor) {
+    unpack_file(path, true, visit);
+}
+
+fn unpack_file(path: &Path, ignores_errors: bool, visit: Visitor) {
     let name = DocumentName::new(path.display().to_string());
     let result = File::open(path).and_then(|file| {
         let remaining_bytes = Cell::new(MIN_EXPANSION_BYTES.max(file.metadata()?.len() * MAX_EXPANSION_FACTOR));
-        Unpacker { remaining_bytes: &remaining_bytes, depth: 0 }.visit_file(file, &name, visit)
+        Unpacker { remaining_bytes: &remaining_bytes, depth: 0, ignores_errors }.visit_file(file, &name, visit)
     });
     if let Err(cause) = result {
         visit(&name, Err(cause));
@@ -65,6 +74,19 @@ struct Unpacker<'a> {
     /// How many more bytes the outermost file may expand to.
     remaining_bytes: &'a Cell<u64>,
     depth: usize,
+    /// Whether a read error counts as the end of its stream.
+    ignores_errors: bool,
+}
+
+struct ErrorFilter<'a> {
+    input: &'a mut dyn Read,
+    ignores_errors: bool,
+}
+
+impl Read for ErrorFilter<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.input.read(buffer).or_else(|error| if self.ignores_errors { Ok(0) } else { Err(error) })
+    }
 }
 
 fn read_magic(input: impl Read) -> io::Result<Vec<u8>> {
@@ -116,7 +138,8 @@ impl<'a> Unpacker<'a> {
     }
 
     fn visit_stream(self, input: &mut dyn Read, name: &DocumentName, visit: Visitor) -> io::Result<()> {
-        let magic = read_magic(&mut *input)?;
+        let mut input = ErrorFilter { input, ignores_errors: self.ignores_errors };
+        let magic = read_magic(&mut input)?;
         let mut input = magic.chain(input);
         match &magic[..magic.len().min(4)] {
             [] => Err(io::Error::other("the file is empty")),

@@ -1,9 +1,9 @@
 //! Decides what single cells leave open, by reading ahead until the file settles it.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use super::container::visit_documents;
+use super::container::Visitor;
 use super::number::Readings;
 use super::numeric_time::{detect_unit, parse_numeric_timestamp};
 use super::source::{Batch, FileLabel, Source, get_cell};
@@ -47,7 +47,11 @@ impl Dialect {
     }
 
     /// Returns the dialect of each readable document, by its path.
-    pub fn detect_all(paths: &[PathBuf], settings: &Settings) -> HashMap<String, Self> {
+    pub fn detect_all(
+        paths: &[PathBuf],
+        visit_documents: fn(&Path, Visitor),
+        settings: &Settings,
+    ) -> HashMap<String, Self> {
         let mut samples = Vec::new();
         for path in paths {
             visit_documents(path, &mut |name, content| {

@@ -8,6 +8,7 @@ pub(crate) mod arrays;
 mod cells;
 pub(crate) mod container;
 mod control_status;
+mod corrupt_files;
 pub(crate) mod csv;
 mod daylight_saving;
 mod dialect;
@@ -37,6 +38,7 @@ mod year_order;
 
 use ambiguity::{FilePeriod, Purpose, UnitUsage, check_ambiguities};
 use container::{DocumentName, visit_documents};
+use corrupt_files::CorruptFiles;
 use dialect::Dialect;
 use file_reader::FileReader;
 pub(crate) use live::{LiveReader, LiveRow};
@@ -62,7 +64,7 @@ pub(crate) fn read_files(
     is_required: &[bool],
     purpose: Purpose,
 ) -> Result<RawRows, ImportError> {
-    let dialects = Dialect::detect_all(&files.paths, settings);
+    let dialects = Dialect::detect_all(&files.paths, visit_documents, settings);
     let read_documents = |earlier_spellings: &[TagSpellings]| {
         let (mut rows, mut errors, mut column_hint) = (RawRows::new(settings), Vec::new(), None);
         if settings.holds_values() {
@@ -72,6 +74,7 @@ pub(crate) fn read_files(
             .iter_mut()
             .zip(earlier_spellings)
             .for_each(|(spellings, earlier)| spellings.clone_from(earlier));
+        let mut corrupt_files = CorruptFiles::default();
         for path in &files.paths {
             visit_documents(path, &mut |name, content| {
                 if rows.is_memory_full {
@@ -80,10 +83,19 @@ pub(crate) fn read_files(
                 let source = Source::open_document(name, content, settings);
                 match source.and_then(|source| read_source(source, name, dialects.get(&name.path), settings, &mut rows))
                 {
-                    Ok(hint) => column_hint = Some(hint),
-                    Err(error) => errors.push(error),
+                    Ok(hint) => {
+                        corrupt_files.intact_documents.insert(name.path.clone());
+                        column_hint = Some(hint);
+                    }
+                    Err(error) => {
+                        corrupt_files.paths.insert(path);
+                        errors.push(error);
+                    }
                 }
             });
+        }
+        if settings.holds_values() && !rows.is_memory_full {
+            corrupt_files.add_lost_updates(&files.paths, settings, &mut rows);
         }
         (rows, errors, column_hint)
     };
@@ -130,7 +142,7 @@ pub(crate) fn read_log_conventions(settings: &Settings) -> RawRows {
     let paths = settings.log_paths.iter().filter(|_| !is_declared).flat_map(|path| list_log_files(&[path]));
     let mut sample = RawRows::new(settings);
     let paths: Vec<_> = paths.flatten().collect();
-    let dialects = Dialect::detect_all(&paths, settings);
+    let dialects = Dialect::detect_all(&paths, visit_documents, settings);
     for path in paths {
         visit_documents(&path, &mut |name, content| {
             let Ok(source) = Source::open_document(name, content, settings) else { return };

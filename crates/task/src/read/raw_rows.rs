@@ -187,7 +187,7 @@ impl RawRows {
     }
 
     /// A series without rows has no held value, so its updates are left out.
-    pub(super) fn add_lost_updates(&mut self, updates: Vec<LostUpdate<String>>) {
+    pub(super) fn add_lost_updates(&mut self, updates: impl IntoIterator<Item = LostUpdate<String>>) {
         let resolve_series = |LostUpdate { series, field_index, microseconds }: LostUpdate<String>| {
             let series = match series {
                 Some(name) => Some(*self.series_by_name.get(&name)? as usize),

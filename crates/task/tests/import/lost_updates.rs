@@ -84,9 +84,7 @@ fn a_missing_export_ends_the_holds_but_a_short_gap_does_not() {
     }
 }
 
-/// Open: see `journal/bug-held-value-survives-damage.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives its corrupt file")]
 fn a_corrupt_file_of_only_a_held_tag_ends_its_hold() {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
     writeln!(encoder, "timestamp,tag,value\n{},setpoint,90", get_seconds(40)).unwrap();
@@ -94,6 +92,89 @@ fn a_corrupt_file_of_only_a_held_tag_ends_its_hold() {
     archive.truncate(archive.len() - 4);
     let (log, _) = import_files(TASK, &[create_long_csv(0..100, "").into_bytes(), archive], FORMATS[0]).unwrap();
     assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives its corrupt file");
+}
+
+fn compress_bytes(bytes: &[u8], level: flate2::Compression) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), level);
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// Returns archives of `csv` that fail to decode after its first row.
+fn list_corrupt_archives(csv: &str) -> Vec<Vec<u8>> {
+    let remove_suffix = |bytes: Vec<u8>, byte_count: usize| bytes[..bytes.len() - byte_count].to_vec();
+    let mut wrong_checksum = compress_bytes(csv.as_bytes(), flate2::Compression::default());
+    *wrong_checksum.iter_mut().nth_back(5).unwrap() ^= 1;
+    let truncated_text = remove_suffix(compress_bytes(csv.as_bytes(), flate2::Compression::none()), 10);
+
+    let (mut builder, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+    header.set_size(csv.len() as u64);
+    builder.append_data(&mut header, "setpoints.csv", csv.as_bytes()).unwrap();
+    let truncated_tar = remove_suffix(compress_bytes(&builder.into_inner().unwrap(), flate2::Compression::none()), 600);
+
+    let mut writer = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    writer.start_file("setpoints.csv", zip::write::SimpleFileOptions::default()).unwrap();
+    writer.write_all(csv.as_bytes()).unwrap();
+    let mut zip_archive = writer.finish().unwrap().into_inner();
+    let directory_start = zip_archive.windows(4).position(|bytes| bytes == b"PK\x01\x02").unwrap();
+    // The member's checksum is at offset 16 of its directory record.
+    zip_archive[directory_start + 16] ^= 1;
+    vec![wrong_checksum, truncated_text, truncated_tar, zip_archive]
+}
+
+#[test]
+fn a_corrupt_archive_ends_only_the_holds_that_its_decodable_rows_update() {
+    let format_row = |step, tag| format!("{},{tag},90\n", get_seconds(step));
+    for format in FORMATS {
+        for (tag, row_count, expected) in [("setpoint", 1, false), ("setpoint", 3000, false), ("pump", 1, true)] {
+            let csv =
+                format!("timestamp,tag,value\n{}{}", format_row(40, tag), format_row(41, "fan").repeat(row_count));
+            for (index, archive) in list_corrupt_archives(&csv).into_iter().enumerate() {
+                let (log, report) = import_files(TASK, &[archive, create_long_csv(0..100, "").into()], format).unwrap();
+                let is_kept = [38.0, 80.0, 95.0].map(|load| list_loads(&log).contains(&load));
+                assert_eq!(is_kept, [true, expected, true], "{tag}, {row_count}, archive {index}, {format}");
+                assert!(!report.skipped_files.is_empty() && report.damaged_row_count == 0, "{report:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_copy_of_an_intact_file_ends_no_hold() {
+    for format in FORMATS {
+        for offset_seconds in [-2, 0, 2, 100] {
+            let csv = create_long_csv(0..100, &format!("{},setpoint,90", get_seconds(40) + offset_seconds));
+            let expected = import_files(TASK, &[&csv], format).unwrap().0;
+            for archive in list_corrupt_archives(&csv) {
+                let (log, _) = import_files(TASK, &[archive, csv.clone().into()], format).unwrap();
+                assert_eq!(list_loads(&log), list_loads(&expected), "{offset_seconds}, {format}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_file_takes_the_date_order_of_the_others_and_ends_holds_only_in_its_series() {
+    let format_row = |step: i64, series: &str| {
+        let (date, setpoint) = (if step < 288 { "03/12" } else { "03/13" }, if step == 0 { "70" } else { "" });
+        format!("{date}/2024 {:02}:{:02},{series},{setpoint},3,{},-1\n", step / 12 % 24, step % 12 * 5, step % 100)
+    };
+    let rows: String = (0..300).flat_map(|step| ["a", "b"].map(|series| format_row(step, series))).collect();
+    let csv = format!("timestamp,series,setpoint,outdoor_temperature,load,reward\n{rows}");
+    let archive = list_corrupt_archives("timestamp,series,setpoint\n03/12/2024 10:00,b,90\n").swap_remove(0);
+    let format = format!("{}\nkeep_suspect_values = true", FORMATS[0]);
+    let (_, report) = import_files(TASK, &[archive, csv.into()], &format).unwrap();
+    assert_eq!(report.transition_count, 299 + 120);
+}
+
+/// Open: see `journal/bug-held-value-survives-damage.md`.
+#[test]
+#[should_panic(expected = "the setpoint outlives an update that cannot be decoded")]
+fn an_update_in_the_undecodable_part_of_a_file_ends_a_hold() {
+    let csv = format!("timestamp,tag,value\n{},setpoint,90\n", get_seconds(40));
+    let archive = compress_bytes(csv.as_bytes(), flate2::Compression::default())[..16].to_vec();
+    let (log, _) = import_files(TASK, &[create_long_csv(0..100, "").into_bytes(), archive], FORMATS[0]).unwrap();
+    assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives an update that cannot be decoded");
 }
 
 /// Imports `day_count` days of sensors, whose load is the day, beside `files`.
