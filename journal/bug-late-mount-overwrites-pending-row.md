@@ -18,7 +18,24 @@ recorded with its setpoints and reward `unavailable`.
 
 **Cost.** Two reads of the file per step. If steps passed before the mount, the fallback starts that much later and still lasts 12 steps.
 
-**Still open.** `control/lock` stays under the mount point until a restart, so only the heartbeat and a trial's lock detect a second `control` until then.
-The rows that were appended to `recorded/` before the mount stay hidden there too, and never reach the disk's log. No fix was attempted.
+## The lock and the rows under the mount point
 
-**Expected failures.** `late_mount_keeps_the_lock_against_a_second_service` and `late_mount_keeps_the_rows_that_were_recorded_before_it`.
+**Symptom.** After the mount a second `control` could start, and the rows recorded until then never reached the disk's log.
+
+**Cause.** The lock was taken once, and nothing looked at the directory that the mount had hidden.
+
+**Fix.** Before each poll's decision, each reconnection and its exit, the service locks the file that `control/lock` now leads to, and ends if another holds it.
+It keeps `recorded/` open, so it can still read the hidden files, and appends each row whose timestamp the disk lacks. A hidden row from before both the disk's pending row and
+this process is skipped, since it may have been deleted from the disk on purpose. Nothing under the mount point is deleted. At its exit the service appends a hidden pending row too.
+
+A directory counts as hidden if its path leads elsewhere while its link in `/proc/self/fd` is unchanged. A rename, a deletion or an unmount changes that link, so rows that an engineer
+moved away do not return.
+
+**Tests.** `late_mount_keeps_the_lock_against_a_second_service`, `late_mount_keeps_the_rows_that_were_recorded_before_it`, `second_late_mount_repeats_no_row_and_restores_no_deleted_one` and
+`rows_that_were_moved_away_do_not_return`. As an expected failure, the second one deleted the mount point's files, which no mount does. It now redirects a symbolic link, and has eight cases.
+With `mount --bind` under the real program, no row was lost: on a used disk, on a new one, on `recorded/` alone, and with SIGTERM one poll later.
+
+**Cost.** Four file status calls for each poll. The disk's pending row can follow the copied rows in its file. Import sorts them.
+
+**Still open.** If the service ends before the mount or before its next poll, its rows stay hidden, since no unprivileged process can reach them afterwards. `mount --bind` of the parent
+file system shows them. The expected failure is `late_mount_keeps_the_rows_of_a_service_that_ended_before_it`.

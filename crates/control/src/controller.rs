@@ -295,8 +295,14 @@ impl Controller {
         self.record.record_interruption(cause)
     }
 
+    pub fn copy_hidden_rows(&mut self) {
+        self.record.recorder.copy_hidden_rows();
+    }
+
+    /// Saves what the next process needs. No poll may follow.
     pub fn save_state(&mut self) -> anyhow::Result<()> {
-        self.advisor.save_state()
+        self.advisor.save_state()?;
+        self.record.recorder.append_hidden_pending_row()
     }
 }
 
@@ -441,25 +447,105 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-late-mount-overwrites-pending-row.md`.
-    #[test]
-    #[should_panic(expected = "the log lacks the rows from before the mount")]
-    fn late_mount_keeps_the_rows_that_were_recorded_before_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let mount_point = directory.path().join("data");
-        let polls = [0, 300, 600, 900, 1200, 1500, 1800].map(|seconds| (seconds, 1.0));
-        let mut controller = start_before_mount(&mount_point, &polls[..2], &polls[2..5]);
-        for &(seconds, flow) in &polls[5..] {
-            send_poll(&mut controller, [seconds, 0], flow, 1.0);
+    /// Like a mount, this leaves the files that `mount_point` led to where they are.
+    fn mount_disk(mount_point: &Path, disk_name: &str) {
+        std::fs::create_dir_all(mount_point.with_file_name(disk_name)).unwrap();
+        std::fs::remove_file(mount_point).ok();
+        std::os::unix::fs::symlink(disk_name, mount_point).unwrap();
+    }
+
+    /// Sends one poll for each of `steps`, as the service does.
+    fn run_steps(controller: &mut Controller, steps: std::ops::Range<i64>) {
+        for step in steps {
+            controller.copy_hidden_rows();
+            send_poll(controller, [300 * step, 0], 1.0, 1.0);
         }
-        let mut minutes = list_recorded_minutes(&mount_point);
-        minutes.sort_unstable();
-        assert_eq!(minutes, [0, 5, 10, 15, 20, 25], "the log lacks the rows from before the mount");
+    }
+
+    #[test]
+    fn late_mount_keeps_the_rows_that_were_recorded_before_it() {
+        // Whether the disk has a log, and whether the service restarts before the mount and right after it.
+        for case in 0..8 {
+            let [has_log, restarts_before, restarts_after] = [1, 2, 4].map(|bit| case & bit != 0);
+            let directory = tempfile::tempdir().unwrap();
+            let mount_point = directory.path().join("data");
+            let start_service = || create_controller(TASK_TEXT, &mount_point);
+            if has_log {
+                mount_disk(&mount_point, "disk");
+                run_steps(&mut start_service(), 0..2);
+            }
+            mount_disk(&mount_point, "root");
+            let mut controller = start_service();
+            run_steps(&mut controller, 2..5);
+            if restarts_before {
+                controller = start_service();
+            }
+            run_steps(&mut controller, 5..6);
+            mount_disk(&mount_point, "disk");
+            std::fs::create_dir_all(mount_point.join("control")).unwrap();
+            if restarts_after {
+                controller.copy_hidden_rows();
+                controller.save_state().unwrap();
+                controller = start_service();
+            }
+            run_steps(&mut controller, 6..8);
+            let mut minutes = list_recorded_minutes(&mount_point);
+            minutes.sort_unstable();
+            let expected = &[0, 5, 10, 15, 20, 25, 30][if has_log { 0 } else { 2 }..];
+            assert_eq!(minutes, expected, "the log lacks the rows from before the mount in case {case}");
+        }
     }
 
     /// See `journal/bug-late-mount-overwrites-pending-row.md`.
+    #[test]
+    #[should_panic(expected = "the log lacks the rows from before the mount")]
+    fn late_mount_keeps_the_rows_of_a_service_that_ended_before_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let mount_point = directory.path().join("data");
+        for (disk_name, steps) in [("root", 0..3), ("disk", 3..5)] {
+            mount_disk(&mount_point, disk_name);
+            let mut controller = create_controller(TASK_TEXT, &mount_point);
+            run_steps(&mut controller, steps);
+            controller.save_state().unwrap();
+        }
+        assert_eq!(list_recorded_minutes(&mount_point).len(), 4, "the log lacks the rows from before the mount");
+    }
+
+    #[test]
+    fn second_late_mount_repeats_no_row_and_restores_no_deleted_one() {
+        for deletes_log in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let mount_point = directory.path().join("data");
+            for first_step in [0, 6] {
+                mount_disk(&mount_point, "root");
+                let mut controller = create_controller(TASK_TEXT, &mount_point);
+                run_steps(&mut controller, first_step..first_step + 3);
+                mount_disk(&mount_point, "disk");
+                std::fs::create_dir_all(mount_point.join("control")).unwrap();
+                run_steps(&mut controller, first_step + 3..first_step + 6);
+                if deletes_log && first_step == 0 {
+                    std::fs::remove_dir_all(mount_point.join("recorded")).unwrap();
+                    std::fs::create_dir(mount_point.join("recorded")).unwrap();
+                }
+            }
+            let mut minutes = list_recorded_minutes(&mount_point);
+            minutes.sort_unstable();
+            assert_eq!(minutes, Vec::from_iter((if deletes_log { 25 } else { 0 }..55).step_by(5)));
+        }
+    }
+
+    #[test]
+    fn rows_that_were_moved_away_do_not_return() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut controller = create_controller(TASK_TEXT, directory.path());
+        run_steps(&mut controller, 0..3);
+        std::fs::rename(directory.path().join("recorded"), directory.path().join("discarded")).unwrap();
+        std::fs::create_dir(directory.path().join("recorded")).unwrap();
+        run_steps(&mut controller, 3..5);
+        assert_eq!(list_recorded_minutes(directory.path()), [10, 15]);
+    }
+
     #[tokio::test]
-    #[should_panic(expected = "a second service started after the mount")]
     async fn late_mount_keeps_the_lock_against_a_second_service() {
         let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let (mount_point, address) = (directory.path().join("data"), listener.local_addr().unwrap());

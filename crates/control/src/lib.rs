@@ -11,29 +11,26 @@ mod inputs;
 mod modbus;
 mod number;
 mod opc_ua;
+mod open_path;
 mod outputs;
 mod recorder;
 mod service;
+mod service_lock;
 mod setpoint_mean;
 mod state_file;
 mod step_record;
 
-use std::fs::{self, File};
-
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
 use tokio_util::sync::CancellationToken;
 
 /// Runs until `shutdown` is cancelled, or a step cannot be recorded. A lost connection is retried indefinitely.
 pub async fn run_control(inputs: &ControlInputs<'_>, shutdown: &CancellationToken) -> anyhow::Result<()> {
     ensure!(!inputs.site.data_directory.as_os_str().is_empty(), "the site's config needs `data_directory`");
-    let directory = inputs.get_state_directory();
-    let lock_file = (fs::create_dir_all(&directory).and_then(|()| File::create(directory.join("lock"))))
-        .with_context(|| format!("cannot write to {}", directory.display()))?;
-    lock_file.try_lock().with_context(|| format!("another `pessimist control` uses {}", directory.display()))?;
+    let lock = service_lock::ServiceLock::acquire_lock(inputs.get_state_directory())?;
     match ["opc_ua", "modbus"].map(|key| inputs.site.control.contains_key(key)) {
-        [true, false] => service::run_service::<opc_ua::OpcUaConnection>(inputs, shutdown).await,
-        [false, true] => service::run_service::<modbus::ModbusConnection>(inputs, shutdown).await,
+        [true, false] => service::run_service::<opc_ua::OpcUaConnection>(inputs, lock, shutdown).await,
+        [false, true] => service::run_service::<modbus::ModbusConnection>(inputs, lock, shutdown).await,
         _ => bail!("the site's config needs exactly one of [control.opc_ua] and [control.modbus]"),
     }
 }

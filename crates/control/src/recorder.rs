@@ -3,7 +3,7 @@
 //! A row holds a step's sensors, and the setpoints and reward that followed. Those are known only at the next step, so
 //! the incomplete row is first saved in a separate file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
 use pessimist_task::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
+use crate::open_path::OpenPath;
 use crate::state_file::{load_state, read_optional_file, save_state};
 
 /// The cells of a row after its timestamp, by column name.
@@ -55,6 +56,38 @@ pub struct Recorder {
     pending_row: Option<PendingRow>,
     /// Applies to `pending_row`.
     duplicate_check: DuplicateCheck,
+    /// The directory that has received the rows so far.
+    open_directory: OpenPath,
+    /// The earliest row that this process has started, or has found pending on a mounted disk. A hidden row before it
+    /// is from an earlier copy, and may have been deleted from the disk on purpose.
+    min_timestamp: Timestamp,
+    /// The last error of `copy_hidden_rows`, which is logged once.
+    copy_error: Option<String>,
+}
+
+fn open_log_directory(path: &Path) -> anyhow::Result<OpenPath> {
+    OpenPath::open_with(path, |path| File::open(path)).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// A power loss can leave part of a line.
+fn list_complete_lines(contents: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    contents.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"))
+}
+
+/// Returns `None` for the preamble and the header.
+fn parse_timestamp(line: &[u8]) -> Option<Timestamp> {
+    str::from_utf8(line.split(|&byte| byte == b',').next()?).ok()?.parse().ok()
+}
+
+/// Appends `lines` to the complete lines of `contents`, which were read from `path`. A new file starts with `header`.
+fn append_lines(path: &Path, contents: Option<&[u8]>, header: &[u8], lines: &[u8]) -> anyhow::Result<()> {
+    let Some(contents) = contents else {
+        return Ok(write_atomically(path, &[header, lines].concat(), PRIVATE_MODE)?);
+    };
+    let mut file = File::options().append(true).open(path)?;
+    file.set_len(list_complete_lines(contents).map(|line| line.len() as u64).sum())?;
+    file.write_all(lines)?;
+    Ok(file.sync_data()?)
 }
 
 fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
@@ -78,6 +111,9 @@ impl Recorder {
             timestamp_column: timestamp_column.into(),
             pending_row,
             duplicate_check: DuplicateCheck::LastLine,
+            open_directory: open_log_directory(log_directory)?,
+            min_timestamp: Timestamp::MAX,
+            copy_error: None,
         })
     }
 
@@ -102,6 +138,57 @@ impl Recorder {
         self.append_row(row, DuplicateCheck::AllLines)
     }
 
+    /// Copies the rows that a mount over the data directory has hidden to the mounted disk. After a failure, the next
+    /// call tries again, since the rows are out of reach once this process ends.
+    pub fn copy_hidden_rows(&mut self) {
+        if !self.open_directory.is_replaced() {
+            return;
+        }
+        let result = if self.open_directory.is_hidden() { self.copy_open_directory() } else { Ok(()) };
+        let result = result.and_then(|()| open_log_directory(&self.log_directory));
+        let error = result.map(|directory| self.open_directory = directory).err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != self.copy_error) {
+            tracing::warn!(error, "cannot continue the recorded log in {}", self.log_directory.display());
+        }
+        self.copy_error = error;
+    }
+
+    fn copy_open_directory(&mut self) -> anyhow::Result<()> {
+        // The disk's pending row is appended with its violation at the next step, or by the next process.
+        let stored_timestamp = self.read_unknown_row().map(|row| row.timestamp);
+        self.min_timestamp = self.min_timestamp.min(stored_timestamp.unwrap_or(Timestamp::MIN));
+        fs::create_dir_all(&self.log_directory)?;
+        for entry in fs::read_dir(self.open_directory.get_descriptor_path())? {
+            let entry = entry?;
+            let path = self.log_directory.join(entry.file_name());
+            if path.extension().is_none_or(|extension| extension != "csv") || !entry.file_type()?.is_file() {
+                continue;
+            }
+            let (hidden_contents, contents) = (fs::read(entry.path())?, read_optional_file(&path)?);
+            let lines = list_complete_lines(contents.as_deref().unwrap_or_default());
+            let known_timestamps: BTreeSet<_> = lines.filter_map(parse_timestamp).chain(stored_timestamp).collect();
+            let is_missing = |timestamp| timestamp >= self.min_timestamp && !known_timestamps.contains(&timestamp);
+            let hidden_lines = || list_complete_lines(&hidden_contents);
+            let header: Vec<_> = hidden_lines().take_while(|line| parse_timestamp(line).is_none()).collect();
+            let rows: Vec<_> = hidden_lines().filter(|line| parse_timestamp(line).is_some_and(is_missing)).collect();
+            if !rows.is_empty() {
+                append_lines(&path, contents.as_deref(), &header.concat(), &rows.concat())?;
+                tracing::info!(row_count = rows.len(), "copied rows from under the mount point to {}", path.display());
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the pending row if the next process would not find it, because a mount has hidden its file.
+    pub fn append_hidden_pending_row(&mut self) -> anyhow::Result<()> {
+        if (self.read_unknown_row().is_some() || !self.pending_path.exists())
+            && let Some(row) = self.pending_row.take()
+        {
+            self.append_row(&row, DuplicateCheck::AllLines)?;
+        }
+        Ok(())
+    }
+
     pub fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
         let Some(row) = &mut self.pending_row else { return Ok(()) };
         update_row(row);
@@ -115,6 +202,7 @@ impl Recorder {
             self.append_row(&row, self.duplicate_check)?;
         }
         self.duplicate_check = DuplicateCheck::None;
+        self.min_timestamp = self.min_timestamp.min(next_row.timestamp);
         save_state(&self.pending_path, self.pending_row.insert(next_row))
     }
 
@@ -131,25 +219,18 @@ impl Recorder {
         let path = self.log_directory.join(name);
         let timestamp = row.timestamp.to_string();
         let line = encode_line(&timestamp, row.cells.values())?;
-        let Some(contents) = read_optional_file(&path)? else {
-            write_atomically(&path, &[RECORDED_LOG_PREAMBLE.as_bytes(), b"\n", &header, &line].concat(), PRIVATE_MODE)?;
-            return Ok(true);
-        };
-        // A power loss can leave part of a line.
-        let complete_length = contents.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+        let contents = read_optional_file(&path)?;
         let line_count = match duplicate_check {
             DuplicateCheck::None => 0,
             DuplicateCheck::LastLine => 1,
             DuplicateCheck::AllLines => usize::MAX,
         };
-        let lines = contents[..complete_length].rsplit(|&byte| byte == b'\n').skip(1);
+        let lines = list_complete_lines(contents.as_deref().unwrap_or_default()).rev();
         if lines.take(line_count).any(|line| line.starts_with(timestamp.as_bytes())) {
             return Ok(false);
         }
-        let mut file = File::options().append(true).open(&path)?;
-        file.set_len(complete_length as u64)?;
-        file.write_all(&line)?;
-        file.sync_data()?;
+        let header = [RECORDED_LOG_PREAMBLE.as_bytes(), b"\n", &header].concat();
+        append_lines(&path, contents.as_deref(), &header, &line)?;
         Ok(true)
     }
 }

@@ -15,6 +15,7 @@ use crate::connection::{Connection, ConnectionContext, SessionError};
 use crate::controller::{ControlInputs, Controller, Update};
 use crate::inputs::{InputReader, Poll};
 use crate::outputs::OutputWriter;
+use crate::service_lock::ServiceLock;
 
 /// Includes the generation of a key and a controller's slow asymmetric cryptography.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +36,7 @@ enum Exit {
 struct Service<'a, C: Connection> {
     inputs: &'a ControlInputs<'a>,
     config: &'a ControlConfig<C>,
+    lock: ServiceLock,
     limits_watcher: LimitsWatcher,
     shutdown: &'a CancellationToken,
     reader: InputReader<'a, C>,
@@ -47,12 +49,14 @@ struct Service<'a, C: Connection> {
 
 pub async fn run_service<C: Connection>(
     inputs: &ControlInputs<'_>,
+    lock: ServiceLock,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
     let config = &ControlConfig::<C>::from_inputs(inputs)?;
     let mut service = Service {
         inputs,
         config,
+        lock,
         limits_watcher: LimitsWatcher::new(Some(inputs.config_path), inputs.site),
         shutdown,
         reader: InputReader::new(config),
@@ -82,6 +86,7 @@ pub async fn run_service<C: Connection>(
             Exit::Storage(error) => return Err(error),
         };
         let cause = format!("{error:#}");
+        service.follow_mounted_disk()?;
         service.controller.record_interruption(&cause)?;
         service.log_state(Err(cause));
         retry_delay = match error.downcast_ref::<SessionError>() {
@@ -90,6 +95,7 @@ pub async fn run_service<C: Connection>(
         };
         shutdown.run_until_cancelled(sleep(retry_delay)).await;
     }
+    service.follow_mounted_disk()?;
     service.controller.record_interruption("the service was stopped")?;
     service.controller.save_state()
 }
@@ -116,6 +122,13 @@ fn compute_poll_delay(
 }
 
 impl<'a, C: Connection> Service<'a, C> {
+    /// Precedes the writes to the data directory, whose disk may have been mounted since the last ones.
+    fn follow_mounted_disk(&mut self) -> anyhow::Result<()> {
+        self.lock.renew_lock()?;
+        self.controller.copy_hidden_rows();
+        Ok(())
+    }
+
     async fn serve_connection(&mut self, mut connection: C, settings: &mut C::Settings) -> Exit {
         let Err(exit) = self.run_polls(&mut connection, settings).await;
         if matches!(&exit, Exit::Connection(error) if error.is::<Elapsed>()) {
@@ -188,6 +201,7 @@ impl<'a, C: Connection> Service<'a, C> {
     }
 
     fn decide_update(&mut self, poll: Poll, output_fault: Option<String>) -> anyhow::Result<Update> {
+        self.follow_mounted_disk()?;
         self.limits_watcher.reload_limits(|site| {
             ControlConfig::<C>::from_inputs(&ControlInputs { site, ..*self.inputs })?;
             self.controller.replace_limits(site)

@@ -55,7 +55,7 @@ impl PollTime {
 }
 
 pub struct StepRecord {
-    recorder: Recorder,
+    pub recorder: Recorder,
     mode: Mode,
     step: SignedDuration,
     phase: Phase,
