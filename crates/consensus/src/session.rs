@@ -11,6 +11,7 @@ use serde_bytes::ByteBuf;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::commit_watchdog::report_delayed_proposal;
 use crate::network::{Call, ProposalResult, handle_call};
 use crate::node::{HEARTBEAT_INTERVAL, Node};
 use crate::storage::Storage;
@@ -31,6 +32,8 @@ pub struct Session {
     pub storage: Storage,
     pub raft: Raft,
     pub has_caught_up: AtomicBool,
+    /// Whether a node has reported one since `commit_watchdog` began its current check.
+    pub has_delayed_proposal: AtomicBool,
     /// Serializes the membership changes of a leader.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// The maximum of `get_last_contact`, which an election resets.
@@ -48,6 +51,7 @@ impl Session {
             storage,
             raft,
             has_caught_up: false.into(),
+            has_delayed_proposal: false.into(),
             membership_lock: Default::default(),
             last_contact: TokioInstant::now().into(),
             queued_proposals: Mutex::default(),
@@ -142,7 +146,7 @@ impl Session {
         }
     }
 
-    async fn call_member<T: DeserializeOwned>(&self, node: &Node, member: &Member, call: Call) -> Result<T, Error> {
+    pub async fn call_member<T: DeserializeOwned>(&self, node: &Node, member: &Member, call: Call) -> Result<T, Error> {
         let target = Identity { node_id: member.id, ..self.storage.identity };
         if target == self.storage.identity {
             // Boxing keeps the handler out of the layout of every caller's future.
@@ -180,7 +184,11 @@ impl Session {
         if senders.is_empty() {
             return;
         }
-        let reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)).await;
+        let reply = tokio::select! {
+            biased;
+            reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)) => reply,
+            never = report_delayed_proposal(node, self) => match never {},
+        };
         let results = reply.unwrap_or_else(|error| vec![Err(error); senders.len()]);
         for (sender, result) in senders.into_iter().zip(results) {
             sender.send(result).ok();

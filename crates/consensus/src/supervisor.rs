@@ -142,7 +142,7 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
         never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
         never = service_history::record_service(consensus, &session) => Ok(never),
-        never = commit_watchdog::suspend_appends_while_stalled(node, &session) => Ok(never),
+        never = commit_watchdog::end_term_while_stalled(node, &session) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
     }
 }

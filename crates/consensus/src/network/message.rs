@@ -51,7 +51,7 @@ pub enum Call {
     /// `TransferLeaderResponse`.
     TransferLeader(TransferLeaderRequest<TypeConfig>),
 
-    // Only a leader accepts the remaining calls.
+    // Only a leader accepts these calls.
     /// `Vec<ProposalResult>`.
     Propose(Vec<Proposal>),
     /// `u64`: the index that a linearizable read must wait for.
@@ -64,6 +64,12 @@ pub enum Call {
     Promote { id: NodeId },
     /// `bool`: false if the membership changed after `origin_index`, so that a delayed call cannot undo a later one.
     ChangeMembership { change: MembershipChange, origin_index: u64 },
+
+    // The calls of `commit_watchdog`. Earlier builds close the connection.
+    /// `()`. The sender has waited for the reply to a `Propose`.
+    ReportDelayedProposal,
+    /// `ProbeResults`.
+    ProbeVoters,
 }
 
 impl Call {

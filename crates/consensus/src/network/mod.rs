@@ -9,4 +9,4 @@ mod transport;
 pub use message::{BarrierReply, Call, MembershipChange, NodeBarrier, NodeReport, ProposalResult};
 pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};
-pub use transport::{Transport, is_closed_reply};
+pub use transport::{IDLE_TIMEOUT, Transport, is_closed_reply};

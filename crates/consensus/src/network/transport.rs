@@ -113,7 +113,7 @@ impl Transport {
             let mut message = self.encode_request(request);
             message.resize(message.len() + padding_bytes, 0);
             #[cfg(test)]
-            self.faults.wait_until_size_passes(message.len()).await;
+            self.faults.wait_until_size_passes(address, message.len()).await;
             connection.send_encoded(message).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]

@@ -42,20 +42,78 @@ async fn bootstrap_needs_every_peer_and_only_one_flag() {
     cluster.wait_for_complete_membership().await;
 }
 
+/// Proposes an entry of several kB through `proposer` while the `links` between the nodes lose large requests.
+async fn commit_large_entry(cluster: &TestCluster, proposer: usize, links: &[(usize, usize)], site_count: usize) {
+    links.iter().for_each(|&(source, destination)| cluster.limit_request_size(source, destination));
+    let sites: Vec<_> = (0..site_count).map(|index| format!("site-{index}").parse().unwrap()).collect();
+    let node = cluster.get_node(proposer);
+    let register_sites = async || node.propose_command(Command::RegisterSites { sites: sites.clone() }).await.ok();
+    tokio::select! {
+        biased;
+        _ = cluster.wait_until("the large entry commits", register_sites) => {}
+        () = cluster.wait_for_time_without_stalls(Duration::from_secs(25)) => panic!("the large entry blocks the ledger"),
+    }
+    cluster.heal_network();
+    for index in cluster.list_running_indexes() {
+        assert_eq!(cluster.read_sites(index).await.len(), site_count);
+    }
+}
+
 /// See `journal/bug-leader-loses-large-packets.md`.
 #[tokio::test]
 async fn leader_that_cannot_replicate_a_large_entry_is_replaced() {
     let cluster = TestCluster::start_voters(3).await;
+    // The fault is repeated, since an election on a loaded machine can end one of them by chance.
+    for fault_count in 1..=5 {
+        let order = cluster.sort_by_leadership().await;
+        commit_large_entry(&cluster, order[1], &[(order[0], order[1]), (order[0], order[2])], 300 * fault_count).await;
+    }
+}
+
+#[tokio::test]
+async fn leader_that_neither_sends_nor_receives_large_packets_is_replaced() {
+    let cluster = TestCluster::start_voters(3).await;
     let order = cluster.sort_by_leadership().await;
-    let faults = &cluster.get_node(order[0]).node.transport.faults;
-    faults.max_request_bytes.send_replace(Some(1400));
-    let sites: Vec<_> = (0..300).map(|index| format!("site-{index}").parse().unwrap()).collect();
-    let follower = cluster.get_node(order[1]);
-    let register_sites = async || follower.propose_command(Command::RegisterSites { sites: sites.clone() }).await.ok();
-    cluster.wait_until("the large entry commits", register_sites).await;
-    faults.max_request_bytes.send_replace(None);
-    for index in order {
-        assert_eq!(cluster.read_sites(index).await.len(), sites.len());
+    let links: Vec<_> = order[1..].iter().flat_map(|&index| [(order[0], index), (index, order[0])]).collect();
+    commit_large_entry(&cluster, order[1], &links, 300).await;
+}
+
+#[tokio::test]
+async fn leader_that_receives_no_large_proposal_is_replaced() {
+    let cluster = TestCluster::start_voters(3).await;
+    let order = cluster.sort_by_leadership().await;
+    commit_large_entry(&cluster, order[1], &[(order[1], order[0]), (order[2], order[0])], 300).await;
+}
+
+#[tokio::test]
+async fn leader_whose_large_entry_misses_two_of_five_voters_beside_a_dead_one_is_replaced() {
+    let mut cluster = TestCluster::start_voters(5).await;
+    cluster.stop_node(cluster.sort_by_leadership().await[4]).await;
+    let order = cluster.sort_by_leadership().await;
+    commit_large_entry(&cluster, order[1], &[(order[0], order[2]), (order[0], order[3])], 300).await;
+}
+
+/// See `journal/bug-leader-loses-large-packets.md`.
+#[tokio::test]
+#[should_panic(expected = "the large entry blocks the ledger")]
+async fn leader_that_receives_only_small_proposals_is_replaced_while_it_commits_them() {
+    let cluster = TestCluster::start_voters(3).await;
+    // The fault is repeated, since an election on a loaded machine can end one of them by chance.
+    for fault_count in 1..=5 {
+        let order = cluster.sort_by_leadership().await;
+        let commit_small_entries = async {
+            loop {
+                register_site(cluster.get_node(order[0]), "site-0").await.ok();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let links = [(order[1], order[0]), (order[2], order[0])];
+        tokio::select! {
+            () = commit_large_entry(&cluster, order[1], &links, 300 * fault_count) => {}
+            _ = tokio::time::timeout(Duration::from_secs(25), commit_small_entries) => {
+                panic!("the large entry blocks the ledger")
+            }
+        }
     }
 }
 
