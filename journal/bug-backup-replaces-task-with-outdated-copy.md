@@ -16,5 +16,16 @@ missed a change would then keep the old task in the backup for good.
 **Cost.** A deliberate return to an earlier task is saved only after its next run or `schedule set`. The first version of the fix ignored the schedule
 (backup-keeps-abandoned-task, found by its tester).
 
-**Still open.** The ledger cannot tell an outdated directory from an update if its task has never run, or if only the reference check's files differ. A backup into a new
-directory also saves the node's own task. The expected failure is `test_backup_keeps_a_script_that_only_its_node_lacks`.
+## What the ledger cannot tell
+
+The ledger cannot tell an outdated directory from an update if its task has never run, or if only the reference check's files differ.
+
+**Fix.** For each saved file that the node lacks or has with other contents, `backup` asks the other replicas for its digest. It keeps the saved file, with a warning, if one of them confirms it
+and those that may have it, silent ones included, are a majority. One replica that missed a change is no majority, and neither is a scratch file's content. If both tasks have run, the ledger decides as before.
+
+**Tests.** `test_backup_keeps_a_script_that_only_its_node_lacks` and `test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one`.
+
+**Cost.** A new internal route, on which an earlier build counts as silent. An edit is saved only once a majority has dropped the old contents. If a file differs, a replica that hangs delays the backup by 30 s.
+
+**Still open.** A backup takes files only from its own node and from the previous backup. So an outdated node's file is saved in a new backup, or if the other replicas have changed it since the
+last one, or if a majority is outdated. The expected failure is `test_first_backup_saves_a_script_that_only_its_node_lacks`.

@@ -255,13 +255,45 @@ def test_backup_keeps_a_task_that_has_run_after_the_nodes_own(cluster):
     assert "has no target" in cluster.run_process("backup", "../backup", *CONFIG, machine="b").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an outdated script looks like an updated one")
 def test_backup_keeps_a_script_that_only_its_node_lacks(cluster):
     first_text = (cluster.root / "b/task/check.sh").read_text()
     for name in "abc":
         (cluster.root / name / "task/check.sh").write_text(first_text + "\n# Second version\n")
     create_backup(cluster)
     (cluster.root / "b/task/check.sh").write_text(first_text)
+    create_backup(cluster)
+    if (cluster.root / "backup/task/check.sh").read_text() == first_text:
+        pytest.fail("the backup has the outdated script")
+
+
+def test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one(cluster):
+    def install_and_save(path, texts):
+        for name, text in texts.items():
+            (cluster.root / name / "task" / path).parent.mkdir(exist_ok=True)
+            (cluster.root / name / "task" / path).write_text(text)
+        create_backup(cluster)
+        return (cluster.root / "backup/task" / path).read_text()
+
+    first_text, second_text = TASK, TASK.replace("discount = 0.9", "discount = 0.8")
+    assert install_and_save("task.toml", dict.fromkeys("abc", second_text)) == second_text
+    # Neither task has run.
+    assert install_and_save("task.toml", {"b": first_text}) == second_text
+    assert install_and_save("scratch.log", {"a": "a", "b": "1", "c": "c"}) == "1"
+    assert install_and_save("scratch.log", {"b": "2"}) == "2"
+    assert install_and_save("modules/model.py", dict.fromkeys("abc", "1")) == "1"
+    shutil.rmtree(cluster.root / "b/task/modules")
+    assert install_and_save("modules/model.py", {}) == "1"
+    assert install_and_save("modules/model.py", dict.fromkeys("ab", "2")) == "2"
+    cluster.stop_process("c")
+    assert install_and_save("modules/model.py", {"b": "1"}) == "2"
+    assert install_and_save("modules/model.py", dict.fromkeys("ab", "3")) == "3"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a backup copies only its own node's task files")
+def test_first_backup_saves_a_script_that_only_its_node_lacks(cluster):
+    first_text = (cluster.root / "b/task/check.sh").read_text()
+    for name in "ac":
+        (cluster.root / name / "task/check.sh").write_text(first_text + "\n# Second version\n")
     create_backup(cluster)
     if (cluster.root / "backup/task/check.sh").read_text() == first_text:
         pytest.fail("the backup has the outdated script")

@@ -25,6 +25,7 @@ use serde::Serialize;
 use crate::installed_task::read_installed_task;
 use crate::peers::Peers;
 use crate::server::create_consensus_config;
+use crate::task_files::keep_confirmed_files;
 use crate::{BlobKey, BlobStore, CoordinatorConfig};
 
 const LEDGER_FILE: &str = "ledger.redb";
@@ -78,7 +79,7 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     };
     let mut summary = copy_blobs(&ledger, &blobs, copy_blob).await?;
     summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
-    save_node_files(config, directory, &ledger)?;
+    save_node_files(config, directory, &ledger, &peers).await?;
     drop(ledger);
     // The ledger holds the key that signs manifests. File systems without permissions refuse this.
     fs::set_permissions(&staged_path, Permissions::from_mode(PRIVATE_MODE)).ok();
@@ -88,11 +89,17 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     Ok(summary)
 }
 
-fn save_node_files(config: &CoordinatorConfig, directory: &Path, ledger: &impl ReadStore) -> anyhow::Result<()> {
+async fn save_node_files(
+    config: &CoordinatorConfig,
+    directory: &Path,
+    ledger: &impl ReadStore,
+    peers: &Peers,
+) -> anyhow::Result<()> {
     if config.credentials_directory.join("ca-key.pem").exists() {
         Authority::load_directory(&config.credentials_directory)?.save_files(&directory.join(AUTHORITY_DIRECTORY))?;
     }
-    if is_task_outdated(&config.task_directory, &get_task_directory(directory), ledger)? {
+    let saved_path = get_task_directory(directory);
+    if is_task_outdated(&config.task_directory, &saved_path, ledger)? {
         let path = config.task_directory.display();
         tracing::warn!("the backup keeps its task, which has run more recently than that in task_directory {path}");
         return Ok(());
@@ -107,10 +114,14 @@ fn save_node_files(config: &CoordinatorConfig, directory: &Path, ledger: &impl R
     let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
     remove_directory(&staged_path)?;
     let dangling_links = copy_directory(&config.task_directory, &staged_path, &excluded)?;
-    check_task_successor(&staged_path, &get_task_directory(directory), &dangling_links).with_context(|| {
+    check_task_successor(&staged_path, &saved_path, &dangling_links).with_context(|| {
         let (source, directory) = (config.task_directory.display(), directory.display());
         format!("task_directory {source} is incomplete; repair it from {directory}, or back up to another directory")
     })?;
+    // As in the choice of a run's task, the ledger outranks a majority of the replicas.
+    if !is_task_outdated(&saved_path, &staged_path, ledger)? {
+        keep_confirmed_files(&saved_path, &staged_path, &config.name, &ledger.list_nodes()?, peers).await?;
+    }
     if path.try_exists()? {
         remove_directory(&previous_path)?;
         fs::rename(&path, &previous_path)?;
@@ -120,23 +131,23 @@ fn save_node_files(config: &CoordinatorConfig, directory: &Path, ledger: &impl R
     remove_directory(&previous_path)
 }
 
-/// Tells whether both directories' tasks have run, and that in `saved` since the other last ran or was scheduled.
+/// Tells whether both directories' tasks have run, and that in `other` since that in `directory` last ran or was scheduled.
 /// A rebuilt node can be outdated.
-fn is_task_outdated(installed: &Path, saved: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
+fn is_task_outdated(directory: &Path, other: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
     let identify_task = |text: &str| Task::parse_toml(text).ok().map(|task| (task.compute_hash(), task.reference));
-    let [installed, saved] = [installed, saved].map(|path| identify_task(&read_installed_task(path).ok()?));
-    if installed.is_none() || saved.is_none() || installed == saved {
+    let [task, other_task] = [directory, other].map(|path| identify_task(&read_installed_task(path).ok()?));
+    if task.is_none() || other_task.is_none() || task == other_task {
         return Ok(false);
     }
-    let schedule = ledger.get_schedule()?.filter(|schedule| identify_task(&schedule.spec.task_text) == installed);
+    let schedule = ledger.get_schedule()?.filter(|schedule| identify_task(&schedule.spec.task_text) == task);
     let scheduled_at_ms = schedule.map_or(0, |schedule| schedule.effective_from_ms);
-    let mut has_saved_task_run = false;
+    let mut has_other_task_run = false;
     for run in ledger.list_runs(None, usize::MAX)? {
         let identity = ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text));
-        if identity == installed {
-            return Ok(has_saved_task_run);
+        if identity == task {
+            return Ok(has_other_task_run);
         }
-        has_saved_task_run |= identity == saved && run.started_at_ms >= scheduled_at_ms;
+        has_other_task_run |= identity == other_task && run.started_at_ms >= scheduled_at_ms;
     }
     Ok(false)
 }

@@ -28,6 +28,7 @@ mod scoring;
 mod server;
 mod state;
 mod task_directory;
+mod task_files;
 
 pub use allocator::configure_allocator;
 pub use api::generate_openapi_json;

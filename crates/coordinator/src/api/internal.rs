@@ -11,6 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Queries};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::CoordinatorState;
@@ -21,6 +22,7 @@ use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
 use crate::state::Coordinator;
+use crate::task_files::compute_file_digest;
 
 pub fn create_routes() -> Router<Arc<Coordinator>> {
     Router::new()
@@ -29,6 +31,7 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/synchronize", post(synchronize_versions))
         .route("/v1/internal/scores", post(compute_scores))
         .route("/v1/internal/task", get(get_installed_task))
+        .route("/v1/internal/task-digests", post(compute_task_digests))
         .route("/v1/internal/check/{run}", get(get_installed_check))
         .route("/v1/internal/trial", post(run_health_check))
 }
@@ -110,6 +113,16 @@ async fn get_installed_task(State(coordinator): CoordinatorState, _: NodeCaller)
         Err(error) if error.get_code() == ErrorCode::Unavailable => Err(error),
         result => Ok(Json(result.ok())),
     }
+}
+
+async fn compute_task_digests(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Json(paths): Json<Vec<String>>,
+) -> Result<Json<Vec<Option<String>>>> {
+    let directory = coordinator.config.task_directory.clone();
+    let compute_digests = move || Ok(paths.iter().map(|path| compute_file_digest(&directory, path)).collect());
+    coordinator.use_task_directory(run_blocking(compute_digests)).await.map(Json)
 }
 
 async fn get_installed_check(

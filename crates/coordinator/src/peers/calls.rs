@@ -128,6 +128,11 @@ impl Peer {
         self.fetch_json(self.build_request(Method::GET, "task", timeout)).await
     }
 
+    /// Returns the digest of each of `paths` in the node's task directory.
+    pub async fn fetch_task_digests(&self, paths: &[String], timeout: Duration) -> Result<Vec<Option<String>>> {
+        self.fetch_json(self.build_request(Method::POST, "task-digests", timeout).json(paths)).await
+    }
+
     /// Returns the node's files for the reference command of `run`, if it has that command.
     pub async fn fetch_installed_check(&self, run: u64) -> Result<Option<InstalledCheck>> {
         self.fetch_json(self.build_request(Method::GET, &format!("check/{run}"), WORK_TIMEOUT)).await
