@@ -32,16 +32,17 @@ impl Problem {
     }
 }
 
-/// [`run_in_background`] for a job that imports the log, and that no other job follows at once.
+/// [`run_in_background`] for a job that imports the log, and that no other job follows at once. Also returns its CPU time.
 pub(crate) async fn run_log_job<T: Send + 'static>(
     job: impl FnOnce() -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
+) -> (Result<T, Problem>, Duration) {
     let job_with_cleanup = || {
         let result = job();
+        let cpu_time = read_clock(ClockId::ThreadCPUTime);
         release_freed_memory();
-        result
+        Ok((result, cpu_time))
     };
-    run_in_background(job_with_cleanup).await
+    run_in_background(job_with_cleanup).await.unwrap_or_else(|problem| (Err(problem), Duration::ZERO))
 }
 
 pub(crate) async fn run_in_background<T: Send + 'static>(
@@ -59,6 +60,9 @@ pub(crate) async fn run_in_background<T: Send + 'static>(
 
 /// Returns the CPU time of all threads but the calling one, which runs the heartbeat.
 pub(crate) fn measure_background_cpu_time() -> Duration {
-    let read_clock = |id| Duration::try_from(clock_gettime(id)).unwrap_or_default();
     read_clock(ClockId::ProcessCPUTime).saturating_sub(read_clock(ClockId::ThreadCPUTime))
+}
+
+pub(crate) fn read_clock(id: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(id)).unwrap_or_default()
 }

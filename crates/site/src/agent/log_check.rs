@@ -18,12 +18,13 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const TASK_INTERVAL: Duration = Duration::from_secs(60);
 /// A failure can end without a change of the log's files, as after an I/O error or an edit of the recorded consent.
 pub(super) const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// A log that grows all the time is imported for at most 1% of the time.
+/// A log that grows all the time is imported with at most 1% of a core.
 const IDLE_TIME_FACTOR: u32 = 100;
 
-/// Returns the earliest time for the next import, after one that lasted from `start` until now.
-pub(super) fn compute_next_import_time(start: Instant) -> Instant {
-    Instant::now() + (start.elapsed() * IDLE_TIME_FACTOR).max(MIN_CHECK_INTERVAL)
+/// Returns the earliest time for the next import, after one that has just ended and used `cpu_time`. Its wall time
+/// would multiply a stall of the disk, a pause of the process or a wait for another import.
+pub(super) fn compute_next_import_time(cpu_time: Duration) -> Instant {
+    Instant::now() + (cpu_time * IDLE_TIME_FACTOR).max(MIN_CHECK_INTERVAL)
 }
 
 pub(super) async fn run_log_checks(
@@ -57,8 +58,8 @@ pub(super) async fn run_log_checks(
         if !is_retry_due && (inputs == checked_inputs || !(is_import_due || has_settled)) {
             continue;
         }
-        let (source, start) = (source.clone(), Instant::now());
-        let result = run_log_job(move || {
+        let source = source.clone();
+        let (result, cpu_time) = run_log_job(move || {
             let task = Task::parse_toml(&task_text)
                 .map_err(|error| Problem::new("the agent cannot read the next run's task; upgrade it", error))?;
             record_task(&source.config.data_directory, &task_text, None);
@@ -71,6 +72,32 @@ pub(super) async fn run_log_checks(
         }
         report.borrow_mut().record_import(result.as_ref().copied());
         failed_at = result.is_err().then(Instant::now);
-        (checked_inputs, import_due_at) = (inputs, compute_next_import_time(start));
+        (checked_inputs, import_due_at) = (inputs, compute_next_import_time(cpu_time));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::time::ClockId;
+
+    use super::*;
+    use crate::background::read_clock;
+
+    const JOB_DURATION: Duration = Duration::from_millis(500);
+
+    async fn measure_import_delay(job: fn()) -> Duration {
+        let job = move || {
+            job();
+            Err::<(), _>(Problem::new("the import failed", std::fmt::Error))
+        };
+        compute_next_import_time(run_log_job(job).await.1).saturating_duration_since(Instant::now())
+    }
+
+    #[tokio::test]
+    async fn only_the_cpu_time_of_an_import_delays_the_next() {
+        let blocked_delay = measure_import_delay(|| std::thread::sleep(JOB_DURATION)).await;
+        assert!(blocked_delay <= MIN_CHECK_INTERVAL, "{blocked_delay:?}");
+        let busy_delay = measure_import_delay(|| while read_clock(ClockId::ThreadCPUTime) < JOB_DURATION {}).await;
+        assert!(busy_delay > JOB_DURATION * IDLE_TIME_FACTOR / 2, "{busy_delay:?}");
     }
 }

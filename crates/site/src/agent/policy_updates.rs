@@ -160,8 +160,8 @@ impl PolicyUpdater<'_> {
             }
             result = self.derive_policy(contents, schedule) => result?,
         };
-        let Some((derivation, fingerprint)) = derivation else {
-            schedule.refresh_at = compute_next_import_time(start);
+        let Some((derivation, fingerprint, cpu_time)) = derivation else {
+            schedule.refresh_at = compute_next_import_time(Duration::ZERO);
             return Ok(());
         };
         let has_failed = matches!(derivation, Derivation::UnusableLog(_));
@@ -175,7 +175,7 @@ impl PolicyUpdater<'_> {
         *schedule = Schedule {
             is_release_new: result.is_err(),
             diagnosis: std::mem::take(&mut schedule.diagnosis),
-            refresh_at: if has_failed { compute_next_import_time(start) } else { start + REFRESH_INTERVAL },
+            refresh_at: if has_failed { compute_next_import_time(cpu_time) } else { start + REFRESH_INTERVAL },
             derived_at: start,
             postponed_since: None,
             failed_fingerprint: fingerprint.filter(|_| has_failed),
@@ -183,12 +183,13 @@ impl PolicyUpdater<'_> {
         result
     }
 
-    /// Also returns the log's fingerprint, if the log was needed. Returns `None` if it has just failed on the same files.
+    /// Also returns the log's fingerprint, if the log was needed, and the CPU time. Returns `None` if it has just failed on
+    /// the same files.
     async fn derive_policy(
         &self,
         contents: ReleaseContents,
         schedule: &Schedule,
-    ) -> anyhow::Result<Option<(Derivation, Option<u64>)>> {
+    ) -> anyhow::Result<Option<(Derivation, Option<u64>, Duration)>> {
         let (source, mut fingerprint) = (self.source.clone(), None);
         if contents.model.is_some() {
             fingerprint = Some(tokio::task::spawn_blocking(move || source.compute_fingerprint()).await?);
@@ -197,8 +198,8 @@ impl PolicyUpdater<'_> {
             }
         }
         let (source, diagnosis) = (self.source.clone(), schedule.diagnosis.clone());
-        let result = run_log_job(move || Ok(contents.derive_policy(&source, &diagnosis))).await;
-        Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint)))
+        let (result, cpu_time) = run_log_job(move || Ok(contents.derive_policy(&source, &diagnosis))).await;
+        Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint, cpu_time)))
     }
 
     /// Reports what keeps the plant from getting advice, according to the supervisor or else to the last import.

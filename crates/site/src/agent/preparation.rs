@@ -54,9 +54,11 @@ impl Agent<'_> {
         if has_settled && fingerprint != preparation.imported_fingerprint && Instant::now() >= preparation.due_at {
             (preparation.imported_fingerprint, preparation.trainer) = (fingerprint, None);
             let (source, storage, spec) = (self.source.clone(), self.storage.clone(), preparation.spec.clone());
-            let start = Instant::now();
             let job = run_log_job(move || Trainer::new(source, storage, 0, spec)?.prepare_run(&model));
-            preparation.job = Some(tokio::spawn(async move { (job.await, compute_next_import_time(start)) }));
+            preparation.job = Some(tokio::spawn(async move {
+                let (result, cpu_time) = job.await;
+                (result, compute_next_import_time(cpu_time))
+            }));
         }
         Ok(())
     }
