@@ -33,7 +33,7 @@ The field is optional, so the format's version is unchanged. The first version o
 A run merged and cleared them, but released nothing, so the release's signs kept refusing them. The site view now has `diagnosis_version`, the last version that merged the
 site, and the signs apply only to a later release. A site that only refused candidates have used counts as judged too. `release.json` keeps the number for a start without the
 cluster. The test is `test_later_merge_replaces_the_effect_signs_of_the_release`. Dropping the signs after any merge was rejected, since a site can miss all later rounds.
-The cost is that a meter which is reversed after the site's last merge shows only at the next merge or release.
+That let [a merged site adopt](bug-merged-site-adopts-reversed-meter.md) on a reversed meter.
 
 **Still open.** Versions that earlier releases published have no signs, and are derived as before, so the check starts with the first release after the upgrade. Signs could be
 decoded from the prior of 0.2.0. That is untried: 0.2.0 exempted a plant that had gone further than most, and such a plant would lose its policy in the upgrade.

@@ -73,10 +73,30 @@ def test_later_merge_replaces_the_effect_signs_of_the_release(deployment):
     assert "opposite way" not in read_latest()["reason"]
 
 
-@pytest.mark.xfail(
+def test_merge_of_two_sites_keeps_the_refusal_of_a_reversed_meter(deployment):
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (deployment.root / "task/task.toml").write_text(task_text)
+    deployment.start_cluster(names="a")
+    # The quorum of four sites is three.
+    for name in ["north", "south", "east", "center"]:
+        add_metered_site(deployment, name, mean_inflow=600, meter_gain=1)
+    deployment.complete_run()
+    for name in ["south", "east", "center"]:
+        deployment.run_command("sites", "suspend", name)
+    add_metered_site(deployment, "west", mean_inflow=400, meter_gain=-1)
+    version = deployment.complete_run()["released_version"]
+    assert deployment.get_site("west")["statistics"]["last_diagnosis"] == "opposite_effect"
+    for name, expected in [("west", True), ("north", False)]:
+        deployment.wait_for_policy(name, version)
+        assert ("opposite way" in wait_for_derivation(deployment, name)["reason"]) == expected
+
+
+NO_EARLIER_MAJORITY = pytest.mark.xfail(
     strict=False, raises=pytest.fail.Exception, reason="journal/bug-merged-site-adopts-reversed-meter.md"
 )
-@pytest.mark.parametrize("is_reversed_after_merge", [False, True])
+
+
+@pytest.mark.parametrize("is_reversed_after_merge", [pytest.param(False, marks=NO_EARLIER_MAJORITY), True])
 def test_merged_site_with_a_reversed_meter_adopts_no_release(deployment, is_reversed_after_merge):
     task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
     (deployment.root / "task/task.toml").write_text(task_text)

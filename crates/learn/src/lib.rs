@@ -67,6 +67,7 @@ pub mod statistics;
 mod training;
 mod upload;
 
+pub use constants::MIN_VOTER_COUNT;
 pub use diagnostics::{Diagnosis, MergeMetrics, SiteDiagnostics, SiteMetrics};
 pub use error::Error;
 pub use evaluation::{CriticEvaluation, evaluate_upload};

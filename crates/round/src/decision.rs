@@ -118,11 +118,11 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     tracing::info!(round = round.round, flagged_count, ?disputed_actions, ?metrics, "uploads merged");
     // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
     let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
-    let directions = EffectDirections::new(
+    // The version carries them, since a site can receive it without any merge having seen its current log.
+    let directions = EffectDirections::record_votes(
+        &mut model,
         usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged)),
     );
-    // A site can receive this version without any merge having seen its current log.
-    model.set_effect_signs(directions.get_signs());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
         let is_opposed = directions.is_opposed(&upload.mean_effects);
         UsedUpload {

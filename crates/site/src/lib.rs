@@ -29,6 +29,7 @@ pub mod state;
 mod storage;
 mod trainer;
 mod trial_log;
+mod uploaded_effects;
 
 pub use agent::{RestartRequired, announce_history, create_client, lock_credentials, run_agent};
 pub use config::SiteConfig;

@@ -376,6 +376,7 @@ impl PolicyStore {
                     violation_rises,
                     diagnosis,
                     diagnosis_version: record.diagnosis_version,
+                    diagnosis_round: record.diagnosis_round,
                     reason: UNDONE_REASON.into(),
                     ..PolicyRecord::default()
                 };

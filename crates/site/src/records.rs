@@ -45,6 +45,9 @@ pub struct PolicyRecord {
     /// `diagnosis` replaced the effect signs of the versions up to this one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub diagnosis_version: Option<u64>,
+    /// The round of the upload that `diagnosis` is about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub diagnosis_round: Option<u64>,
     /// Why the last derivation failed. It never quotes the log.
     pub problem: Option<String>,
     /// The value in site.toml when the policy was derived.

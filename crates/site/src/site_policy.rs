@@ -16,6 +16,7 @@ use crate::policy_directory::PolicyFiles;
 use crate::policy_store::PolicyStore;
 use crate::records::PolicyRecord;
 use crate::trainer::{train_policy_from_log, train_site_policy};
+use crate::uploaded_effects::find_uploaded_effects;
 
 /// A release with what the site has of it.
 #[derive(Clone, PartialEq)]
@@ -33,6 +34,8 @@ pub(crate) struct MergeDiagnosis {
     pub(crate) finding: Option<String>,
     /// Absent if no merge has judged the site.
     pub(crate) version: Option<u64>,
+    /// The round of the judged upload. Nodes of earlier builds report none.
+    pub(crate) round: Option<u64>,
 }
 
 pub(crate) enum Derivation {
@@ -118,10 +121,14 @@ impl ReleaseContents {
         let site_model = analysis.get_site_model()?;
         let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
         let mut policy = policy.map_err(Problem::from_training_error)?;
-        // A merge that is at least as recent as the release has compared the site with the current fleet.
-        if diagnosis.version.is_none_or(|version| version < self.release.version) {
-            site_model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
+        let mut directions = EffectDirections::from_model(model);
+        if diagnosis.version >= Some(self.release.version) {
+            // Earlier builds recorded no effects, so their uploads count as trained on the current log.
+            let judged_effects = find_uploaded_effects(&source.config.data_directory, diagnosis.round)
+                .unwrap_or_else(|| analysis.evaluator.list_mean_effects());
+            directions = directions.apply_later_merge(&judged_effects);
         }
+        site_model.apply_effect_directions(&mut policy.verdict, &directions);
         policy.verdict.apply_diagnosis(diagnosis.finding.as_deref());
         policy.metadata.insert("site_id".into(), source.site.to_string());
         policy.metadata.insert("version".into(), self.release.version.to_string());
@@ -163,7 +170,7 @@ impl Derivation {
     pub(crate) fn store_result(
         self,
         release: Release,
-        MergeDiagnosis { finding: diagnosis, version: diagnosis_version }: MergeDiagnosis,
+        MergeDiagnosis { finding: diagnosis, version: diagnosis_version, round: diagnosis_round }: MergeDiagnosis,
         store: &PolicyStore,
     ) -> anyhow::Result<()> {
         let checked_at_ms = Some(get_now_ms());
@@ -172,6 +179,7 @@ impl Derivation {
             checked_at_ms,
             diagnosis: diagnosis.clone(),
             diagnosis_version,
+            diagnosis_round,
             problem: is_problem.then(|| reason.clone()),
             reason,
             ..PolicyRecord::default()
@@ -185,7 +193,8 @@ impl Derivation {
                     reason = record.reason,
                     "derived the site policy"
                 );
-                let record = PolicyRecord { release, checked_at_ms, diagnosis, diagnosis_version, ..*record };
+                let record =
+                    PolicyRecord { release, checked_at_ms, diagnosis, diagnosis_version, diagnosis_round, ..*record };
                 store.store_latest(&record, Some(&files))
             }
             Self::Withdrawn => {

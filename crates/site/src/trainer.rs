@@ -17,6 +17,7 @@ use crate::background::{Problem, run_in_background};
 use crate::log_source::{LogAnalysis, LogSource};
 use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
 use crate::storage::{Slot, Storage};
+use crate::uploaded_effects::record_uploaded_effects;
 
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;
@@ -140,8 +141,11 @@ impl Trainer {
                 tensor_shapes: shapes.collect(),
                 metadata: tensors.metadata.clone(),
             };
-            let path = self.source.config.data_directory.join(SENT_UPLOAD_FILE);
-            write_record(&path, &record, PUBLIC_MODE).map_err(Problem::from_storage_error)?;
+            let directory = &self.source.config.data_directory;
+            write_record(&directory.join(SENT_UPLOAD_FILE), &record, PUBLIC_MODE)
+                .map_err(Problem::from_storage_error)?;
+            record_uploaded_effects(directory, round.round, self.analysis.evaluator.list_mean_effects())
+                .map_err(Problem::from_storage_error)?;
             self.has_recorded_upload = true;
         }
         Ok(upload.into())

@@ -7,7 +7,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
-use pessimist_ledger::{NodeRole, Queries, ReadStore, Release, Site, SiteStatus, StoreResult, list_undone_releases};
+use pessimist_ledger::{
+    NodeRole, Queries, ReadStore, RefusalReason, RejectionReason, Release, Site, SiteId, SiteStatus, StoreResult,
+    list_undone_releases,
+};
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
@@ -17,6 +20,9 @@ use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::state::{Coordinator, wait_for_change};
+
+/// Bounds the cost of a poll. After this many unused uploads in a row, a site counts as not judged.
+const MAX_SEARCHED_UPLOAD_COUNT: usize = 256;
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(poll_cluster))
@@ -169,6 +175,7 @@ fn read_site_view(
         let revision = SiteView::compute_revision(&state, site_status);
         let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
         let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
+        let diagnosed_upload = find_diagnosed_upload(ledger, &caller.id, statistics.last_upload_round)?;
         // A list from before the epoch of the site's last version may be of a history that a restore abandoned.
         let releases = ledger.list_known_releases(seen_epoch)?;
         let (release, withdrawal) = (ledger.get_release()?, ledger.get_withdrawal()?);
@@ -193,13 +200,39 @@ fn read_site_view(
             restored_releases: ledger.list_restored_releases(&releases)?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
-            // A refused candidate leaves evidence too, but no version.
-            diagnosis_version: statistics.last_merged_version.or(statistics.last_evidence.and(state.latest_version)),
+            diagnosis_version: diagnosed_upload.map(|(_, version)| version),
+            diagnosis_round: diagnosed_upload.map(|(round, _)| round),
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger)?,
         })
     })
+}
+
+/// Returns the round of the site's last upload that a candidate used, and that candidate's version, or its parent's if
+/// the gate refused it. The search starts at `last_upload_round`.
+fn find_diagnosed_upload(
+    ledger: &impl ReadStore,
+    site: &SiteId,
+    last_upload_round: Option<u64>,
+) -> StoreResult<Option<(u64, u64)>> {
+    use RefusalReason::{BelowBest, BelowPrevious, CheckFailed};
+    let mut next_round = last_upload_round;
+    for _ in 0..MAX_SEARCHED_UPLOAD_COUNT {
+        let Some(upload) = next_round.map_or(Ok(None), |round| ledger.get_upload(site, round))? else { break };
+        let version = if upload.reason == Some(RejectionReason::RoundRefused) {
+            (ledger.get_round(upload.receipt.target_round)?)
+                .filter(|round| matches!(round.reason, Some(BelowPrevious | BelowBest | CheckFailed)))
+                .map(|round| round.base_version)
+        } else {
+            upload.version
+        };
+        if let Some(version) = version {
+            return Ok(Some((upload.receipt.round, version)));
+        }
+        next_round = upload.previous_round;
+    }
+    Ok(None)
 }
 
 /// Returns the sorted API addresses that sites may use. A node that is rejoining is a member twice, under one address.

@@ -84,6 +84,32 @@ async fn low_failed_and_hanging_checks_refuse_the_round() {
 }
 
 #[tokio::test]
+async fn diagnosis_version_advances_only_with_a_candidate_that_used_the_site() {
+    let cluster = Cluster::start_with_sites(3).await;
+    let poll_diagnosis = async || {
+        let view = cluster.sites[2].poll_cluster(&PollRequest::default()).await.unwrap();
+        view.diagnosis_round.zip(view.diagnosis_version)
+    };
+    cluster.start_run(5).await;
+    let cases = [
+        ("echo 100", [0, 1], None),
+        ("echo 50", [0, 2], Some((2, 1))),
+        ("echo 100", [0, 1], Some((2, 1))),
+        ("echo 100", [0, 2], Some((4, 3))),
+        ("echo 100", [0, 1], Some((4, 3))),
+    ];
+    for (number, (script, site_indices, expected)) in (1..).zip(cases) {
+        let round = cluster.wait_until_opened(number).await;
+        cluster.set_check_behavior(script);
+        for index in site_indices {
+            cluster.send_upload(index, &round).await;
+        }
+        cluster.wait_until_closed(number).await;
+        assert_eq!(poll_diagnosis().await, expected, "round {number}");
+    }
+}
+
+#[tokio::test]
 async fn driver_does_not_repeat_a_failed_check() {
     let cluster = Cluster::start_with(1, 0, 6, |_| {}).await;
     cluster.start_run(4).await;

@@ -60,6 +60,9 @@ pub(crate) struct Header {
     /// See [`GlobalModel::get_effect_signs`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub effect_signs: Vec<f32>,
+    /// See [`GlobalModel::get_majority_effect_signs`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub majority_effect_signs: Vec<f32>,
     /// The settings of the last merge, with which sites adapt the policy.
     #[serde(default)]
     pub settings: Settings,
@@ -87,6 +90,7 @@ impl GlobalModel {
             site_constants: Vec::new(),
             action_variations: None,
             effect_signs: Vec::new(),
+            majority_effect_signs: Vec::new(),
             settings: settings.clone(),
         };
         let architecture = create_architecture(header.count_inputs(), &settings.policy_widths, task.actions.len());
@@ -98,8 +102,9 @@ impl GlobalModel {
     /// has this model's observations at `indices`. The policy ignores the others until it is trained further.
     pub fn convert_to_task(&self, task: &Task, indices: &[usize]) -> Result<Self, Error> {
         let (task_hash, observations, actions) = (task.compute_hash(), task.observations.clone(), task.actions.clone());
-        // `task` may have another reward, so its first merge measures `effect_signs` again.
-        let mut header = Header { task_hash, observations, actions, effect_signs: Vec::new(), ..self.header.clone() };
+        let mut header = Header { task_hash, observations, actions, ..self.header.clone() };
+        // `task` may have another reward, so its first merge measures the signs again.
+        (header.effect_signs, header.majority_effect_signs) = (Vec::new(), Vec::new());
         let intersect_ranges = |(earlier, current): (Variable, &Variable)| {
             let [min, max] = [earlier.min.max(current.min), earlier.max.min(current.max)];
             if min < max && self.is_trained() { [min, max] } else { [current.min, current.max] }
@@ -166,6 +171,15 @@ impl GlobalModel {
 
     pub fn set_effect_signs(&mut self, signs: &[f32]) {
         self.header.effect_signs = signs.to_vec();
+    }
+
+    /// Like [`Self::get_effect_signs`], but each sign is of the last merge in which enough sites showed that action's effect.
+    pub fn get_majority_effect_signs(&self) -> &[f32] {
+        &self.header.majority_effect_signs
+    }
+
+    pub fn set_majority_effect_signs(&mut self, signs: &[f32]) {
+        self.header.majority_effect_signs = signs.to_vec();
     }
 
     /// Returns the shared policy in raw units, for a plant of any size that has every observation. Its metadata holds

@@ -49,6 +49,7 @@ pub fn parse_description(json: &str) -> serde_json::Result<(Architecture, Header
         site_constants: Vec::new(),
         action_variations: None,
         effect_signs: Vec::new(),
+        majority_effect_signs: Vec::new(),
         settings: Settings::default(),
     };
     Ok((architecture, header))

@@ -94,6 +94,9 @@ pub struct SiteView {
     /// `diagnosis` replaces the effect signs of the versions up to this one. Absent if no merge has judged the site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub diagnosis_version: Option<u64>,
+    /// The round of this site's upload that `diagnosis` is about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub diagnosis_round: Option<u64>,
     /// No version has merged this site since a restore, which may have lost a later `diagnosis`.
     #[serde(default)]
     pub is_diagnosis_outdated: bool,

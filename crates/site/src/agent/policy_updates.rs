@@ -50,7 +50,11 @@ impl Schedule {
         let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
         // A restored cluster may report a fault that the site has not heard of, but cannot end one.
         let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.finding.is_some();
-        let reported = MergeDiagnosis { finding: view.diagnosis.clone(), version: view.diagnosis_version };
+        let reported = MergeDiagnosis {
+            finding: view.diagnosis.clone(),
+            version: view.diagnosis_version,
+            round: view.diagnosis_round,
+        };
         if is_final && !is_outdated && reported != self.diagnosis && is_same_task() {
             self.diagnosis = reported;
             (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
@@ -82,7 +86,11 @@ impl Schedule {
 fn get_stored_diagnosis(status: &PolicyStatus) -> MergeDiagnosis {
     let installed = status.installed.as_ref().filter(|record| !status.is_held && record.diagnosis.is_some());
     (installed.or(status.latest.as_ref()))
-        .map(|record| MergeDiagnosis { finding: record.diagnosis.clone(), version: record.diagnosis_version })
+        .map(|record| MergeDiagnosis {
+            finding: record.diagnosis.clone(),
+            version: record.diagnosis_version,
+            round: record.diagnosis_round,
+        })
         .unwrap_or_default()
 }
 
