@@ -24,4 +24,8 @@ and would weaken every test that takes the field as proof of a removal. Users ne
 
 **Cost.** One more small durable write for each release.
 
-**Still open.** If both directories are read-only, the agent can tell no other process. That case of the first test is the expected failure.
+**Remainder (both directories read-only).** The agent could write neither file. It now holds an exclusive `flock` on a `policy.onnx` that it cannot remove, which needs no
+write access, and every reader tests that lock. The tests are the first one's case `north`, and `undone_policy_is_locked_until_it_is_removed_or_released_again`.
+The cost is that another program's exclusive `flock` on that file stops advice while it lasts.
+
+**Still open.** The lock ends with the agent, and no directory of the site can store the withdrawal. The first test's case with a killed agent is the expected failure.

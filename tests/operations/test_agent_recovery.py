@@ -315,8 +315,11 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
 NO_WRITABLE_DIRECTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no file can be written")
 
 
-@pytest.mark.parametrize("read_only_path", ["north/data", pytest.param("north", marks=NO_WRITABLE_DIRECTORY)])
-def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster, read_only_path):
+@pytest.mark.parametrize(
+    ("read_only_path", "is_agent_killed"),
+    [("north/data", False), ("north", False), pytest.param("north", True, marks=NO_WRITABLE_DIRECTORY)],
+)
+def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster, read_only_path, is_agent_killed):
     directory = cluster.root / read_only_path
     cluster.command_prefix = DROP_CAPABILITIES
     cluster.add_site("north")
@@ -330,6 +333,8 @@ def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(clus
         # The agent logs this after it has tried both directories.
         wait_until(lambda: "policy.onnx: Permission denied" in cluster.read_output("north"), "the failed removal")
         cluster.wait_for_health("north", "adoption", lambda adoption: adoption == "no_policy")
+        if is_agent_killed:
+            cluster.kill_process("north")
         if not show_policy(cluster)["is_removal_pending"]:
             pytest.fail("the plant has a policy after the agent received its withdrawal")
         assert cluster.run_process("policy", "show", machine="north").stdout.startswith("The policy was withdrawn")

@@ -3,10 +3,12 @@
 //! Two files cannot be replaced in one step. So the new record is first stored as pending, with the hash of its policy,
 //! and it is in effect from the instant at which the policy has that hash.
 
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use pessimist_ledger::Hash;
+use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner};
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,17 @@ pub struct PolicyDirectory(pub PathBuf);
 impl PolicyDirectory {
     pub(crate) fn has_policy(&self) -> Result<bool> {
         Ok(self.0.join(POLICY_FILE).try_exists()?)
+    }
+
+    /// Marks the policy file as undone while the result exists. It needs no write access.
+    pub(crate) fn lock_policy(&self) -> Option<FileLock> {
+        FileLock::try_acquire(File::open(self.0.join(POLICY_FILE)).ok()?).ok()
+    }
+
+    /// Whether any process holds the result of [`Self::lock_policy`].
+    pub(crate) fn is_policy_locked(&self) -> bool {
+        File::open(self.0.join(POLICY_FILE))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
     pub(crate) fn read_record(&self) -> Result<Option<PolicyRecord>> {

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use pessimist_advice::{TrialConfig, record_resumption, supplement_calibration};
 use pessimist_ledger::Release;
+use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_safety::{SitePolicy, VerdictKind};
 use pessimist_task::LocalTime;
@@ -70,6 +71,8 @@ pub struct PolicyStore {
     release_state_files: ReleaseStateFiles,
     /// The agent's copy, which applies even if the file cannot be written. Clones share it.
     release_state: Arc<Mutex<Option<ReleaseState>>>,
+    /// The agent holds it while it cannot remove an undone policy. It reaches other processes if no file can be written.
+    undone_policy_lock: Arc<Mutex<Option<FileLock>>>,
     /// The directory that the agent has opened. The absence of a hold in another one proves nothing.
     directory_identity: Option<DirectoryIdentity>,
 }
@@ -86,6 +89,7 @@ impl PolicyStore {
             hold_files: HoldFiles::new(config),
             release_state_files: ReleaseStateFiles::new(config),
             release_state: Arc::default(),
+            undone_policy_lock: Arc::default(),
             directory_identity: None,
         }
     }
@@ -319,6 +323,15 @@ impl PolicyStore {
     /// the release state for a restart without the cluster. Returns false while a rollback may still replace the
     /// installed policy, so that the call must be repeated.
     pub(crate) fn remove_undone_policies(&self) -> Result<bool> {
+        let result = self.apply_release_state();
+        let mut lock = self.undone_policy_lock.lock().expect("lock is not poisoned");
+        // A new lock succeeds only on another file than the one that is already locked.
+        *lock =
+            self.is_installed_policy_undone().then(|| self.released_directory.lock_policy().or(lock.take())).flatten();
+        result
+    }
+
+    fn apply_release_state(&self) -> Result<bool> {
         // The copy is first, because the lock needs the data directory.
         if let Some(id) = self.directory_identity.as_ref().and_then(DirectoryIdentity::get_id) {
             self.get_release_state().iter().for_each(|state| self.release_state_files.write_copy(state, id));
@@ -352,10 +365,15 @@ impl PolicyStore {
                 .is_some_and(|record| record.release.is_withdrawal || self.is_release_undone(&record.release))
     }
 
-    /// Whether the agent would remove the installed policy. It takes no file lock.
+    /// Whether the agent would remove the installed policy. It waits for no file lock.
     pub(crate) fn is_installed_policy_withdrawn(&self) -> bool {
         self.hold_files.read_hold().withdrawn_at_ms.is_some()
-            || self.has_undone_policy(&self.released_directory) && !self.is_replacement_expected()
+            || self.is_installed_policy_undone()
+            || self.released_directory.is_policy_locked()
+    }
+
+    fn is_installed_policy_undone(&self) -> bool {
+        self.has_undone_policy(&self.released_directory) && !self.is_replacement_expected()
     }
 
     fn is_replacement_expected(&self) -> bool {
@@ -508,6 +526,25 @@ mod tests {
         store_file(&policy);
         assert_eq!(store.released_directory.read_files().unwrap().unwrap().onnx, held_onnx);
         assert!(store.released_directory.0.join("policy.calibration.json").exists());
+    }
+
+    #[test]
+    fn undone_policy_is_locked_until_it_is_removed_or_released_again() {
+        let (store, directory) = create_store();
+        let config = SiteConfig { data_directory: directory.path().into(), ..SiteConfig::default() };
+        let is_withdrawn = || PolicyStore::new(&config).is_installed_policy_withdrawn();
+        store_policy(&store, &create_record(1, 10));
+        // Every write needs the lock of `data_directory`.
+        let failing_store = PolicyStore { data_directory: directory.path().join("missing"), ..store.clone() };
+        for (release, is_withdrawal) in [(2, true), (2, true), (3, false), (4, true)] {
+            let restored_release = (!is_withdrawal).then_some(1);
+            let current = Release { release, is_withdrawal, restored_release, ..create_record(1, 10).release };
+            store.update_release_state(ReleaseState { current, ..ReleaseState::default() });
+            failing_store.remove_undone_policies().unwrap_err();
+            assert_eq!(is_withdrawn(), is_withdrawal, "release {release}");
+        }
+        store.remove_undone_policies().unwrap();
+        assert!(read_installed_version(&store).is_none() && store.undone_policy_lock.lock().unwrap().is_none());
     }
 
     #[test]
