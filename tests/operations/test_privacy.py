@@ -10,7 +10,7 @@ import psutil
 import pytest
 import safetensors.numpy
 from blake3 import blake3
-from deployment import NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
+from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
 from intermediaries import Relay
 
 from tools.harness.cluster import wait_until
@@ -183,6 +183,39 @@ def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
     cluster.start_run(1)
     wait_until(lambda: "round=" in cluster.read_output("north"), "the site's part in the round")
     wait_until(lambda: is_refused() and "(level)" in cluster.read_output("north"), "the new process's refusal")
+
+
+def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentials(deployment):
+    def restart_agent(config_text):
+        (directory / "site.toml").write_text(config_text)
+        (deployment.root / "north.log").unlink()
+        deployment.start_agent("north")
+        wait_until(lambda: "connected to the cluster" in deployment.read_output("north"), "the first poll")
+
+    def count_uploads():
+        return len(deployment.run_command("uploads", "--site", "north"))
+
+    def has_refused_round():
+        return "add it to shared_columns round=" in deployment.read_output("north")
+
+    directory = deployment.root / "north"
+    deployment.start_cluster(names="a")
+    deployment.command_prefix = DROP_CAPABILITIES
+    deployment.add_site("north")
+    deployment.complete_run(1)
+    deployment.stop_process("north")
+    (directory / "credentials").chmod(0o500)
+    restart_agent(SITE_CONFIG.replace('"level", ', ""))
+    deployment.stop_process("north")
+
+    shutil.rmtree(directory / "data")
+    restart_agent(SITE_CONFIG.partition("shared_columns")[0])
+    deployment.start_run(1)
+    wait_until(lambda: has_refused_round() or count_uploads() > 1, "the site's part in the round")
+    assert count_uploads() == 1, "the site uploaded a model that was trained on the column level"
+    deployment.stop_process("north")
+    restart_agent(SITE_CONFIG)
+    wait_until(lambda: count_uploads() == 2, "an upload with the listed columns")
 
 
 def test_later_task_cannot_observe_a_price_from_the_sites_constants(cluster):

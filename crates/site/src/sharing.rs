@@ -30,6 +30,17 @@ fn get_listed_columns_paths(config: &SiteConfig) -> [PathBuf; 2] {
     [&config.data_directory, &config.credentials_directory].map(|directory| directory.join(LISTED_COLUMNS_FILE))
 }
 
+/// Returns the names that both files list, since either may be outdated.
+fn read_listed_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<String>>> {
+    let [original, copy] = get_listed_columns_paths(config).map(|path| read_record::<ListedColumns>(&path));
+    let Some(ListedColumns { mut columns }) = original? else { return Ok(copy?.map(|copy| copy.columns)) };
+    // The dashboard's user may lack access to the copy.
+    if let Ok(Some(copy)) = copy {
+        columns.retain(|name| copy.columns.iter().any(|other| normalize_name(other) == normalize_name(name)));
+    }
+    Ok(Some(columns))
+}
+
 /// Returns the columns that a task may read, or `None` if the site has neither trained nor listed any.
 ///
 /// A truncated site.toml can be valid without `shared_columns`, so the default lacks what the key's last value lacked.
@@ -39,8 +50,7 @@ pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<Str
     }
     let first_record = read_record::<SharedColumns>(&config.data_directory.join(SHARED_COLUMNS_FILE))?;
     let first_columns = first_record.map(|record| record.columns);
-    let listed_record = get_listed_columns_paths(config).iter().find_map(|path| read_record(path).transpose());
-    let Some(ListedColumns { mut columns }) = listed_record.transpose()? else {
+    let Some(mut columns) = read_listed_columns(config)? else {
         return Ok(first_columns);
     };
     if let Some(first_columns) = first_columns {
@@ -52,9 +62,26 @@ pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<Str
     Ok(Some(columns))
 }
 
-/// Stores `shared_columns` for a later start without that key.
+/// Stores `shared_columns` for a later start without that key. Such a start repairs a file that missed the last value.
 pub(crate) fn record_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
-    let Some(columns) = config.shared_columns.clone() else { return Ok(()) };
+    let columns =
+        if config.shared_columns.is_some() { config.shared_columns.clone() } else { read_listed_columns(config)? };
+    columns.map_or(Ok(()), |columns| write_listed_columns(config, columns))
+}
+
+/// Call it after a loss of `data_directory`. A read-only `credentials_directory` may have missed a narrower
+/// `shared_columns`, so no column is shared by default.
+pub(crate) fn reset_lost_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
+    if config.shared_columns.is_some() || tempfile::tempfile_in(&config.credentials_directory).is_ok() {
+        return Ok(());
+    }
+    tracing::warn!(
+        "credentials_directory is not writable, so the last shared_columns may be lost; set it in site.toml"
+    );
+    write_listed_columns(config, Vec::new())
+}
+
+fn write_listed_columns(config: &SiteConfig, columns: Vec<String>) -> anyhow::Result<()> {
     let record = ListedColumns { columns };
     let [result, copy_result] = get_listed_columns_paths(config).map(|path| write_record(&path, &record, PUBLIC_MODE));
     // `credentials_directory` may be read-only.
@@ -284,6 +311,23 @@ mod tests {
         record_list(&["inflow"]);
         std::fs::remove_file(directory.path().join(LISTED_COLUMNS_FILE)).unwrap();
         assert!(!is_task_allowed());
+    }
+
+    #[test]
+    fn outdated_file_of_listed_columns_adds_no_column_and_is_repaired() {
+        for outdated_index in 0..2 {
+            let [data, credentials] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (data_directory, credentials_directory) = (data.path().into(), credentials.path().into());
+            let config = SiteConfig { data_directory, credentials_directory, ..SiteConfig::default() };
+            let paths = get_listed_columns_paths(&config);
+            write_listed_columns(&config, vec!["inflow".into()]).unwrap();
+            let outdated = ListedColumns { columns: vec!["inflow".into(), "level".into()] };
+            write_record(&paths[outdated_index], &outdated, PUBLIC_MODE).unwrap();
+            assert_eq!(list_shared_columns(&config).unwrap().unwrap(), ["inflow"]);
+            record_listed_columns(&config).unwrap();
+            std::fs::remove_file(&paths[1 - outdated_index]).unwrap();
+            assert_eq!(list_shared_columns(&config).unwrap().unwrap(), ["inflow"]);
+        }
     }
 
     #[test]

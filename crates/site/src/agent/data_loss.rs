@@ -9,7 +9,7 @@ use super::release::fetch_task_text;
 use crate::SiteConfig;
 use crate::directory_id::{is_directory_replaced, record_directory_id};
 use crate::policy_store::PolicyStore;
-use crate::sharing::{record_first_columns, record_no_columns};
+use crate::sharing::{record_first_columns, record_no_columns, reset_lost_listed_columns};
 use crate::storage::Slot;
 
 /// Needs no cluster, and also covers a site that has never uploaded.
@@ -39,6 +39,7 @@ impl Agent<'_> {
     pub(super) async fn hold_after_foreign_upload(&self, receipt: &Receipt) -> anyhow::Result<()> {
         let config = &self.source.config;
         PolicyStore::new(config).hold_after_data_loss()?;
+        reset_lost_listed_columns(config)?;
         // The site trained on that task, so it had consented to its columns.
         if self.fetch_round_task(receipt).await?.is_none_or(|task| record_first_columns(config, &task).is_err()) {
             record_no_columns(config)?;

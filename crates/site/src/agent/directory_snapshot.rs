@@ -23,7 +23,7 @@ pub(super) struct DirectorySnapshot {
     /// It stays readable after its deletion.
     history: File,
     shared_columns: Option<Vec<u8>>,
-    /// It restricts `shared_columns`, and changes only at the agent's start.
+    /// It restricts `shared_columns`, and changes only at the agent's start or with a hold.
     listed_columns: Option<Vec<u8>>,
     /// It is never cleared, since a deletion in progress looks like the end of that state.
     has_seen_plant_state: bool,
