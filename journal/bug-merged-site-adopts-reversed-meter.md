@@ -23,6 +23,7 @@ No ledger command changes. The new fields are optional. An upload of an earlier 
 
 **Cost.** One small durable write for each run at a site, and up to 256 ledger reads for each poll (usually one or two). After 256 unused uploads in a row, the release's signs
 apply again. A plant that a majority opposed stays opposed if the fleet shrinks to it alone, or to it and one plant of that majority, until the task changes.
+An honest plant whose mean effect changes sign between two merges counts as opposed from its next derivation, and no longer only from the next merge.
 
 **Tests.** `test_merged_site_with_a_reversed_meter_adopts_no_release[True]`, `test_merge_of_two_sites_keeps_the_refusal_of_a_reversed_meter`,
 `last_merge_with_three_voters_casts_the_missing_votes`, `later_merge_clears_only_the_effects_that_it_has_judged` and

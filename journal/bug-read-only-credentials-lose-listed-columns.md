@@ -1,4 +1,4 @@
-# Beside read-only credentials, a lost data directory shared an omitted column
+# Beside read-only credentials, a lost data directory shared an omitted column (partly open)
 
 **Found by** a tester of the [copy of `listed-columns.json`](bug-restart-widens-shared-columns.md) as a lead, and reproduced by a developer.
 
@@ -14,6 +14,7 @@ start writes that list to both, which repairs a copy once its directory is writa
 
 **Cost.** After such a loss, a site that never set `shared_columns` must set it before it trains again. The import's error names the columns.
 
-**Limit.** Nothing records the list if the credentials become writable only after the agent's last start on the lost directory, or if the site had never uploaded.
+**Still open.** If the credentials are writable again when the agent finds the loss, and it has not started in between, no file shows that the list was narrowed. The state equals that of a site which
+never narrowed it. The expected failure is the first test's case `True`. A site that has never uploaded also cannot tell the loss from a first start.
 
 **Not a bug.** `share_task_columns` would fail on a read-only file system, but only `local` calls it, after it has issued new credentials in the same directory.

@@ -185,7 +185,13 @@ def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
     wait_until(lambda: is_refused() and "(level)" in cluster.read_output("north"), "the new process's refusal")
 
 
-def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentials(deployment):
+NO_RECORD_OF_THE_LIST = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-read-only-credentials-lose-listed-columns.md"
+)
+
+
+@pytest.mark.parametrize("is_writable_again", [False, pytest.param(True, marks=NO_RECORD_OF_THE_LIST)])
+def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentials(deployment, is_writable_again):
     def restart_agent(config_text):
         (directory / "site.toml").write_text(config_text)
         (deployment.root / "north.log").unlink()
@@ -209,10 +215,13 @@ def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentia
     deployment.stop_process("north")
 
     shutil.rmtree(directory / "data")
+    if is_writable_again:
+        (directory / "credentials").chmod(0o700)
     restart_agent(SITE_CONFIG.partition("shared_columns")[0])
     deployment.start_run(1)
     wait_until(lambda: has_refused_round() or count_uploads() > 1, "the site's part in the round")
-    assert count_uploads() == 1, "the site uploaded a model that was trained on the column level"
+    if count_uploads() > 1:
+        pytest.fail("the site uploaded a model that was trained on the column level")
     deployment.stop_process("north")
     restart_agent(SITE_CONFIG)
     wait_until(lambda: count_uploads() == 2, "an upload with the listed columns")
