@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, Hash, Upload, UploadStatus};
+use pessimist_ledger::{Evidence, Hash, SiteStatistics, Upload, UploadStatus};
 use pessimist_protocol::wire::SiteReport;
 
 use super::links::Links;
@@ -40,6 +40,14 @@ pub fn render_problems(night: &Night, reports: &[SiteReport], links: &Links) -> 
     }
 }
 
+/// `flagged_count` includes uploads to refused rounds, so it is no part of `merged_count`.
+fn render_merged_count(statistics: &SiteStatistics) -> Markup {
+    html! {
+        (statistics.merged_count)
+        @if statistics.flagged_count > 0 { .error { (statistics.flagged_count) " flagged" } }
+    }
+}
+
 pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a SiteReport>, links: &Links) -> Markup {
     let rows = reports.into_iter().map(|report| {
         let (statistics, health) = (&report.site.statistics, report.health.as_ref());
@@ -59,10 +67,7 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
             render_optional(measured.map(format_percent_interval)),
             render_optional(health.and_then(|health| health.estimated_gain_percent).map(format_percent_interval)),
             render_optional(statistics.last_evidence.map(format_weight)),
-            html! {
-                (statistics.merged_count - statistics.flagged_count)
-                @if statistics.flagged_count > 0 { .error { (statistics.flagged_count) " flagged" } }
-            },
+            render_merged_count(statistics),
             statistics.rejected_count - statistics.unused_count,
         ]
     });
@@ -72,7 +77,8 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
         ))
         p.note {
             "A negative saving is a loss. Weight is the plant's share of its last merge. Upload counts cover all runs. "
-            "An upload to a refused round, or one that a newer upload replaced, does not count as rejected."
+            "An upload to a refused round, or one that a newer upload replaced, does not count as rejected. "
+            "A flagged upload counts as merged if its round was published, whatever its weight."
         }
     }
 }
@@ -131,4 +137,15 @@ pub fn render_uploads(uploads: &[Upload], evidence: &BTreeMap<Hash, Evidence>, l
         ]
     });
     render_table(["Round", "Received", "Trained from", "Outcome"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_of_refused_rounds_do_not_reduce_the_merged_count() {
+        let statistics = SiteStatistics { merged_count: 4, flagged_count: 8, ..SiteStatistics::default() };
+        assert_eq!(render_merged_count(&statistics).into_string(), r#"4<div class="error">8 flagged</div>"#);
+    }
 }
