@@ -11,7 +11,8 @@ installed a policy with the old range.
 that asks for `schedule set`. A lost run that released nothing does not count, since it may have been an experiment. Putting the returned task into the schedule was
 rejected: the ledger cannot know whether the operator had done so.
 
-A withdrawn release counts too, which the fix first missed (withdrawal-lets-schedule-revert-task, found by its tester).
+A withdrawn release counts too, which the fix first missed (withdrawal-lets-schedule-revert-task, found by its tester). A withdrawal during the restore names the
+backup's version, and so hid the returned release (withdrawal-during-restore-reverts-task, found by a later tester of the operator's tools). The guard now also reads the release before the last withdrawals.
 
 **Test.** `restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced`.
 

@@ -270,13 +270,19 @@ fn find_unrecorded_start(
 /// Tells whether a lost history has released another task since `schedule` was set. It has probably replaced `schedule`
 /// too, whose task may have wider limits.
 fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Schedule) -> StoreResult<bool> {
-    // A withdrawal names the version that it withdrew.
-    let Some(version) = store.list_releases(None, 1)?.pop().and_then(|release| release.get_named_version()) else {
-        return Ok(false);
-    };
-    let Some(version) = store.get_version(version)? else { return Ok(false) };
-    let task_hash = version.manifest.task_hash;
-    Ok(task_hash != schedule.spec.task_hash && has_lost_run_since(store, schedule.effective_from_ms, Some(task_hash))?)
+    for release in store.list_releases(None, usize::MAX)? {
+        if let Some(number) = release.get_named_version()
+            && let Some(Version { manifest, .. }) = store.get_version(number)?
+            && manifest.task_hash != schedule.spec.task_hash
+        {
+            return has_lost_run_since(store, schedule.effective_from_ms, Some(manifest.task_hash));
+        }
+        // A withdrawal names the version that it withdrew, but one during a restore knows only the backup's.
+        if !release.is_withdrawal {
+            break;
+        }
+    }
+    Ok(false)
 }
 
 /// Tells whether a run whose record a restore lost has published a version at or after `start_at_ms`, of `task_hash` if

@@ -208,12 +208,15 @@ fn invalid_schedule_names_the_field() {
 #[test]
 fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() {
     let cases = [
-        ("task", true, false, false),
-        ("new", false, false, false),
-        ("new", true, false, true),
-        ("new", true, true, true),
+        ("task", true, false, false, false),
+        ("task", true, false, true, false),
+        ("new", false, false, false, false),
+        ("new", false, false, true, false),
+        ("new", true, false, false, true),
+        ("new", true, true, false, true),
+        ("new", true, false, true, true),
     ];
-    for (task_text, is_released, is_withdrawn, is_refused) in cases {
+    for (task_text, is_released, is_withdrawn, is_withdrawn_during_restore, is_refused) in cases {
         let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
         ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
         let mut lost = ledger.clone();
@@ -237,6 +240,9 @@ fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() 
             ledger.apply_valid(Command::AdoptVersion { manifest, model });
         }
         ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
+        if is_withdrawn_during_restore {
+            ledger.apply_valid(Command::WithdrawRelease { release: ledger.get_state().last_release + 1, now_ms });
+        }
         ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
         ledger.now_ms = parse_instant("2027-01-08T20:00Z");
         if is_refused {
