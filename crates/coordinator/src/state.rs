@@ -1,6 +1,7 @@
 //! What the tasks of one node share, and their access to the ledger.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
@@ -46,7 +47,7 @@ pub struct Coordinator {
     pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
     /// Separate, so that no request for another run evicts what the check has learned about its files.
     pub active_run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
-    pub is_task_directory_hung: watch::Sender<bool>,
+    pub hung_directory: watch::Sender<Option<PathBuf>>,
     pub peers: Peers,
     pub heartbeats: Heartbeats,
     /// Changes when the sites' long polls may have a new answer.
@@ -104,7 +105,7 @@ impl Coordinator {
             run_contexts: RecentCache::new(4),
             // A delayed request can still treat the previous run as active.
             active_run_contexts: RecentCache::new(2),
-            is_task_directory_hung: watch::Sender::new(false),
+            hung_directory: watch::Sender::new(None),
             heartbeats: Heartbeats::default(),
             refusal_signal: Default::default(),
             poll_signal: watch::Sender::new(()),

@@ -1,7 +1,8 @@
-//! Detects a task directory that does not answer, such as a share without its server. No timeout can end such a call.
+//! Detects a task directory, or a temporary directory for its command, that does not answer, such as a share without its
+//! server. No timeout can end such a call.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,53 +19,61 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Repeats the file operations of a run of the installed task. Their errors are reported to whoever needs the file.
-fn probe_directory(directory: &Path, progress: watch::Sender<()>) {
+/// `progress` holds the directory of the current operation.
+fn probe_directory(directory: &Path, progress: watch::Sender<PathBuf>) {
     let Some(task) = read_installed_task(directory).ok().and_then(|text| Task::parse_toml(&text).ok()) else { return };
     // Only a command depends on the directory's other entries, any of which can be another mount.
-    let entries = task.reference.command.and_then(|_| fs::read_dir(directory).ok()).into_iter().flatten().flatten();
+    let entries =
+        task.reference.command.as_ref().and_then(|_| fs::read_dir(directory).ok()).into_iter().flatten().flatten();
     for path in entries.map(|entry| entry.path()).chain(task.reference.log.map(|log| directory.join(log))) {
-        progress.send_replace(());
+        progress.send_replace(directory.into());
         fs::metadata(path).ok();
+    }
+    if task.reference.command.is_some() {
+        progress.send_replace(std::env::temp_dir());
+        tempfile::tempfile().ok();
     }
 }
 
 pub async fn probe_task_directory_periodically(coordinator: Arc<Coordinator>) {
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
-        let (directory, (sender, mut progress)) = (coordinator.config.task_directory.clone(), watch::channel(()));
+        let directory = coordinator.config.task_directory.clone();
+        let (sender, mut progress) = watch::channel(directory.clone());
         tokio::task::spawn_blocking(move || probe_directory(&directory, sender));
         loop {
             match tokio::time::timeout(OPERATION_TIMEOUT, progress.changed()).await {
                 Ok(Ok(())) => {}
                 // The probe has ended.
                 Ok(Err(_)) => break,
-                Err(_) => drop(coordinator.is_task_directory_hung.send_replace(true)),
+                Err(_) => drop(coordinator.hung_directory.send_replace(Some(progress.borrow().clone()))),
             }
         }
-        coordinator.is_task_directory_hung.send_replace(false);
+        coordinator.hung_directory.send_replace(None);
     }
 }
 
-impl Coordinator {
-    fn describe_hung_task_directory(&self) -> String {
-        format!(
-            "the task directory {} has not answered within {OPERATION_TIMEOUT:?}",
-            self.config.task_directory.display()
-        )
-    }
+fn describe_hung_directory(directory: &Path) -> String {
+    format!(
+        "the directory {}, which the task needs, has not answered within {OPERATION_TIMEOUT:?}",
+        directory.display()
+    )
+}
 
+impl Coordinator {
     pub fn find_task_directory_fault(&self) -> Option<String> {
-        self.is_task_directory_hung.borrow().then(|| self.describe_hung_task_directory())
+        self.hung_directory.borrow().as_deref().map(describe_hung_directory)
     }
 
     /// Runs `operation`, which reads the task directory on other threads. While the directory hangs, it is abandoned or
     /// not started, so that the client tries another node and no further thread blocks.
     pub async fn use_task_directory<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut is_hung = self.is_task_directory_hung.subscribe();
+        let mut hung_directory = self.hung_directory.subscribe();
         tokio::select! {
             biased;
-            _ = is_hung.wait_for(|is_hung| *is_hung) => {
-                Err(Error::new(ErrorCode::Unavailable, self.describe_hung_task_directory()))
+            Ok(directory) = hung_directory.wait_for(Option::is_some) => {
+                let message = directory.as_deref().map(describe_hung_directory).unwrap_or_default();
+                Err(Error::new(ErrorCode::Unavailable, message))
             }
             result = operation => result,
         }
