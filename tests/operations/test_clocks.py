@@ -4,10 +4,11 @@ import time
 
 import pytest
 from deployment import DROP_CAPABILITIES, SITES
-from test_recovery import REPLICAS, create_backup, destroy_replicas, restore_cluster
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import wait_until
+from tools.harness.https import send_request
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="needs libfaketime")
 
@@ -173,3 +174,64 @@ def test_late_site_follows_a_restored_cluster_whose_clock_is_behind_the_lost_one
     cluster.start_agent("north")
     wait_until(lambda: read_policy()["latest"]["version"] == 2, "the restored cluster's release")
     assert read_policy()["has_policy"] != is_held
+
+
+def test_replica_without_the_clusters_time_dates_no_schedule_and_no_deadline(cluster):
+    def send_requests():
+        parameters = {"round_count": 1}
+        requests = [
+            ("PUT", "/v1/schedule", {"start_time": "22:00", "time_zone": "UTC", "parameters": parameters}),
+            ("POST", "/v1/runs", {"request_id": "run", "finish_within_ms": 3_600_000, "parameters": parameters}),
+        ]
+        return [send_request(cluster.addresses["a"], cluster.root / "cluster/operator", *item) for item in requests]
+
+    def is_refused(reply):
+        assert reply.status == 503, reply.body
+        return b"confirmed this node's clock" in reply.body
+
+    for name in "abc":
+        cluster.stop_process(name)
+    set_clock_offset(cluster, "a", "+25h")
+    for name in "ab":
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run_process("releases", "hold").returncode == 0, "a commit")
+    wait_until(lambda: all(map(is_refused, send_requests())), "both refusals")
+
+    cluster.start_node("c")
+    wait_until(lambda: all(reply.status == 200 for reply in send_requests()), "both requests")
+    assert cluster.run_command("runs", "list")[0]["finish_by_ms"] / 1000 < time.time() + 3610
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "withdraw",
+        "rollback",
+        pytest.param(
+            "create 1",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its time is earlier"),
+        ),
+    ],
+)
+def test_restore_keeps_the_successor_of_a_release_that_is_dated_in_the_future(cluster, command):
+    def restart_replicas(offset):
+        for name in REPLICAS:
+            cluster.stop_process(name)
+        for name in REPLICAS:
+            set_clock_offset(cluster, name, offset)
+            cluster.start_node(name)
+        cluster.wait_for_nodes(3)
+
+    cluster.add_site("north")
+    cluster.complete_run()
+    restart_replicas("+2h")
+    cluster.run_command("releases", "create", 2)
+    restart_replicas("+0")
+    create_backup(cluster)
+    cluster.run_command("releases", *command.split())
+    cluster.wait_for_health("north", "release", lambda release: release == 3)
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    if cluster.run_command("releases", "list")[0]["release"] != 3:
+        pytest.fail("the restore ignored release 3")

@@ -9,7 +9,7 @@ use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
-use pessimist_protocol::runtime::{convert_to_ms, get_now_ms, is_clock_confirmed};
+use pessimist_protocol::runtime::{convert_to_ms, get_now_ms};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, TokenReply, TokenRequest};
 use utoipa_axum::routes;
@@ -29,10 +29,7 @@ pub fn create_routes() -> Routes {
 }
 
 fn get_authority(coordinator: &Coordinator) -> Result<&Authority> {
-    coordinator.update_cluster_time();
-    if !is_clock_confirmed() {
-        return Err(Error::new(ErrorCode::Unavailable, "no majority of the replicas has confirmed this node's clock"));
-    }
+    coordinator.get_confirmed_time_ms()?;
     let authority = coordinator.authority.as_ref();
     authority
         .ok_or_else(|| Error::new(ErrorCode::Unavailable, "this node has no ca-key.pem, so it issues no certificates"))

@@ -90,7 +90,8 @@ async fn roll_back_release(
                 result => result?,
             }
         }
-        let command = Command::RollBackRelease { release, target: target.release, now_ms: get_now_ms() };
+        let command =
+            Command::RollBackRelease { release, target: target.release, now_ms: get_reversal_time_ms(&coordinator)? };
         return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)));
     }
     let message = "no trained version was released before; `pessimist releases withdraw` returns the plants to their own controllers";
@@ -106,11 +107,14 @@ async fn withdraw_release(
     operator: OperatorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
-    Ok(Json(propose_for!(
-        Release,
-        coordinator.with_operator(&operator),
-        Command::WithdrawRelease { release, now_ms: get_now_ms() }
-    )))
+    let command = Command::WithdrawRelease { release, now_ms: get_reversal_time_ms(&coordinator)? };
+    Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)))
+}
+
+/// A restore orders releases by time, so a rollback or withdrawal is never dated before one that a wrong clock dated.
+fn get_reversal_time_ms(coordinator: &Coordinator) -> Result<u64> {
+    let releases = coordinator.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
+    Ok(releases.iter().map(|release| release.released_at_ms).fold(get_now_ms(), u64::max))
 }
 
 /// Hold or resume automatic releases

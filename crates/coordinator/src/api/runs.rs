@@ -37,7 +37,10 @@ async fn start_run(
 ) -> Result<Json<Run>> {
     let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms } = request;
     coordinator.require_own_version()?;
-    let finish_by_ms = finish_within_ms.map(|duration_ms| get_now_ms().saturating_add(duration_ms)).or(finish_by_ms);
+    let finish_by_ms = match finish_within_ms {
+        Some(duration_ms) => Some(coordinator.get_confirmed_time_ms()?.saturating_add(duration_ms)),
+        None => finish_by_ms,
+    };
     let spec = create_run_spec(parameters, &coordinator).await?;
     let command =
         Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
@@ -139,7 +142,8 @@ async fn set_schedule(
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
     coordinator.require_own_version()?;
     let spec = create_run_spec(parameters, &coordinator).await?;
-    let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms: get_now_ms(), spec };
+    let effective_from_ms = coordinator.get_confirmed_time_ms()?;
+    let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };
     schedule.validate_fields()?;
     coordinator
         .with_operator(&operator)

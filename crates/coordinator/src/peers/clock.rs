@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use pessimist_consensus::Member;
 use pessimist_protocol::runtime::{get_cluster_time_ms, get_system_time_ms, is_clock_confirmed, set_cluster_time};
 use pessimist_protocol::tls::create_clock_client_builder;
+use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 
 use super::{Peer, Peers, PingQuery};
+use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 /// Clocks agree if they differ by at most this. It exceeds the error of a reading over the slowest supported link.
@@ -51,11 +54,19 @@ fn find_agreed_time(mut times_ms: Vec<u64>, voter_count: usize) -> Option<u64> {
     (times_ms.len() == voter_count && voter_count > 2).then(|| times_ms[voter_count / 2])
 }
 
+/// Lists each replica once. During its promotion, one that lost its disk is a voter under its old and its new ID.
+fn list_distinct_voters(mut members: Vec<Member>) -> Vec<Member> {
+    members.retain(|member| member.is_voter);
+    // Members are sorted by name.
+    members.dedup_by(|member, previous| member.peer == previous.peer);
+    members
+}
+
 impl Coordinator {
     /// Returns each voter's name and, if it has answered lately, its clocks as of now.
     pub fn list_clock_readings(&self) -> Vec<(String, Option<ClockReading>)> {
         let (own_reading, max_age) = (ClockReading::read_own_clocks(), self.consensus.scale_timeout(MAX_READING_AGE));
-        let voters = self.consensus.watch_status().borrow().get_voters();
+        let voters = list_distinct_voters(self.consensus.get_status().members);
         let readings = voters.into_iter().map(|voter| {
             let peer = self.peers.get_member_peer(&voter);
             let ping = peer.last_ping.lock();
@@ -75,12 +86,19 @@ impl Coordinator {
         apply_readings(&readings, voters.len());
     }
 
+    /// Returns the time for a record that a wrong clock would spoil for good. After an error, clients try another node.
+    pub fn get_confirmed_time_ms(&self) -> Result<u64> {
+        self.update_cluster_time();
+        let message = "no majority of the replicas has confirmed this node's clock";
+        get_cluster_time_ms().ok_or_else(|| Error::new(ErrorCode::Unavailable, message))
+    }
+
     /// Asks the stored or else the configured replicas for the time, whatever this clock says of their certificates.
     async fn fetch_cluster_time(&self) -> reqwest::Result<()> {
         let peers = Peers::from_builder(create_clock_client_builder(&self.credentials))?;
         let replicas: Vec<_> = match self.consensus.read_stored_membership() {
             Some((members, _)) => {
-                members.iter().filter(|member| member.is_voter).map(|voter| peers.get_member_peer(voter)).collect()
+                list_distinct_voters(members).iter().map(|voter| peers.get_member_peer(voter)).collect()
             }
             None => {
                 let replicas = self.config.nodes.iter().filter(|node| !node.worker);
@@ -138,7 +156,21 @@ pub async fn maintain_cluster_time(coordinator: Arc<Coordinator>) {
 
 #[cfg(test)]
 mod tests {
+    use pessimist_consensus::Role;
+
     use super::*;
+
+    #[test]
+    fn replica_with_two_ids_has_one_clock() {
+        let members = [(1, "a"), (2, "b"), (3, "c"), (4, "c")].map(|(id, name)| {
+            let [name, api_address, consensus_address] = [name; 3].map(String::from);
+            let peer = pessimist_consensus::Peer { name, api_address, consensus_address };
+            Member { id, peer, role: Role::Voter, is_voter: true, is_holder: true }
+        });
+        let voters = list_distinct_voters(members.into());
+        let times_ms = voters.iter().map(|voter| if voter.peer.name == "c" { 3_700_000 } else { 100_000 });
+        assert_eq!(find_agreed_time(times_ms.collect(), voters.len()), Some(100_000));
+    }
 
     #[test]
     fn minority_of_wrong_clocks_does_not_move_the_time() {
