@@ -62,6 +62,17 @@ The repair was withdrawn once for those rows, and then restored, since the old b
 Choosing the hourly window from the averaged rewards inflated a coarse meter's mean cost by up to half. A fit without clipping did not help. A timeout from the count of intervals
 cannot tell a rest from a stall, but their consumption can.
 
-**Not tried.** The daily mean as the bias of `Coarse(0.1)`, whose rounding probably skews the median.
+**A rounded meter that advances in every step.** The reference's bias was the median of single steps' residuals, which the rounding skews: 0.19 instead of 0.02 on seed 201 of
+`Coarse(0.1)`. The supervisor sums the residuals, so that excess hid a loss. With a main meter, the bias is now the median of hourly means. These seeds were not used for tuning:
 
-**Tests.** `crates/advice/tests/plant/meters.rs`. Those marked `should_panic` are the expected failures.
+| `Coarse(0.1)`, seeds 9301 to 9396 | Mean loss | Over 4% | Worst | Steps with saving advice |
+|---|---|---|---|---|
+| Before | 2.4 | 5 seeds | 19.6 | 97.8 |
+| After | 2.1 | 2 seeds | 13.9 | 98.2 |
+
+Both remaining runs were paused for over half of their steps, and the worse one loses 8.8% with an exact meter too, which suggests [an error of the reference](bug-reference-error-hides-loss.md).
+Eight other exact or finely rounded meters changed by at most 0.1 points in the mean of 16 seeds, with and without a trial. A reward without a main meter keeps the median of steps. Hourly means made `Resting(1)` worse
+(9.9% to 10.4%, and 1.9% to 2.5% in a trial), and daily means left it losing up to 16.5% with half of the advice. The test is `a_rounded_meter_that_advances_in_every_step_hides_no_loss`.
+
+**Tests.** `crates/advice/tests/plant/meters.rs`. The expected failures are `a_daily_meter_hides_no_loss`, `a_meter_that_becomes_coarse_after_the_log_hides_no_loss` and
+`a_boiler_whose_rests_no_disturbance_explains_hides_no_loss`. The further costs have none of their own.

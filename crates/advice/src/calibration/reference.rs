@@ -143,12 +143,16 @@ impl CostReference {
             hourly_losses.chunks(HOURS_PER_DAY as usize).map(|day| compute_mean(day.iter().copied())).collect();
         let daily_error = compute_quantile(daily_losses.windows(2).map(|days| (days[1] - days[0]).abs()), 0.5);
         let day_step_count = HOURS_PER_DAY as usize * hour_step_count;
+        // The errors of a meter's readings cancel in a window's mean, but they are too skewed for a median of steps.
+        let compute_median_of_means = |row_count: usize, window_row_count: usize| {
+            let residuals: Vec<_> = own_rows.iter().rev().take(row_count).copied().map(compute_residual).collect();
+            let windows = residuals.windows(window_row_count.min(residuals.len()));
+            compute_quantile(windows.map(|window| Residual::compute_mean(window).relative_loss), 0.5)
+        };
         let bias = if reference.has_stepwise_meter() {
-            // The errors of the readings cancel in a day's mean, but they are too skewed for a median.
-            let residuals: Vec<_> =
-                own_rows.iter().rev().take(2 * day_step_count).copied().map(compute_residual).collect();
-            let days = residuals.windows(day_step_count.min(residuals.len()));
-            compute_quantile(days.map(|day| Residual::compute_mean(day).relative_loss), 0.5)
+            compute_median_of_means(2 * day_step_count, day_step_count)
+        } else if reference.meter.is_some() && window_step_count.is_none() {
+            compute_median_of_means(day_step_count, hour_step_count)
         } else {
             compute_quantile(starts.iter().rev().take(day_step_count).map(|&row| compute_loss(row)), 0.5)
         };

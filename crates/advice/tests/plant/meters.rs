@@ -310,10 +310,18 @@ fn a_meter_that_becomes_coarse_after_the_log_hides_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 4%")]
 fn a_rounded_meter_that_advances_in_every_step_hides_no_loss() {
     for seed in 201..209 {
         let [harmful] = run_advice([Coarse(0.1); 2], seed, None, [0.02]);
+        assert!(harmful.loss < 0.04, "the loss exceeds 4% with seed {seed}: {harmful:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loss exceeds 4%")]
+fn a_boiler_whose_rests_no_disturbance_explains_hides_no_loss() {
+    for seed in 201..204 {
+        let [harmful] = run_advice([Resting(1); 2], seed, None, [0.02]);
         assert!(harmful.loss < 0.04, "the loss exceeds 4% with seed {seed}: {harmful:?}");
     }
 }
