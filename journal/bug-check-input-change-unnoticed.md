@@ -27,8 +27,8 @@ A third tester showed that a drift of 0.001% a round then spent the ten repeats,
 only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`. That left [stale scores](bug-stale-best-score-after-drift.md).
 
 **Open.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
-an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failure is
-`noisy_scores_that_are_equal_by_chance_keep_the_baselines`.
+an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failures are
+`noisy_rise_of_all_scores_does_not_replace_a_better_release` and `noisy_scores_that_are_equal_by_chance_keep_the_baselines`.
 
 **Tests.** `input_that_is_renamed_or_added_during_a_call_scores_the_parent_again`, `input_in_a_subdirectory_scores_the_parent_again`,
 `unwatched_edit_scores_the_best_version_again`, `unwatched_rise_of_all_scores_does_not_replace_a_better_release`,

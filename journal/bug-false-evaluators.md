@@ -1,6 +1,6 @@
-# False evaluators hid a candidate's loss
+# False evaluators hid a candidate's loss (partly open)
 
-IDs: R3, J2, J37, K7. **Found by** the fault test and a synthetic experiment; K7 by a code reviewer. **Partly open.**
+IDs: R3, J2, J37, K7. **Found by** the fault test and a synthetic experiment; K7 by a code reviewer.
 
 **How it showed.** With 30 of 120 sites claiming a gain for every candidate, published versions lost 10.7 points in ten nights. The fault
 test's checker added 1 point to each score before its test of the 2%.

@@ -32,7 +32,7 @@ in a run's first round, before that evidence exists.
 
 **Still open.** The price stays a size if the gate refuses the correction, or if no gradient changes its sign with it. The shared file then cannot read it.
 An observation with `optional = true` is never a size. A test of the factor or a second proportional column would undo
-`sizes_are_found_if_two_of_six_plants_are_large` for some fleets, so neither was tried.
+`sizes_are_found_if_two_of_six_plants_are_large` for some fleets, so neither was tried. The expected failure is `a_high_price_that_reverses_no_gradient_is_no_size`.
 
 ## Large plants that join a trained fleet
 

@@ -1,6 +1,6 @@
-# The fleet check preferred an early, worse version
+# The fleet check preferred an early, worse version (partly open)
 
-Part of R2. **Partly open.** **Found by** a developer, while measuring the gate.
+Part of R2. **Found by** a developer, while measuring the gate.
 
 **How it showed.** `compare --fleet-check --sites 12 --scale 0.2 --rounds 20` on the standard form released version 3 or 4, and refused up to half of
 the later rounds although they were truly better.

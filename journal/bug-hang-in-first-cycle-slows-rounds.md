@@ -1,4 +1,4 @@
-# A site that hangs in its first cycle slows the rounds
+# A site that hangs in its first cycle slows the rounds (partly open)
 
 J35, noted by the developer of the straggler policy in straggler-policy.md.
 

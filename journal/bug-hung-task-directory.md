@@ -1,4 +1,4 @@
-# A leader whose task directory hung kept leading (partly open)
+# A leader whose task directory hung kept leading
 
 Cases: `leader-with-hung-task-directory` and `hung-tmpdir-stalls-run`. **Found by** a tester of the unreleased 0.3.0.
 

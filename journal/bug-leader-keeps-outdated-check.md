@@ -1,6 +1,6 @@
-# A leader kept an outdated check that the files' digests could not expose
+# A leader kept an outdated check that the files' digests could not expose (partly open)
 
-**Found by** the developer of the [rule for ties](bug-leader-yields-to-older-check.md). **Partly open.**
+**Found by** the developer of the [rule for ties](bug-leader-yields-to-older-check.md).
 
 **How it showed.** Two of three replicas had an update that scores 200, and the leader's check scored the run with 100. Either one updated replica
 was down, or the update only added or removed a file, and each replica had a log with its own name.

@@ -18,6 +18,7 @@ In 4 of 4 runs, versions of quality 603 to 648 were published after one of 1000,
 We undid that part, since a refused night costs less than a worse release. `faulty_command_does_not_lower_the_baselines` has the case.
 A bound on the fall was not tried: a fault within the bound would still pass.
 
-A command that is already faulty when a run or a new leader scores the baselines is trusted, as in every earlier build.
+A command that is already faulty when a run or a new leader scores the baselines is trusted, as in every earlier build. Its scores equal those of a deliberately changed command.
+The expected failure is `command_that_is_faulty_from_the_start_of_a_run_releases_no_worse_version`.
 
 **Expected failures.** `candidate_that_equals_its_parent_is_published_after_all_scores_have_fallen` and `small_fall_of_all_scores_does_not_keep_a_worse_release`.

@@ -1,6 +1,6 @@
-# A new policy's first version skipped the 2% gate
+# A new policy's first version skipped the 2% gate (partly open)
 
-Cases: `new-policy-skips-gate`, `changed-task-skips-gate`. **Found by** two testers of the unreleased 0.3.0. **Partly open.**
+Cases: `new-policy-skips-gate`, `changed-task-skips-gate`. **Found by** two testers of the unreleased 0.3.0.
 
 **How it showed.** A second night with other `policy_widths` published an untrained version 4.8% below its parent on the same check, and
 the gate then compared with that. After the first fix, a parent of -631 was still followed by -1355 for a wider action range, and by -1620 for

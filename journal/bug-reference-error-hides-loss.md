@@ -15,3 +15,6 @@ days. The violations were not traced again.
 
 **A traced case.** With a meter of 4 MWh resolution, a pause fell into mild weather in which the reference erred by 20%. The bias learned that error. Without a trial
 the own controller never acted again, so a harmful policy lost 16% in 28 days under one reference. Measuring the bias again at intervals has not been tried.
+
+**A plant that has become cheaper than its log** has the same cause: without a trial, its lower cost counts as the policy's gain. With the template, 5% less fuel hid a loss of 26% of the
+avoidable cost. The expected failure is `a_loss_is_detected_after_the_plant_has_become_cheaper_than_its_log`.

@@ -38,3 +38,5 @@ previous week's times. The test is `a_second_failure_of_a_signed_pressure_is_no_
 and is accepted until two hours after those times.
 
 The live reader does not know the site's log, so the first weekend is still declined, as are a holiday, the weekend after one in midweek, and a rest that starts over eight hours earlier than the last. Nightly rests are unchanged.
+
+The expected failures are `a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed` and `a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen`.

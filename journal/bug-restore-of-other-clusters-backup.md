@@ -11,6 +11,7 @@ nodes' credentials.
 
 **Test.** `test_backup_of_another_cluster_is_not_restored`.
 
-**Cost.** None. A backup of release 0.2.0 has no authority, so it is still taken on trust.
+**Cost.** None. A backup of release 0.2.0 has no authority, so it is still taken on trust. Its ledger holds only hashes of the sites' keys, and no certificate
+that a node's credentials could verify. Node names cannot decide either, since clusters share them and a rebuilt one may have others.
 
 **Expected failure.** `test_backup_of_another_cluster_is_not_restored_without_its_authority`.

@@ -1,4 +1,4 @@
-# A value came from another tag's column, or from a cut row
+# A value came from another tag's column, or from a cut row (partly open)
 
 **Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
 
@@ -10,7 +10,8 @@
 | `truncated-row-accepted` | A short row passed if it reached the last used column | It is damaged, unless the last column is often empty | `short_row_...` |
 | `non-latin-header-not-recognized` | Any cell without ASCII letters, or with `1:00`, passed for a timestamp | Only ASCII starts a date, and an offset is no time | `header_and_units_...` |
 
-**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's.
+**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's, so no rule can drop only the former. The expected failure is
+`a_last_line_that_is_truncated_in_its_last_field_is_not_read`.
 A live stream uses a doubtful name until it has seen the exact one.
 
 **Cost.** A log in which a doubtful name precedes the exact one is read twice.

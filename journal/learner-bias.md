@@ -16,7 +16,7 @@ causes were structural.
 
 ## True gradients
 
-`benchmarks/tasks/gradients.py` compares the ensemble's action gradients with finite differences on held-out plants. We did not
+A script, since removed, compared the ensemble's action gradients with finite differences on held-out plants. We did not
 replace the model, the critic and the merge by the truth one at a time, since the simulators have hidden state that rollouts cannot hold.
 
 | Case and action | Correlation | Mean / magnitude, true | Estimated |

@@ -230,6 +230,20 @@ fn measure_fortnight_loss(plant: &mut Plant, advisor: &mut Advisor) -> f64 {
     -plant.true_saving / (14.0 * plant.price * MEAN_DAILY_COST)
 }
 
+/// See `journal/bug-reference-error-hides-loss.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 4% with price 0.85")]
+fn a_loss_is_detected_after_the_plant_has_become_cheaper_than_its_log() {
+    for price in [1.0, 0.85] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_policy_with_price(1.0), None);
+        plant.run_days(2, &mut advisor);
+        plant.price = price;
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor);
+        assert!(loss < 0.04, "the loss exceeds 4% with price {price}: {loss}");
+    }
+}
+
 /// See `journal/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives() {

@@ -93,26 +93,61 @@ async fn held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollbac
 
 /// A policy keeps the quality that was current at its first call, and scores that times `factor`.
 fn set_quality(cluster: &Cluster, quality: u32, factor: u32) {
+    set_score_expression(cluster, quality, &format!("$(cat $record) * {factor}"));
+}
+
+/// The file `$record` holds the quality that was current at the policy's first call.
+fn set_score_expression(cluster: &Cluster, quality: u32, expression: &str) {
     cluster.set_check_behavior(&format!(
         "record=state/$(sha256sum < \"$1\" | cut -c 1-16); test -e $record || echo {quality} > $record
-        echo $(($(cat $record) * {factor}))"
+        echo $(({expression}))"
     ));
 }
 
 #[tokio::test]
 async fn unwatched_rise_of_all_scores_does_not_replace_a_better_release() {
-    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
-    set_quality(&cluster, 1000, 10);
-    let first_run = cluster.start_run(2).await.run;
-    cluster.complete_round(1).await;
-    cluster.complete_round(2).await;
-    assert_eq!(cluster.wait_until_finished(first_run).await.released_version, Some(2));
+    let cluster = start_cluster_with_scored_release().await;
     let run = cluster.start_run(1).await.run;
     cluster.wait_until_opened(3).await;
     set_quality(&cluster, 985, 11);
     let round = cluster.complete_round(3).await;
     assert_eq!((round.version, round.candidate_score), (Some(3), Some(10835.0)));
     assert_eq!(cluster.wait_until_finished(run).await.released_version, None);
+}
+
+/// Returns a cluster that has released version 2 with the quality 1000 and the factor 10.
+async fn start_cluster_with_scored_release() -> Cluster {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    set_quality(&cluster, 1000, 10);
+    let run = cluster.start_run(2).await.run;
+    cluster.complete_round(1).await;
+    cluster.complete_round(2).await;
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, Some(2));
+    cluster
+}
+
+/// See `journal/bug-check-input-change-unnoticed.md`.
+#[tokio::test]
+#[should_panic(expected = "noise hid the rise of all scores")]
+async fn noisy_rise_of_all_scores_does_not_replace_a_better_release() {
+    let cluster = start_cluster_with_scored_release().await;
+    let run = cluster.start_run(1).await.run;
+    cluster.wait_until_opened(3).await;
+    set_score_expression(&cluster, 990, "$(cat $record) * 11 + $(echo >> state/calls; wc -l < state/calls) % 2 * 50");
+    cluster.complete_round(3).await;
+    assert_eq!(cluster.wait_until_finished(run).await.released_version, None, "noise hid the rise of all scores");
+}
+
+/// See `journal/bug-lower-scores-refuse-rounds.md`.
+#[tokio::test]
+#[should_panic(expected = "the faulty command released a worse version")]
+async fn command_that_is_faulty_from_the_start_of_a_run_releases_no_worse_version() {
+    let cluster = start_cluster_with_scored_release().await;
+    set_score_expression(&cluster, 600, "-50000 - $(cat $record)");
+    let run = cluster.start_run(1).await.run;
+    cluster.complete_round(3).await;
+    let released_version = cluster.wait_until_finished(run).await.released_version;
+    assert_eq!(released_version, None, "the faulty command released a worse version");
 }
 
 #[tokio::test]

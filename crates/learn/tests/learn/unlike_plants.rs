@@ -353,6 +353,11 @@ fn a_site_policy_that_reaches_a_constraint_keeps_its_saving() {
 
 /// The first two sites pay three times the price, at which the best speed is the lowest instead of the highest.
 fn generate_price_logs(task: &Task, site_count: u64) -> Vec<Log> {
+    generate_logs_with_price_effect(task, site_count, |speed, price| speed - 3.5 + 0.15 * price)
+}
+
+/// `compute_error` takes the speed and the price. The cost is the square of its result.
+fn generate_logs_with_price_effect(task: &Task, site_count: u64, compute_error: fn(f32, f32) -> f32) -> Vec<Log> {
     let generate_log = |seed| {
         let (mut builder, mut rng) = (LogBuilder::new(task), ChaCha8Rng::seed_from_u64(seed));
         let mean_price = if seed < 2 { 30.0 } else { 10.0 };
@@ -360,7 +365,7 @@ fn generate_price_logs(task: &Task, site_count: u64) -> Vec<Log> {
         for _ in 0..2000 {
             let [price, wind, speed]: [f32; 3] = rng.random();
             let price = mean_price * (0.8 + 0.4 * price);
-            builder.push_row(&[price, wind], &[speed], -(speed - 3.5 + 0.15 * price).powi(2), false);
+            builder.push_row(&[price, wind], &[speed], -compute_error(speed, price).powi(2), false);
         }
         builder.build_log()
     };
@@ -398,6 +403,18 @@ fn a_high_price_is_no_reason_for_a_flag() {
         let speeds = [10.0, 30.0].map(|price| compute_action(&model.get_policy(), &[price, 0.5]));
         assert!(speeds[0] > 0.7 && speeds[1] < 0.3, "speeds {speeds:?} in night {night}");
     }
+}
+
+/// The best speed is 1 at the low price and 0.6 at the high one, so every site's mean gradient is positive. See
+/// journal/bug-first-policy-never-initialized.md.
+#[test]
+#[should_panic(expected = "the shared policy ignores the price")]
+fn a_high_price_that_reverses_no_gradient_is_no_size() {
+    let task = create_pump_task("");
+    let logs = generate_logs_with_price_effect(&task, 6, |speed, price| speed - 1.2 + 0.02 * price);
+    let policy = Fleet::new(&task, &logs, create_settings()).run_night(12, |_, _| ()).model.get_policy();
+    let speeds = [10.0, 30.0].map(|price| compute_action(&policy, &[price, 0.5]));
+    assert!(speeds[0] - speeds[1] > 0.1, "the shared policy ignores the price: speeds {speeds:?}");
 }
 
 /// Returns a fleet that has trained on equal plants, and now has logs of plants of `sizes`.

@@ -212,6 +212,32 @@ fn a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week() {
     }
 }
 
+/// Returns the number of declined live rows, from `first_step` on, if a signed pressure is 0 wherever `is_zero` holds.
+fn count_declined_zeros(first_step: usize, is_zero: impl Fn(f64) -> bool) -> usize {
+    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
+    let text = format_log(0..2600, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
+    read_rows(&create_reader(&task, ""), &text)[first_step..].iter().filter(|row| row.problem.is_some()).count()
+}
+
+/// See `journal/bug-resting-constraint-declined.md`.
+#[test]
+#[should_panic(expected = "the first weekly rest is declined")]
+fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
+    let declined_count = count_declined_zeros(0, |step| (300.0..500.0).contains(&(step % 2016.0)));
+    assert_eq!(declined_count, 0, "the first weekly rest is declined");
+}
+
+/// See `journal/bug-resting-constraint-declined.md`.
+#[test]
+#[should_panic(expected = "the failure from step 2316 passes for a weekly rest")]
+fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
+    for start_step in [1300, 2316] {
+        let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step as f64;
+        let accepted_count = 2600 - start_step - count_declined_zeros(start_step, is_zero);
+        assert_eq!(accepted_count, 71, "the failure from step {start_step} passes for a weekly rest");
+    }
+}
+
 #[test]
 fn a_second_failure_of_a_signed_pressure_is_no_weekly_rest() {
     let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");

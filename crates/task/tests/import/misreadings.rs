@@ -491,6 +491,17 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
     }
 }
 
+/// Open: see `journal/bug-wrong-column.md`.
+#[test]
+#[should_panic(expected = "the truncated last value was read")]
+fn a_last_line_that_is_truncated_in_its_last_field_is_not_read() {
+    let csv = create_csv("timestamp,reward,setpoint,outdoor_temperature,load", 100, |index| {
+        format!("{},-1,80,3,{}", format_time(300 * index), 800 + index)
+    });
+    let loads = list_loads(&import_file(csv.trim_end().strip_suffix('9').unwrap(), "").unwrap().0);
+    assert!(!loads.contains(&89.0), "the truncated last value was read");
+}
+
 #[test]
 fn name_over_several_statistics_gives_no_minimum_in_any_language() {
     for labels in [
