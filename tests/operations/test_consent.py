@@ -146,7 +146,7 @@ def predict_logged_action(tensors, state):
     return action_mean + action_scale * output[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a network that is trained on a small log memorizes an unusual row")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a network memorizes a row of a small log")
 def test_uploaded_network_does_not_reveal_the_setpoint_of_a_single_row(cluster):
     """The logged actions are random, so a model that knows no single row cannot predict one."""
     actions = dict(zip(SITES, [410.0, 455.0, 590.0], strict=True))
@@ -164,7 +164,9 @@ def test_uploaded_network_does_not_reveal_the_setpoint_of_a_single_row(cluster):
         with safetensors.safe_open(path, "numpy") as upload:
             action = actions[upload.metadata()["site"]]
         errors.append(abs(predict_logged_action(safetensors.numpy.load_file(path), np.array([713.0])) - action))
-    assert np.median(errors) > 10, errors
+    assert errors
+    if not np.median(errors) > 10:
+        pytest.fail(f"the uploads reveal the row's setpoint, with the errors {errors}")
 
 
 @pytest.mark.parametrize(

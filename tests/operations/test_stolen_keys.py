@@ -9,7 +9,7 @@ from test_keys import rotate_authority
 from tools.harness.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="an offline site cannot know that the authority was replaced")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an offline site cannot know of a rotation")
 def test_site_that_missed_a_rotation_refuses_a_node_of_the_replaced_authority(fleet):
     fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
     shutil.copytree(fleet.root / "cluster", fleet.root / "replaced")
@@ -19,7 +19,9 @@ def test_site_that_missed_a_rotation_refuses_a_node_of_the_replaced_authority(fl
         fleet.stop_process(name)
     fleet.start_node("replaced/nodes/a")
     wait_until(lambda: fleet.run_process("status", "--credentials", "replaced/operator").stdout, "the replaced node")
-    assert "not a replica of this" in fleet.run_process("audit", "--config", "site.toml", machine="west").stderr
+    stderr = fleet.run_process("audit", "--config", "site.toml", machine="west").stderr
+    if "not a replica of this" not in stderr:
+        pytest.fail(f"west does not refuse the node of the replaced authority: {stderr}")
 
 
 def test_revocation_and_rotation_each_add_a_signing_key(fleet):
