@@ -6,7 +6,8 @@
 Control mode then gave no setpoint in its first 288 steps: "the violation budget is spent". After the same days in shadow mode, it acted in all of them.
 
 **Cause.** On an advised step, `OffsetTracker::observe_setpoints` takes the setpoint in force less the baseline for the advised offset. The operators' ordinary variation
-exceeds `RESPONSIBLE_OFFSET`, so their violations are charged to the policy.
+exceeds `RESPONSIBLE_OFFSET`, so their violations are charged to the policy. Those of steady operators are [charged provisionally](bug-small-offsets-exceed-violation-budget.md),
+and refunded when they recur in a pause.
 
 **Attempts.** The table has the fraction of the budget that ten such days spend at the Rust test plant, from one seed. Its operators vary the supply by up to 4 K each hour.
 Each cell is without a trial / in a trial.

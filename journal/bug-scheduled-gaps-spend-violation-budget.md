@@ -3,7 +3,7 @@
 Case: `scheduled-gaps-spend-violation-budget`. **Found by** a tester of the fixes for [bad-quality-on-overrange](bug-bad-quality-on-overrange.md).
 
 **Symptom.** With an adopted policy and no trial, a constraint's sensor that is missing at 02:00, 03:15 and 14:00 spends 98% of the budget in 60 days without a violation.
-The supervisor then reduces the policy's offsets, which costs savings and endangers no constraint. A trial's control blocks prevent it.
+The supervisor then reduces the policy's offsets, and [pauses it](bug-small-offsets-exceed-violation-budget.md) for 11% of 180 days, which costs savings and endangers no constraint. A trial's control blocks prevent it.
 
 **Cause.** Each gap starts a fallback, so the times of the own controller are a function of the gaps, and `GapDependence` treats them as independent. Its two confirmations
 also start at gaps, and both can fall into a schedule's pauses.

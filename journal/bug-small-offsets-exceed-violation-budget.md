@@ -1,11 +1,27 @@
-# A trial's violations can exceed the budget if small offsets cause them (open)
+# A trial's violations exceeded the budget if small offsets caused them
 
 **Found by** the tester of the live feed's fixes, as a variant of `hourly-timer-underspends-violation-budget`. 7b0d684 has it too.
 
 **Symptom.** A test plant violates a constraint from the third consecutive advised step, whatever the offset. In a trial of 21 days with hourly batches of rows, it
-violated for 31.7 hours against a budget of 7. The in-process plant violated for 93 hours, and for 26 with one row at a time.
+violated for 31.7 hours against a budget of 7. The in-process plant violated for 93 hours, and for 26 with one row at a time. Without a trial it was up to 720 hours in 60 days.
 
-**Cause, by reading.** A violation is charged in proportion to the offset, up to `RESPONSIBLE_OFFSET`, and each violation shrinks the offsets. A batch also delays the fallback.
-A full charge would attribute [the own controller's violations](bug-ignored-advice-spends-violation-budget.md) to small offsets. No fix was attempted.
+**Cause.** A violation was charged in proportion to the offset, up to `RESPONSIBLE_OFFSET`, and each violation shrinks the offsets. A batch also delays the fallback.
 
-**Expected failure.** `a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget`.
+**Fix.** Each bound keeps a second sum, and the larger one is spent. It counts a violation under advice in full, and subtracts each one under the settled own controller, weighted by
+the ratio of the two kinds of steps (`Exposure`). It only pauses advice, and changes neither the buffer nor the growth. The test plants now violate for 8 to 11 hours in 60 days.
+
+| Other design | Result |
+|---|---|
+| Charge only after a significant difference between the trial's blocks | On paper: the budget is spent within three of the policy's blocks |
+| Count the half block after advice in full, also for an action with a barrier | A trial whose own controller violates for 3 hours a week was paused for 42% of the time instead of 0% |
+| Let a barrier excuse every step after a fallback begins | 76 hours in 40 days with hourly batches, whose advice stays in force |
+
+**Tests.** `a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget`, `violations_under_any_offset_keep_the_budget_with_and_without_a_trial` and
+`advice_continues_at_a_plant_whose_own_controller_violates_as_often`.
+
+**Cost.** The year benchmark's savings and violations stayed the same to 0.01 points, with and without a trial, on field, independent and alliance
+(`--seeds 201 --days 150 --night-interval 75 --rounds 6`, with the same nights, one run each).
+
+A followed trial whose own controller violates was paused at most one point more often than before. If the offsets are near 0 or the advice is ignored, violations that the log
+lacks now pause advice until the own controller repeats them: for 8 to 21% of the time with 30 minutes a day, and up to 41% with 3 hours a week or 4 hours a fortnight. That was 0% before.
+Where both the advice and the own controller cause violations, the refunds are generous: with 30 minutes a day from the own controller, a first version of the fix let advice add up to 84 hours in 60 days.

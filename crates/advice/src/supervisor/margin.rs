@@ -71,8 +71,11 @@ pub(super) struct Margin {
     /// The mean absolute change within a step that the actions do not explain.
     step_error: f64,
     buffer: f64,
-    /// This bound's part of the violation budget, which all constraints share.
-    pub spent_fraction: f64,
+    /// This bound's part of the violation budget, which all constraints share, that is charged by the offsets' size.
+    spent_fraction: f64,
+    /// The further part for the violations beyond the own controller's rate, which even a small offset can cause.
+    #[serde(default)]
+    excess_fraction: f64,
     responses: Vec<Response>,
     #[serde(default)]
     pub unreadable: UnreadableTracker,
@@ -101,19 +104,23 @@ impl Margin {
         }
     }
 
-    /// `responsibility` is the fraction of a violation that is charged to the offsets.
+    /// `responsibility` is the fraction of a violation that is charged to the offsets. `excess_weight` is its weight in
+    /// the violations beyond the own controller's rate. The larger of the two sums is spent.
     pub fn observe_distance(
         &mut self,
         settings: &Settings,
         profile: &ConstraintProfile,
         distance: f64,
         responsibility: f64,
+        excess_weight: f64,
     ) {
         let violation_count = usize::from(distance < 0.0 && !self.is_estimated) + self.unreadable_violation_count;
-        let charge = responsibility * violation_count as f64;
         let own_rate = profile.violation_rate.min(MAX_OWN_RATE);
         let capacity = (BUDGET_HOURS + SEASON_HOURS * own_rate) * settings.steps_per_hour;
-        self.spent_fraction = (self.spent_fraction + (charge - REFILL_RATE - own_rate) / capacity).max(0.0);
+        let compute_change = |weight: f64| (weight * violation_count as f64 - REFILL_RATE - own_rate) / capacity;
+        let total_fraction = self.get_total_fraction() + compute_change(excess_weight);
+        self.spent_fraction = (self.spent_fraction + compute_change(responsibility)).max(0.0);
+        self.excess_fraction = (total_fraction - self.spent_fraction).max(0.0);
         let has_barrier = (0..self.responses.len()).any(|index| self.controls_action(settings, profile, index));
         let min_buffer = match has_barrier {
             true => STEP_ERROR_FACTOR * self.step_error,
@@ -122,6 +129,17 @@ impl Margin {
         self.buffer =
             min_buffer.max(BUFFER_FACTOR * profile.hourly_change) * (1.0 + BUFFER_GROWTH * self.spent_fraction);
         self.distance = distance.is_finite().then_some(distance);
+    }
+
+    /// Returns this bound's part of the violation budget.
+    pub fn get_total_fraction(&self) -> f64 {
+        self.spent_fraction + self.excess_fraction
+    }
+
+    pub fn merge_spending(&mut self, other: &Self) {
+        let total_fraction = self.get_total_fraction().max(other.get_total_fraction());
+        self.spent_fraction = self.spent_fraction.max(other.spent_fraction);
+        self.excess_fraction = total_fraction - self.spent_fraction;
     }
 
     /// Returns the part of a distance that may be a sensor's drift. The excess counts up to twice, since a drift goes

@@ -8,6 +8,7 @@
 //! 2. Nothing acts while the [`LossBudget`] or the [`Margin`]s' violation budget is spent.
 //! 3. Nothing acts on a stuck sensor, or within [`FALLBACK_STEP_COUNT`] steps of a violation or a sudden loss.
 
+mod exposure;
 mod grants;
 mod loss;
 mod margin;
@@ -18,6 +19,7 @@ mod unreadable;
 
 use std::ops::Range;
 
+use exposure::Exposure;
 pub(crate) use grants::{Bound, Grant, Request};
 use loss::{LossBudget, LossEvent};
 use margin::Margin;
@@ -91,6 +93,8 @@ pub(crate) struct Supervisor {
     residuals: Vec<Residual>,
     /// The lower and then the upper bound of each constraint.
     margins: Vec<Margin>,
+    #[serde(default)]
+    exposure: Exposure,
     /// The observations and then the constraints.
     sensors: Vec<SensorMonitor>,
     /// The periods and causes of the latest fallbacks, newest first.
@@ -123,7 +127,7 @@ impl Supervisor {
     }
 
     fn sum_spent_fractions(&self) -> f64 {
-        self.margins.iter().map(|margin| margin.spent_fraction).sum()
+        self.margins.iter().map(Margin::get_total_fraction).sum()
     }
 
     /// Describes a spent budget.
@@ -250,6 +254,7 @@ impl Supervisor {
         let unknown_profile = ConstraintProfile::default();
         let max_responsibility = f64::from(self.sum_spent_fractions() < MAX_SPENT_FRACTION);
         let was_advised = previous.is_some_and(|step| step.action.is_some());
+        self.exposure.observe_step(settings, row, previous, self.settling_step_count == 0);
         // Only disturbances have a profile, and no offset makes one unreadable.
         let is_outage = row
             .observation
@@ -285,11 +290,15 @@ impl Supervisor {
                 offset.abs() * if was_advised { 1.0 } else { margin.get_attribution(settings, profile, action_index) }
             };
             let offset_size = self.offsets.recent.iter().enumerate().map(weigh_offset).fold(0.0, f64::max);
+            let attributions =
+                (0..settings.units.len()).map(|action_index| margin.get_attribution(settings, profile, action_index));
+            let excess_weight = self.exposure.weigh_violation(attributions.fold(0.0, f64::max));
             margin.observe_distance(
                 settings,
                 profile,
                 distance,
                 (offset_size / RESPONSIBLE_OFFSET).min(max_responsibility),
+                excess_weight.min(max_responsibility),
             );
             if self.settling_step_count == 0 {
                 let usual_range = profile.usual_values.as_ref().map(|values| values.predict_range(observation));
@@ -445,9 +454,7 @@ impl Supervisor {
     /// Takes the larger spending of each budget from `other`, which supervised the same loop in another process.
     pub fn merge_spending(&mut self, other: &Self) {
         self.margins.resize_with(self.margins.len().max(other.margins.len()), Margin::default);
-        for (margin, other) in self.margins.iter_mut().zip(&other.margins) {
-            margin.spent_fraction = margin.spent_fraction.max(other.spent_fraction);
-        }
+        self.margins.iter_mut().zip(&other.margins).for_each(|(margin, other)| margin.merge_spending(other));
         self.loss.merge_debts(&other.loss);
     }
 

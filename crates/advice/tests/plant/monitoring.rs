@@ -19,7 +19,8 @@ fn encode_adopted_policy() -> Vec<u8> {
 fn sum_spent_fractions(advisor: &Advisor) -> f64 {
     let state = serde_json::to_value(advisor.get_supervisor_state()).unwrap();
     let margins = state["series"][""]["supervisor"]["margins"].as_array().unwrap();
-    margins.iter().map(|margin| margin["spent_fraction"].as_f64().unwrap()).sum()
+    let fractions = margins.iter().flat_map(|margin| [&margin["spent_fraction"], &margin["excess_fraction"]]);
+    fractions.map(|fraction| fraction.as_f64().unwrap()).sum()
 }
 
 fn replace_constraint(row: &Row, value: f32) -> Row {
@@ -289,7 +290,6 @@ fn a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero() {
 
 /// See journal/bug-small-offsets-exceed-violation-budget.md.
 #[test]
-#[should_panic(expected = "the violations exceed the budget")]
 fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
     let mut plant = Plant::new("");
     let mut advisor = plant.start_trial();
@@ -308,4 +308,48 @@ fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
     // The budget is 7 hours. Its refill and the last batch add under 3.
     let hours = 24.0 * violation_count as f64 / STEPS_PER_DAY as f64;
     assert!(hours <= 10.0, "the violations exceed the budget: {hours} hours, {} spent", sum_spent_fractions(&advisor));
+}
+
+#[test]
+fn violations_under_any_offset_keep_the_budget_with_and_without_a_trial() {
+    for (has_trial, batch_size) in [(true, 1), (true, 12), (false, 1), (false, 12)] {
+        let mut plant = Plant::new("");
+        let mut advisor =
+            if has_trial { plant.start_trial() } else { plant.create_advisor(&encode_adopted_policy(), None) };
+        // A trial finds its barrier in this time.
+        plant.run_days(15, &mut advisor);
+        let (mut rows, mut held_decision) = (Vec::new(), Decision::decline_row(1, None));
+        let (mut advised_step_count, mut violation_count) = (0, 0);
+        plant.run_steps(21 * STEPS_PER_DAY, |row| {
+            advised_step_count = held_decision.setpoints[0].map_or(0, |_| advised_step_count + 1);
+            violation_count += usize::from(advised_step_count >= 3);
+            let surplus = -1.0 - 0.01 * (violation_count % 17) as f32;
+            rows.push(if advised_step_count >= 3 { replace_constraint(row, surplus) } else { row.clone() });
+            if rows.len() == batch_size {
+                rows.drain(..).for_each(|row| held_decision = advisor.decide_row(&row));
+            }
+            held_decision.clone()
+        });
+        let hours = 24.0 * violation_count as f64 / STEPS_PER_DAY as f64;
+        assert!((7.0..=10.0).contains(&hours), "has_trial {has_trial}, batch_size {batch_size}: {hours} hours");
+    }
+}
+
+/// The log has none of these violations, and the adopted policy's offsets are near 0.
+#[test]
+fn advice_continues_at_a_plant_whose_own_controller_violates_as_often() {
+    for (has_trial, period, violating_step_count) in [(false, STEPS_PER_DAY, 6), (true, 7 * STEPS_PER_DAY, 36)] {
+        let mut plant = Plant::new("");
+        let mut advisor =
+            if has_trial { plant.start_trial() } else { plant.create_advisor(&encode_adopted_policy(), None) };
+        let mut phases = (0..period).rev().cycle();
+        let decisions = plant.run_steps(90 * STEPS_PER_DAY, |row| match phases.next() {
+            Some(phase) if phase < violating_step_count => {
+                advisor.decide_row(&replace_constraint(row, -1.0 - 0.01 * (phase % 17) as f32))
+            }
+            _ => advisor.decide_row(row),
+        });
+        let advised_fraction = count_status(&decisions, Status::Ok) as f64 / decisions.len() as f64;
+        assert!(advised_fraction > 0.75, "has_trial {has_trial}: {advised_fraction}");
+    }
 }
