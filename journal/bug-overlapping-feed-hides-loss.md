@@ -1,4 +1,4 @@
-# Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
+# Overlapping queries of a one-minute feed disabled the loss supervisor
 
 **Found by** a tester of the site's tools. The stalled trial was a regression against 0.2.0.
 
@@ -17,8 +17,19 @@ but moves neither the clock nor the step, and is not observed. It is no evidence
 
 **Cost.** A copy of the observations of 1,440 rows for each series. An earlier row is answered with the current step's dither and ramp.
 
-**Still open.** A longer query, or a row whose readings the historian has revised, counts as a corrected clock. The supervisor missed a loss of 50% when each step
-resent 1,500 rows, or 15 rows with a revision of those older than five minutes. It detected the loss when the newest rows were revised too, or only one row per step. No fix was attempted.
+## Longer queries and revised readings
 
-**Expected failures.** `a_loss_is_detected_in_a_feed_that_resends_1500_rows` and `a_loss_is_detected_in_a_feed_that_resends_revised_readings`.
-Their control, `a_loss_is_detected_in_a_feed_that_resends_1440_rows`, passes.
+**Symptom.** These still counted as a corrected clock. The supervisor missed a loss of 50% when each step resent 1,500 rows, or 15 rows with a revision of those older than five minutes.
+One revised row in each step stalled a trial with "the reward is unknown".
+
+**Fix.** The first such row cannot be told from a corrected clock, so the supervisor follows it as before, and `RewindTracker` keeps the series' earlier state. That state returns with the next new row
+if the feed has repeated its newest row, has skipped most of the times between, or has gone back into the same period as the last time. The fallbacks of both states stay.
+
+**Rejected on paper.** The speed of the rows against the system clock would forget the spending after a real correction in any feed that is faster than real time. Restoring the state
+as soon as a known row arrives would blind the supervisor if each query ends with a row that is dated in the future.
+
+**Tests.** `a_loss_is_detected_in_a_feed_that_resends_1500_rows`, `a_loss_is_detected_in_a_feed_that_resends_revised_readings`, `long_or_revised_queries_change_neither_a_new_decision_nor_the_supervisor`,
+`queries_that_revise_every_row_charge_a_violation_once` and, for a real correction, `the_steps_after_a_setback_of_the_clock_still_count_when_it_has_caught_up`.
+
+**Cost.** A copy of the series' state and one save for each such query. The first query that revises all of its rows still counts twice, as does one during which the process ends.
+A violation that only a revised or late row shows starts a fallback, but is not charged. If a feed keeps resending its rows from before a real setback, the spending of the repeated period is forgotten at its end.

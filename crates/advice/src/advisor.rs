@@ -10,6 +10,7 @@ use pessimist_task::{Row, RowReader, SensorHistory, Task};
 use crate::decision::Fallback;
 use crate::policy::Proposal;
 use crate::repetitions::{ReceivedRows, Repetition};
+use crate::rewind::RewindTracker;
 use crate::setpoints::Setpoints;
 use crate::settings::Settings;
 use crate::state::{RowOrder, SeriesState};
@@ -42,6 +43,8 @@ pub struct Advisor {
     histories: BTreeMap<String, (SeriesState, FeedSpeed)>,
     /// By series. They are apart from `state`, whose series a stored state can replace.
     received_rows: BTreeMap<String, ReceivedRows>,
+    /// By series. Its copies of their states are discarded when anything but a row changes those.
+    rewinds: BTreeMap<String, RewindTracker>,
     /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
     event_count: usize,
     step_count: usize,
@@ -65,6 +68,7 @@ impl Advisor {
             state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
             histories: BTreeMap::new(),
             received_rows: BTreeMap::new(),
+            rewinds: BTreeMap::new(),
             event_count: 0,
             step_count: 0,
         })
@@ -79,6 +83,7 @@ impl Advisor {
     /// Adds the states that another process has stored for the same plant. Unless `keeps_trial`, a `trial_state` of
     /// `None` removes the trial.
     pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>, keeps_trial: bool) {
+        self.rewinds.clear();
         self.swap_history_states();
         self.state.merge_from(&self.settings, state);
         self.swap_history_states();
@@ -112,6 +117,7 @@ impl Advisor {
             std::mem::swap(series, stored);
             series.supervisor.merge_fallbacks(std::mem::take(&mut stored.supervisor));
             self.histories.remove(&row.series);
+            self.rewinds.remove(&row.series);
         }
     }
 
@@ -166,6 +172,7 @@ impl Advisor {
     fn reset_regions(&mut self) {
         let stored_states = self.histories.values_mut().map(|(stored, _)| stored);
         self.state.series.values_mut().chain(stored_states).for_each(|series| series.supervisor.reset_region());
+        self.rewinds.clear();
         self.event_count += 1;
     }
 
@@ -218,7 +225,8 @@ impl Advisor {
     /// Returns a copy that acts as in the policy's blocks, without the dither, at any time, so that a simulator can
     /// score it.
     pub fn copy_for_evaluation(&self) -> Self {
-        let mut copy = Self { is_evaluation_mode: true, received_rows: BTreeMap::new(), ..self.clone() };
+        let (received_rows, rewinds) = Default::default();
+        let mut copy = Self { is_evaluation_mode: true, received_rows, rewinds, ..self.clone() };
         copy.state.series.values_mut().for_each(|series| series.reset_clock());
         copy
     }
@@ -275,7 +283,14 @@ impl Advisor {
     fn advance_clock(&mut self, row: &Row, is_current: bool) -> RowOrder {
         let is_trusted = is_current || self.trial.is_none();
         self.state.inherit_supervisor(&row.series);
-        if let Some(repetition) = self.find_repetition(row) {
+        let repetition = self.find_repetition(row);
+        if let Some(newest_row) = self.received_rows.get(&row.series).and_then(ReceivedRows::get_newest_row) {
+            let (tracker, series) =
+                (self.rewinds.entry(row.series.clone()).or_default(), self.state.get_series(&row.series));
+            let is_restored = tracker.observe_row(&self.settings, series, newest_row, row, repetition.is_some());
+            self.event_count += usize::from(is_restored);
+        }
+        if let Some(repetition) = repetition {
             return self.state.get_series(&row.series).classify_repetition(&self.settings, row, is_trusted, repetition);
         }
         let order = self.state.get_series(&row.series).advance_clock(&self.settings, row, is_trusted);
@@ -285,6 +300,7 @@ impl Advisor {
         }
         if self.received_rows.len() > self.state.series.len() {
             self.received_rows.retain(|name, _| self.state.series.contains_key(name));
+            self.rewinds.retain(|name, _| self.state.series.contains_key(name));
         }
         self.step_count += usize::from(order == RowOrder::New);
         order

@@ -14,6 +14,7 @@ mod policy;
 mod regression;
 mod repetitions;
 mod resumption;
+mod rewind;
 mod savings;
 mod sensors;
 mod setpoints;

@@ -16,9 +16,12 @@ pub(crate) enum Repetition {
     Superseded,
 }
 
-/// The time and the [`list_values`] of a series' latest rows, newest first.
-#[derive(Clone, Default)]
-pub(crate) struct ReceivedRows(VecDeque<(i64, Arc<[f32]>)>);
+#[derive(Clone)]
+pub(crate) struct ReceivedRow {
+    pub microseconds: i64,
+    /// From [`list_values`].
+    values: Arc<[f32]>,
+}
 
 /// Returns the observations and then the measured constraints.
 fn list_values(row: &Row) -> impl Iterator<Item = f32> {
@@ -27,21 +30,32 @@ fn list_values(row: &Row) -> impl Iterator<Item = f32> {
     row.observation.iter().copied().chain(constraints)
 }
 
+impl ReceivedRow {
+    /// A value may be unknown in `row`, since a repetition that precedes the reader's rows has no lags.
+    pub fn is_repeated_by(&self, row: &Row) -> bool {
+        self.microseconds == row.timestamp.as_microsecond()
+            && list_values(row).zip(self.values.iter()).all(|(value, &original)| value.is_nan() || value == original)
+    }
+}
+
+/// A series' latest rows, newest first.
+#[derive(Clone, Default)]
+pub(crate) struct ReceivedRows(VecDeque<ReceivedRow>);
+
 impl ReceivedRows {
-    /// A value may be unknown in `row`, since a repetition that precedes the reader's rows has no lags. Other values at
-    /// the same time mean a corrected clock.
     pub fn find_repetition(&self, row: &Row) -> Option<Repetition> {
-        let microseconds = row.timestamp.as_microsecond();
-        let is_original = |(time, values): &(i64, Arc<[f32]>)| {
-            *time == microseconds
-                && list_values(row).zip(values.iter()).all(|(value, &original)| value.is_nan() || value == original)
-        };
-        let index = self.0.iter().position(is_original).filter(|_| row.earlier_violation.is_none())?;
+        let index = self.0.iter().position(|original| original.is_repeated_by(row));
+        let index = index.filter(|_| row.earlier_violation.is_none())?;
         Some(if index == 0 { Repetition::Newest } else { Repetition::Superseded })
+    }
+
+    pub fn get_newest_row(&self) -> Option<&ReceivedRow> {
+        self.0.front()
     }
 
     pub fn record_row(&mut self, row: &Row) {
         self.0.truncate(MAX_ROW_COUNT - 1);
-        self.0.push_front((row.timestamp.as_microsecond(), list_values(row).collect()));
+        let microseconds = row.timestamp.as_microsecond();
+        self.0.push_front(ReceivedRow { microseconds, values: list_values(row).collect() });
     }
 }

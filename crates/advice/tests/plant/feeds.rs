@@ -1,7 +1,7 @@
 //! Live feeds with several rows in each step, or with a sensor that the log lacked.
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_advice::{AdvicePolicy, Advisor, LiveAdvisor, Status};
+use pessimist_advice::{AdvicePolicy, Advisor, Decision, LiveAdvisor, Status, TrialConfig};
 use pessimist_safety::VerdictKind::{Adopted, Vetoed};
 use pessimist_task::{PlantConfig, Row, RowReader, Task};
 
@@ -356,14 +356,12 @@ fn a_loss_is_detected_in_a_feed_that_resends_1440_rows() {
 
 /// See `journal/bug-overlapping-feed-hides-loss.md`.
 #[test]
-#[should_panic(expected = "the supervisor missed the loss")]
 fn a_loss_is_detected_in_a_feed_that_resends_1500_rows() {
     assert_loss_is_detected(|rows| rows[rows.len() - 1500..].to_vec());
 }
 
 /// See `journal/bug-overlapping-feed-hides-loss.md`.
 #[test]
-#[should_panic(expected = "the supervisor missed the loss")]
 fn a_loss_is_detected_in_a_feed_that_resends_revised_readings() {
     assert_loss_is_detected(|rows| {
         let mut resent_rows = rows[rows.len() - 15..].to_vec();
@@ -371,4 +369,95 @@ fn a_loss_is_detected_in_a_feed_that_resends_revised_readings() {
         resent_rows[..10].iter_mut().for_each(|row| row.observation[1] += 0.01);
         resent_rows
     });
+}
+
+/// Returns the decision of each step's first row, and the supervisor without its fallbacks. The plant has a violation and
+/// then a loss. `list_resent_rows` gets all earlier one-minute rows, and returns those that precede a step.
+fn run_resending_feed(
+    trial: Option<&TrialConfig>,
+    mut list_resent_rows: impl FnMut(&[Row]) -> Vec<Row>,
+) -> (Vec<Decision>, serde_json::Value) {
+    let (mut plant, mut rows) = (Plant::new(""), Vec::new());
+    let mut advisor = plant.create_advisor(&encode_site_policy(110.0, Adopted, 1), trial);
+    let mut decide_step = |row: &Row, has_overlap: bool| {
+        if has_overlap {
+            list_resent_rows(&rows).iter().for_each(|row| drop(advisor.decide_row(row)));
+        }
+        let send_row = |minute| {
+            rows.push(Row { timestamp: row.timestamp + SignedDuration::from_mins(minute), ..row.clone() });
+            advisor.decide_row(rows.last().unwrap())
+        };
+        (0..5).map(send_row).collect::<Vec<_>>().remove(0)
+    };
+    let mut decisions = plant.run_steps(2 * STEPS_PER_DAY, |row| decide_step(row, false));
+    for (stuck_reading, advice_cost, step_count) in [(None, 0.0, 10), (Some((2, -1.0)), 0.0, 1), (None, 1.0, 40)] {
+        (plant.stuck_reading, plant.advice_cost) = (stuck_reading, advice_cost);
+        decisions.extend(plant.run_steps(step_count, |row| decide_step(row, true)));
+    }
+    (decisions, read_supervisor(&advisor))
+}
+
+fn read_supervisor(advisor: &Advisor) -> serde_json::Value {
+    let mut state = serde_json::to_value(advisor.get_supervisor_state()).unwrap();
+    state["series"][""]["supervisor"]["fallbacks"].take();
+    state["series"][""]["supervisor"].take()
+}
+
+fn read_spent_fraction(supervisor: &serde_json::Value) -> f64 {
+    ["spent_fraction", "excess_fraction"].map(|key| supervisor["margins"][0][key].as_f64().unwrap()).iter().sum()
+}
+
+/// Returns the last `row_count` of `rows`. The first `revised_count` of those differ from each earlier query's.
+fn revise_rows(rows: &[Row], row_count: usize, revised_count: usize) -> Vec<Row> {
+    let mut resent_rows = rows[rows.len() - row_count..].to_vec();
+    resent_rows[..revised_count].iter_mut().for_each(|row| row.observation[1] += 1e-4 * rows.len() as f32);
+    resent_rows
+}
+
+#[test]
+fn long_or_revised_queries_change_neither_a_new_decision_nor_the_supervisor() {
+    type Query = fn(&[Row]) -> Vec<Row>;
+    let queries: [Query; 5] = [
+        |rows| revise_rows(rows, 1500, 0),
+        |rows| revise_rows(rows, 15, 10),
+        |rows| revise_rows(rows, 700, 690),
+        |rows| revise_rows(rows, 30, 1)[..1].to_vec(),
+        // The feed polls twice before the next row exists.
+        |rows| [revise_rows(rows, 1500, 0), revise_rows(rows, 1500, 0)].concat(),
+    ];
+    for trial in [None, Some(create_trial_config())] {
+        let (expected_decisions, expected_supervisor) = run_resending_feed(trial.as_ref(), |_| Vec::new());
+        for (index, query) in queries.into_iter().enumerate() {
+            let (decisions, supervisor) = run_resending_feed(trial.as_ref(), query);
+            assert!(decisions == expected_decisions, "query {index}, trial {}", trial.is_some());
+            assert_eq!(supervisor, expected_supervisor, "query {index}, trial {}", trial.is_some());
+        }
+    }
+}
+
+#[test]
+fn queries_that_revise_every_row_charge_a_violation_once() {
+    let [expected, spent_fraction] = [0, 30].map(|row_count| {
+        read_spent_fraction(&run_resending_feed(None, |rows| revise_rows(rows, row_count, row_count)).1)
+    });
+    assert!(expected > 0.01 && (spent_fraction - expected).abs() < 1e-9, "{spent_fraction}, not {expected}");
+}
+
+#[test]
+fn the_steps_after_a_setback_of_the_clock_still_count_when_it_has_caught_up() {
+    for (setback_step_count, missing_step_index) in [(4, None), (12, None), (96, None), (96, Some(95)), (400, None)] {
+        let mut plant = Plant::new("");
+        let mut advisor = plant.create_advisor(&encode_site_policy(110.0, Adopted, 1), None);
+        plant.run_days(2, &mut advisor);
+        let shift = SignedDuration::from_mins(5 * setback_step_count);
+        for index in 0..setback_step_count + 5 {
+            plant.stuck_reading = (index == 1).then_some((2, -1.0));
+            plant.run_steps(1, |row| match Some(index) == missing_step_index {
+                true => Decision::decline_row(1, None),
+                false => advisor.decide_row(&Row { timestamp: row.timestamp - shift, ..row.clone() }),
+            });
+        }
+        let spent_fraction = read_spent_fraction(&read_supervisor(&advisor));
+        assert!(spent_fraction > 0.005, "{setback_step_count} {missing_step_index:?}: {spent_fraction}");
+    }
 }
