@@ -1,4 +1,4 @@
-# A site's backup just after the start of `advise --live` made all later ones fail (partly open)
+# A site's backup just after the start of `advise --live` made all later ones fail
 
 **Found by** a tester of the operator's tools. 0.2.0 has no site backup.
 
@@ -16,7 +16,12 @@ in case a delayed feed acts on it, and removed by the first current row. `contro
 
 **Cost.** One more optional field in each state.
 
-**Still open.** While a history looks followed, its advised period is stored without the mark. If later rows ignore the advice, the warm-up removes that period,
-and the guard refuses each backup to a directory that holds it. No fix was attempted.
+## A history that first looks followed
 
-**Expected failure.** `the_state_continues_a_copy_from_a_history_that_first_looked_followed`.
+**Cause.** Its periods and blocks were stored without the mark. If later rows ignored the advice, the warm-up removed them, and the guard refused each backup to a directory that held them.
+
+**Fix.** Each save during such a warm-up marks all records that it has added. The first save after the warm-up, and the last one of `advise`, remove the marks.
+
+**Tests.** `the_state_continues_a_copy_from_a_history_that_first_looked_followed` and `the_records_of_a_followed_history_are_required_once_its_process_has_ended`.
+
+**Cost.** Another optional field in each state. The guard does not protect those records in a backup that was made during the warm-up, or after a crash in it.

@@ -145,6 +145,17 @@ impl Advisor {
         self.event_count += 1;
     }
 
+    /// Marks the records that [`Self::restore_records`] would forget with `earlier`. `None` removes the marks.
+    pub(crate) fn mark_warm_up_records(&mut self, earlier: Option<&Self>) {
+        self.state.mark_warm_up_periods(earlier.map(|earlier| &earlier.state));
+        if let Some(state) = &mut self.trial_state {
+            match earlier {
+                Some(earlier) => state.mark_warm_up_blocks(earlier.trial_state.as_ref()),
+                None => state.clear_warm_up_marks(),
+            }
+        }
+    }
+
     /// After an error, all rows are declined with its message.
     pub fn set_policy(&mut self, policy: anyhow::Result<AdvicePolicy>) {
         let policy = policy.and_then(|policy| self.start_trial(&policy).map(|()| Arc::new(policy)));

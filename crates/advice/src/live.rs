@@ -295,6 +295,15 @@ impl LiveAdvisor {
     }
 
     pub fn save_state(&mut self) -> anyhow::Result<()> {
+        self.write_states(false)
+    }
+
+    /// Like [`Self::save_state`], when no row follows. A warm-up then removes none of the stored records.
+    pub fn save_final_state(&mut self) -> anyhow::Result<()> {
+        self.write_states(true)
+    }
+
+    fn write_states(&mut self, is_final: bool) -> anyhow::Result<()> {
         self.follow_replaced_files()?;
         // The lock is only borrowed, so that a restart of its holder gets it back.
         let borrows_lock = self.lock.is_none() && self.has_decided;
@@ -304,6 +313,8 @@ impl LiveAdvisor {
         }
         if self.lock.is_some() || borrowed_lock.is_some() {
             self.advisor.set_sensor_history(self.reader.get_sensor_history());
+            let unfinished_warm_up = self.warm_up.as_ref().filter(|warm_up| warm_up.is_followed() && !is_final);
+            self.advisor.mark_warm_up_records(unfinished_warm_up.map(|warm_up| &warm_up.initial_advisor));
             let mut advisor = Cow::Borrowed(&self.advisor);
             if let Some(warm_up) = self.warm_up.as_ref().filter(|warm_up| !warm_up.is_followed()) {
                 warm_up.discard_history(advisor.to_mut());

@@ -1,6 +1,6 @@
 //! What the supervisors of a plant's series keep across restarts. It is stored beside the policy file.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,9 @@ pub struct SupervisorState {
     /// plant can still remove it.
     #[serde(default)]
     provisional_starts: BTreeMap<String, i64>,
+    /// For each series, the starts of the periods that an unfinished warm-up has added.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    warm_up_starts: BTreeMap<String, BTreeSet<i64>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -324,12 +327,24 @@ impl SupervisorState {
         periods[..index].last().is_some_and(|period| period.contains(&microseconds))
     }
 
+    /// Marks the periods that `initial`, the state before an unfinished warm-up, lacks. `None` removes the marks.
+    pub(crate) fn mark_warm_up_periods(&mut self, initial: Option<&Self>) {
+        let Some(initial) = initial else { return self.warm_up_starts.clear() };
+        for (series, periods) in &self.advised_periods {
+            let starts = periods.iter().map(|period| period.start).filter(|&start| !initial.is_advised(series, start));
+            self.warm_up_starts.entry(series.clone()).or_default().extend(starts);
+        }
+    }
+
     /// Returns whether the state beside `policy_path` has all advice that `copy`, an earlier file, has on record.
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
         let Ok(current) = Self::load_file(policy_path) else { return false };
         earlier.advised_periods.iter().all(|(series, periods)| {
-            let is_provisional = |start| earlier.provisional_starts.get(series) == Some(&start);
+            let is_provisional = |start| {
+                earlier.provisional_starts.get(series) == Some(&start)
+                    || earlier.warm_up_starts.get(series).is_some_and(|starts| starts.contains(&start))
+            };
             periods.iter().all(|period| is_provisional(period.start) || current.is_advised(series, period.start))
         })
     }

@@ -33,6 +33,9 @@ pub(crate) struct SeriesRecord {
     /// The index of a block that only the latest row supports. A warm-up or a failed write to the plant can still remove it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provisional_index: Option<i64>,
+    /// The indices of the blocks that an unfinished warm-up has added.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub warm_up_indices: BTreeSet<i64>,
 }
 
 /// Returns the names under which the log's series `name` may be recorded. Live rows without a series are recorded under
@@ -89,7 +92,8 @@ impl TrialState {
         has_clear_saving: bool,
     ) -> bool {
         let index = self.schedule.find_block_index(microseconds);
-        let SeriesRecord { blocks, fallback_count, provisional_index } = self.series.entry(series.into()).or_default();
+        let SeriesRecord { blocks, fallback_count, provisional_index, .. } =
+            self.series.entry(series.into()).or_default();
         *provisional_index = (!blocks.contains_key(&index)).then_some(index);
         *fallback_count += new_fallback_count;
         let count = match blocks.len() {
@@ -114,6 +118,19 @@ impl TrialState {
                 record.provisional_index = record.blocks.insert(index, count).is_none().then_some(index);
             }
         }
+    }
+
+    /// Marks the blocks that `initial`, the state before an unfinished warm-up, lacks.
+    pub(crate) fn mark_warm_up_blocks(&mut self, initial: Option<&Self>) {
+        for (name, SeriesRecord { blocks, warm_up_indices, .. }) in &mut self.series {
+            let record = initial.and_then(|state| state.series.get(name));
+            warm_up_indices
+                .extend(blocks.keys().filter(|index| record.is_none_or(|record| !record.blocks.contains_key(index))));
+        }
+    }
+
+    pub(crate) fn clear_warm_up_marks(&mut self) {
+        self.series.values_mut().for_each(|record| record.warm_up_indices.clear());
     }
 
     pub(crate) fn count_fallbacks(&self) -> usize {
@@ -143,10 +160,10 @@ impl TrialState {
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
         let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
-        earlier.series.iter().all(|(name, SeriesRecord { blocks, provisional_index, .. })| {
+        earlier.series.iter().all(|(name, SeriesRecord { blocks, provisional_index, warm_up_indices, .. })| {
             blocks
                 .keys()
-                .filter(|&&index| Some(index) != *provisional_index)
+                .filter(|&&index| Some(index) != *provisional_index && !warm_up_indices.contains(&index))
                 .all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
         })
     }

@@ -701,7 +701,6 @@ fn the_states_continue_a_copy_with_advice_that_was_taken_back() {
 
 /// See `journal/bug-site-backup-refused-after-advise-start.md`.
 #[test]
-#[should_panic(expected = "the intact state does not continue its copy")]
 fn the_state_continues_a_copy_from_a_history_that_first_looked_followed() {
     let directory = tempfile::tempdir().unwrap();
     let (mut plant, path) = install_adopted_policy("", directory.path());
@@ -720,4 +719,33 @@ fn the_state_continues_a_copy_from_a_history_that_first_looked_followed() {
     plant.run_steps(12, |row| advisor.decide_row_at(row, row.timestamp));
     advisor.save_state().unwrap();
     assert!(SupervisorState::continues_copy(&path, &copy), "the intact state does not continue its copy");
+}
+
+#[test]
+fn the_records_of_a_followed_history_are_required_once_its_process_has_ended() {
+    for is_final in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, Some(&create_trial_config()), &path).unwrap();
+        let paths = [SupervisorState::get_path(&path), TrialState::get_path(&path)];
+        let read_files = || paths.each_ref().map(|path| fs::read(path).unwrap());
+        let compare_copies = |[supervisor, trial]: &[Vec<u8>; 2]| {
+            [SupervisorState::continues_copy(&path, supervisor), TrialState::continues_copy(&path, trial)]
+        };
+        let now = Timestamp::from_second(40 * 86_400).unwrap();
+        advisor.save_state().unwrap();
+        let initial_files = read_files();
+        plant.run_steps(4 * STEPS_PER_DAY, |row| advisor.decide_row_at(row, now));
+        if is_final { advisor.save_final_state() } else { advisor.save_state() }.unwrap();
+        let copies = read_files();
+        if is_final {
+            paths.iter().zip(initial_files).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        } else {
+            plant.is_following = false;
+            plant.run_steps(8 * STEPS_PER_DAY, |row| advisor.decide_row_at(row, now));
+            advisor.save_state().unwrap();
+            assert_eq!(read_advised_hours(&path), 0.0);
+        }
+        assert_eq!(compare_copies(&copies), [!is_final; 2], "is_final {is_final}");
+    }
 }

@@ -74,7 +74,7 @@ fn follow_input(
         Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
     });
     let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));
-    lock_advisor(&advisor).save_state()?;
+    lock_advisor(&advisor).save_final_state()?;
     ignore_broken_pipe(result)
 }
 
@@ -90,7 +90,7 @@ fn save_state_on_termination(advisor: Arc<Mutex<LiveAdvisor>>) -> io::Result<()>
         runtime.block_on(termination.cancelled());
         // The guard lasts until the exit, so that no later row gets advice that is not on record.
         let mut advisor = lock_advisor(&advisor);
-        let result = advisor.save_state().inspect_err(|error| eprintln!("error: {error:#}"));
+        let result = advisor.save_final_state().inspect_err(|error| eprintln!("error: {error:#}"));
         std::process::exit(result.is_err().into())
     });
     Ok(())
