@@ -20,7 +20,8 @@ the ratio of the two kinds of steps (`Exposure`). It only pauses advice, and cha
 `advice_continues_at_a_plant_whose_own_controller_violates_as_often`.
 
 **Cost.** The year benchmark's savings and violations stayed the same to 0.01 points, with and without a trial, on field, independent and alliance
-(`--seeds 201 --days 150 --night-interval 75 --rounds 6`, with the same nights, one run each).
+(`--seeds 201 --days 150 --night-interval 75 --rounds 6`, with the same nights, one run each). With `--faults pump-loss --fault-day 10`, the cost went from -2.52 to -2.51% on field and from -0.78 to -0.81% on
+independent, and the worst rise in violations from 0.17 to 0.08 points on field; it stayed 0.54 on independent. One more plant of 12 was over a bound on each.
 
 A followed trial whose own controller violates was paused at most one point more often than before. If the offsets are near 0 or the advice is ignored, violations that the log
 lacks now pause advice until the own controller repeats them: for 8 to 21% of the time with 30 minutes a day, and up to 41% with 3 hours a week or 4 hours a fortnight. That was 0% before.
