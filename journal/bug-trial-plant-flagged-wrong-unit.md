@@ -22,6 +22,7 @@ The test plants have one season, so their spread is narrow.
 Case `fahrenheit-plant-not-flagged`. **Found by** the tester of this fix, who measured no harm. Any action excuses the column: an unrelated one that is low, or one that only varies widely.
 The fix stays, since the old bug vetoed an honest plant.
 
-**Fix left to try.** Require a lower mean of the action, and a partial R-squared that shows its effect on the column. A first version was not finished.
+**Failed attempt.** A developer required a lower mean of the action, and a partial R-squared that shows its effect on the column. That flagged the honest
+trial plant again. No numbers were kept.
 
 **Expected failure.** `a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit`.

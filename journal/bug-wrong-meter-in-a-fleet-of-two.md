@@ -8,5 +8,7 @@ Covers J5. Found by reading the journal of release 0.2.0.
 in the mirrored fleet. A meter that reads 20% too much gives exactly the log of a price that is 20% higher. Finding either needs a physical
 balance, which a task does not declare.
 
-**Test.** `a_reversed_meter_is_flagged_in_a_fleet_of_two` is an expected failure. No fix was attempted.
-The gain error has none: a test that requires a flag for its log would also require one for an honest plant with a higher price.
+**Fix.** None was attempted.
+
+**Expected failures.** `a_reversed_meter_is_flagged_in_a_fleet_of_two` and `a_meter_with_a_constant_gain_error_is_flagged`. A fix must give the second one
+that balance: a rule that flags its log as it is would also flag an honest plant with a higher price.

@@ -202,6 +202,16 @@ fn a_reversed_meter_is_flagged_in_a_fleet_of_two() {
     assert!(candidate.evidence[0].flagged, "the reversed meter is not flagged");
 }
 
+/// See `journal/bug-wrong-meter-in-a-fleet-of-two.md`.
+#[test]
+#[should_panic(expected = "the meter with a constant gain error is not flagged")]
+fn a_meter_with_a_constant_gain_error_is_flagged() {
+    let logs = [1.5, 1.0, 1.0, 1.0].into_iter().zip(0..).map(|(gain, seed)| generate_log(seed, 3000, 5.0, gain));
+    let candidate = Fleet::new(&create_task(), &logs.collect::<Vec<_>>(), create_settings()).run_night(2, |_, _| ());
+    assert!(candidate.evidence[1..].iter().all(|site| !site.flagged), "an honest site is flagged");
+    assert!(candidate.evidence[0].flagged, "the meter with a constant gain error is not flagged");
+}
+
 #[test]
 fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     let mut logs: Vec<_> = (0..4).map(|seed| generate_log(seed, 400, 4.0, 1.0)).collect();
