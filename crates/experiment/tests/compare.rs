@@ -81,7 +81,6 @@ fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_
 
 /// See `journal/bug-noisy-site-disables-shared-range.md`.
 #[test]
-#[should_panic(expected = "the release loses to the best operator")]
 fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_operator() {
     let directory = tempfile::tempdir().unwrap();
     let settings = FleetSettings { site_count: 12, scale: 0.1, seed: 73000, ..FleetSettings::default() };
@@ -104,7 +103,6 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
 
 /// See `journal/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
-#[should_panic(expected = "the shared policy is far below the best operator")]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
     let directory = tempfile::tempdir().unwrap();
     let settings = FleetSettings { site_count: 12, scale: 0.1, seed: 73060, ..FleetSettings::default() };

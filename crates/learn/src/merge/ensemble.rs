@@ -8,7 +8,7 @@ use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
 use super::designs::DesignMetric;
 use super::diagnosis::measure_identifiabilities;
 use super::dispute::Extrapolation;
-use super::exploration::{find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
+use super::exploration::{count_minority, find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
 use crate::Contribution;
 use crate::constants::*;
 use crate::evaluation::Estimate;
@@ -193,7 +193,7 @@ impl<'a> Ensemble<'a> {
                 let variation = member.contribution.scores.summary.statistics.action_variations[action];
                 (member.identifiabilities[action] > 0.5).then_some(variation)
             };
-            find_wide_minority(&self.members.iter().map(get_variation).collect::<Vec<_>>(), self.get_roster_size())
+            find_wide_minority(&self.members.iter().map(get_variation).collect::<Vec<_>>())
         };
         let minorities: Vec<_> = (0..self.input.states.parent.count_actions()).map(find_minority).collect();
         let aggregate_state = |state| {
@@ -227,6 +227,8 @@ impl<'a> Ensemble<'a> {
         let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
         // In a large fleet, a state has a sample of the members.
         let sampled_roster_size = members.len() * self.get_roster_size() / self.members.len();
+        let voter_count = votes.iter().filter(|vote| vote.identifiability > 0.5).count();
+        let minority_count = count_minority(voter_count, votes.len(), sampled_roster_size);
         let distance = state_distance / MAX_STATE_DISTANCE;
         AggregateEstimate {
             // All sites extrapolate alike, so no median removes the error at a distant state.
@@ -234,8 +236,8 @@ impl<'a> Ensemble<'a> {
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
             extrapolation: Extrapolation::new(&votes, average.gradient, sampled_roster_size),
-            shared_range: find_shared_range(&votes, &is_wide),
-            is_led_by_wide_sites: is_step_led_by_wide_sites(&votes, &is_wide, average.gradient),
+            shared_range: find_shared_range(&votes, &is_wide, minority_count),
+            is_led_by_wide_sites: is_step_led_by_wide_sites(&votes, &is_wide, minority_count, average.gradient),
             ..average
         }
     }

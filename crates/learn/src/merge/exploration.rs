@@ -19,30 +19,39 @@ pub fn count_minority(voter_count: usize, member_count: usize, roster_size: usiz
     if max_count < member_count / 4 { 0 } else { max_count.min(roster_size / 4) }
 }
 
-/// Returns whether each site varies an action far more than the median site. No site does if over a quarter of `roster_size`
-/// would, since an honest one is then among them. `variations` has `None` for a site that does not vary the action.
-pub fn find_wide_minority(variations: &[Option<f32>], roster_size: usize) -> Vec<bool> {
-    let voters = variations.iter().flatten().copied();
-    let minority_count = count_minority(voters.clone().count(), variations.len(), roster_size);
-    let max_variation = MAX_VARIATION_RATIO * compute_median(voters.clone());
-    let is_minority = voters.filter(|&variation| variation > max_variation).count() <= minority_count;
-    variations.iter().map(|&variation| is_minority && variation > Some(max_variation)).collect()
+/// Returns whether each site varies an action far more than the median site. `variations` has `None` for a site that does
+/// not vary the action.
+pub fn find_wide_minority(variations: &[Option<f32>]) -> Vec<bool> {
+    let max_variation = MAX_VARIATION_RATIO * compute_median(variations.iter().flatten().copied());
+    variations.iter().map(|&variation| variation > Some(max_variation)).collect()
 }
 
-/// Returns the range of changes of the policy's action beyond which the votes with `is_wide` have most of the weight.
-/// It includes every site's mean logged action.
-pub fn find_shared_range(votes: &[Vote<Estimate>], is_wide: &[bool]) -> [f32; 2] {
+/// Takes `(weight, is_wide)` pairs. Returns whether `minority_count` of the wide sites have most of the weight. Any
+/// further wide site counts among the others, since at most `minority_count` sites are faulty.
+fn has_wide_minority_most_weight(pairs: impl Iterator<Item = (f32, bool)>, minority_count: usize) -> bool {
+    let (mut total_weight, mut wide_weights) = (0.0, Vec::new());
+    for (weight, is_wide) in pairs {
+        total_weight += weight;
+        wide_weights.extend(is_wide.then_some(weight));
+    }
+    wide_weights.sort_unstable_by(|left, right| right.total_cmp(left));
+    wide_weights.iter().take(minority_count).sum::<f32>() > 0.5 * total_weight
+}
+
+/// Returns the range of changes of the policy's action beyond which `minority_count` of the votes with `is_wide` have most
+/// of the weight. It includes every site's mean logged action.
+pub fn find_shared_range(votes: &[Vote<Estimate>], is_wide: &[bool], minority_count: usize) -> [f32; 2] {
     let voters = || votes.iter().zip(is_wide).filter(|(vote, _)| vote.identifiability > 0.5);
     if !voters().any(|(_, &is_wide)| is_wide) {
         return [f32::MIN, f32::MAX];
     }
     let scale = compute_median(voters().map(|(vote, _)| vote.value.standard_deviation));
     let is_led_by_minority = |&change: &f32| {
-        let get_signed_weight = |(vote, &is_wide): (&Vote<Estimate>, &bool)| {
+        let get_pair = |(vote, &is_wide): (&Vote<Estimate>, &bool)| {
             let distance = (vote.value.offset - change) / vote.value.standard_deviation;
-            (if is_wide { 1.0 } else { -1.0 }) * vote.identifiability * (-0.5 * distance * distance).exp()
+            (vote.identifiability * (-0.5 * distance * distance).exp(), is_wide)
         };
-        voters().map(get_signed_weight).sum::<f32>() > 0.0
+        has_wide_minority_most_weight(voters().map(get_pair), minority_count)
     };
     [-1.0, 1.0].map(|sign| {
         let edge = voters().map(|(vote, _)| sign * vote.value.offset).fold(f32::MIN, f32::max);
@@ -51,35 +60,61 @@ pub fn find_shared_range(votes: &[Vote<Estimate>], is_wide: &[bool]) -> [f32; 2]
     })
 }
 
-/// Returns whether the votes with `is_wide` that share the sign of `gradient` have most of the weight at the policy's action.
-pub fn is_step_led_by_wide_sites(votes: &[Vote<Estimate>], is_wide: &[bool], gradient: f32) -> bool {
-    let get_signed_weight = |(vote, &is_wide): (&Vote<Estimate>, &bool)| {
-        let is_leading = is_wide && vote.value.gradient * gradient > 0.0;
-        (if is_leading { 1.0 } else { -1.0 }) * vote.identifiability * vote.relevance
+/// Returns whether `minority_count` of the votes with `is_wide` that share the sign of `gradient` have most of the weight at
+/// the policy's action.
+pub fn is_step_led_by_wide_sites(
+    votes: &[Vote<Estimate>],
+    is_wide: &[bool],
+    minority_count: usize,
+    gradient: f32,
+) -> bool {
+    let get_pair = |(vote, &is_wide): (&Vote<Estimate>, &bool)| {
+        (vote.identifiability * vote.relevance, is_wide && vote.value.gradient * gradient > 0.0)
     };
-    votes.iter().zip(is_wide).filter(|(vote, _)| vote.identifiability > 0.5).map(get_signed_weight).sum::<f32>() > 0.0
+    let voters = votes.iter().zip(is_wide).filter(|(vote, _)| vote.identifiability > 0.5);
+    has_wide_minority_most_weight(voters.map(get_pair), minority_count)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_minority_is_at_most_a_quarter_and_needs_three_other_sites_that_vary_the_action() {
-        let count_wide_sites = |wide_count: usize, other_count: usize| {
-            let mut variations = [vec![Some(3.0); wide_count], vec![Some(1.0); other_count]].concat();
-            variations.resize(12, None);
-            find_wide_minority(&variations, 12).into_iter().filter(|&is_wide| is_wide).count()
+    /// Returns whether the range is finite for sites with equal mean actions, `wide_count` of which vary thrice as much.
+    fn is_range_limited(wide_count: usize, other_count: usize, member_count: usize) -> bool {
+        let variations = [vec![Some(3.0); wide_count], vec![Some(1.0); other_count]].concat();
+        let create_vote = |&standard_deviation: &f32| Vote {
+            value: Estimate { standard_deviation, ..Estimate::default() },
+            identifiability: 1.0,
+            relevance: 1.0,
         };
-        let counts = [(3, 9), (4, 8), (1, 2), (0, 0)].map(|(wide, other)| count_wide_sites(wide, other));
-        assert_eq!(counts, [3, 0, 0, 0]);
+        let votes: Vec<_> = variations.iter().flatten().map(create_vote).collect();
+        let minority_count = count_minority(votes.len(), member_count, 12);
+        find_shared_range(&votes, &find_wide_minority(&variations), minority_count) != [f32::MIN, f32::MAX]
+    }
+
+    #[test]
+    fn a_minority_needs_three_other_sites_that_vary_the_action() {
+        let results = [(3, 9), (1, 2), (0, 0)].map(|(wide, other)| is_range_limited(wide, other, 12));
+        assert_eq!(results, [true, false, false]);
+    }
+
+    /// See `journal/bug-noisy-site-disables-shared-range.md`.
+    #[test]
+    fn the_range_stays_limited_with_over_a_quarter_of_wide_sites() {
+        assert!(is_range_limited(4, 8, 12) && is_range_limited(5, 7, 12));
+    }
+
+    #[test]
+    fn wide_sites_beyond_the_minority_count_confirm_the_others() {
+        let pairs = [(2.0, true), (3.0, true), (2.0, true), (1.0, false)];
+        let results = [0, 1, 2, 9].map(|count| has_wide_minority_most_weight(pairs.into_iter(), count));
+        assert_eq!(results, [false, false, true, true]);
     }
 
     /// See `journal/bug-absent-site-disables-shared-range.md`.
     #[test]
     fn a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent() {
-        let variations = [vec![Some(3.0); 3], vec![Some(1.0); 8]].concat();
-        assert!(find_wide_minority(&variations, 12).contains(&true), "no site counts as wide");
+        assert!(is_range_limited(3, 8, 11), "no site counts as wide");
     }
 
     #[test]
@@ -97,7 +132,8 @@ mod tests {
             relevance,
         };
         let results = [(-1.0, 0.6), (-1.0, 0.4), (1.0, 0.6)].map(|(gradient, relevance)| {
-            is_step_led_by_wide_sites(&[create_vote(gradient, relevance), create_vote(-1.0, 0.5)], &[true, false], -1.0)
+            let votes = [create_vote(gradient, relevance), create_vote(-1.0, 0.5)];
+            is_step_led_by_wide_sites(&votes, &[true, false], 1, -1.0)
         });
         assert_eq!(results, [true, false, false]);
     }
@@ -110,7 +146,7 @@ mod tests {
             relevance: 1.0,
         };
         let votes = [create_vote(1.0, 3.0), create_vote(4.0, 1.0), create_vote(4.0, 1.0), create_vote(4.0, 1.0)];
-        assert_eq!(find_shared_range(&votes, &[true, false, false, false]), [0.5, 6.5]);
-        assert_eq!(find_shared_range(&votes, &[false; 4]), [f32::MIN, f32::MAX]);
+        assert_eq!(find_shared_range(&votes, &[true, false, false, false], 1), [0.5, 6.5]);
+        assert_eq!(find_shared_range(&votes, &[false; 4], 1), [f32::MIN, f32::MAX]);
     }
 }
