@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::release_history::{
     count_version_1_releases, follows_restored_release, has_later_reversal, list_effective_reversals,
-    summarize_restored_releases, trace_rollback_targets,
+    list_returnable_releases, summarize_restored_releases, trace_rollback_targets,
 };
 use crate::signing::Keyring;
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
@@ -378,9 +378,7 @@ pub trait Queries: ReadStore {
     /// Returns the text that sites keep for `Command::AdoptRevocations`.
     fn get_signed_revocations(&self) -> StoreResult<Option<String>> {
         let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
-        let mut releases = self.list_releases(None, usize::MAX)?;
-        let last = releases.first().copied();
-        releases.retain(|release| Some(*release) == last || release.is_reversal());
+        let releases = list_returnable_releases(&self.list_releases(None, usize::MAX)?);
         if revocations.is_empty() && releases.is_empty() {
             return Ok(None);
         }

@@ -46,6 +46,24 @@ pub(crate) fn list_effective_reversals(releases: &[Release]) -> Vec<Release> {
     reversals
 }
 
+/// Returns the releases that sites keep for a restore: the last one, the reversals, and the undone releases of a version
+/// that was released repeatedly. Only their records show that a rollback undid that version's earlier releases.
+pub(crate) fn list_returnable_releases(releases: &[Release]) -> Vec<Release> {
+    let mut release_counts = BTreeMap::<u64, usize>::new();
+    // A withdrawal undoes every earlier release without its record.
+    for release in releases.iter().take_while(|release| !release.is_withdrawal) {
+        *release_counts.entry(release.version).or_default() += usize::from(!release.is_reversal());
+    }
+    let undone_ranges = list_undone_releases(releases);
+    let is_returnable = |release: &Release| {
+        Some(release) == releases.first()
+            || release.is_reversal()
+            || release_counts.get(&release.version).is_some_and(|count| *count > 1)
+                && undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release))
+    };
+    releases.iter().copied().filter(is_returnable).collect()
+}
+
 /// Returns `None` if there is no release from `first_release` on.
 pub(crate) fn summarize_restored_releases(
     releases: &[Release],

@@ -52,6 +52,11 @@ impl Ledger<'_> {
         }
         let age_ms = now_ms.checked_sub(self.state.last_allocated_at_ms).unwrap_or(UNKNOWN_AGE_MS);
         let lost_round_bound = age_ms / MIN_ROUND_MS + 1;
+        // The lost history may have skipped numbers in a restore from an older backup. All backups share the first
+        // version, so a bound that counts from it exceeds that of every earlier restore.
+        let first_version = self.store.list_versions(0, 1)?.pop();
+        let cluster_age_ms = first_version.map_or(0, |first| now_ms.saturating_sub(first.manifest.published_at_ms));
+        let shared_bound = cluster_age_ms / MIN_ROUND_MS + 1;
         // A suspended site receives versions too, and the lost history may have resumed it.
         let mut sites = SITES.list_all(self.store)?;
         sites.retain(|site| matches!(site.status, SiteStatus::Active | SiteStatus::Suspended));
@@ -62,8 +67,8 @@ impl Ledger<'_> {
             started_at_ms: now_ms,
             highest_seen: self.state.restore.as_ref().map(|restore| restore.highest_seen).unwrap_or_default(),
             awaited_sites: sites.into_iter().map(|site| site.id).collect(),
-            version_bound: self.state.next_version + lost_round_bound,
-            round_bound: self.state.last_round + lost_round_bound,
+            version_bound: shared_bound.max(self.state.next_version + lost_round_bound),
+            round_bound: shared_bound.max(self.state.last_round + lost_round_bound),
             confirmed_epochs: Vec::new(),
         });
         Ok(())

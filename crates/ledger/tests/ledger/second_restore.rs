@@ -116,3 +116,59 @@ fn newer_backup_recovers_a_revocation_that_half_of_the_sites_saw() {
         assert!(is_revoked, "the revocation is lost with attesting_site_count {attesting_site_count}");
     }
 }
+
+/// Forces a restore of `older`, and then one of a backup that is a day newer. No site reports.
+fn check_forced_restores_reuse_no_number(mut older: Harness) {
+    let mut newer = older.clone();
+    newer.now_ms += 24 * 3_600_000;
+    complete_run(&mut newer, 102.0);
+    older.now_ms = newer.now_ms + 60_000;
+    older.apply_valid(Command::StartEpoch { epoch: 7, now_ms: older.now_ms });
+    finish_restore(&mut older, 0);
+    complete_run(&mut older, 103.0);
+    newer.apply_valid(Command::StartEpoch { epoch: 9, now_ms: older.now_ms + 60_000 });
+    finish_restore(&mut newer, 0);
+    let (lost, restored) = (older.get_state(), newer.get_state());
+    assert!(restored.latest_version > lost.latest_version, "the second restore is below the lost versions");
+    assert!(restored.last_round > lost.last_round, "the second restore is below the lost rounds");
+}
+
+#[test]
+fn forced_restore_of_a_newer_backup_skips_the_numbers_of_an_earlier_forced_restore() {
+    check_forced_restores_reuse_no_number(create_backups().0);
+}
+
+#[test]
+#[should_panic(expected = "the second restore is below the lost versions")]
+fn forced_restore_skips_the_numbers_of_a_forced_restore_from_before_the_first_version() {
+    check_forced_restores_reuse_no_number(Harness::with_sites(SITE_COUNT));
+}
+
+/// Rolls back the second release of version 1 after the backup. Tells whether the restore undoes its first release.
+fn is_first_release_undone(has_model: bool) -> bool {
+    let (mut lost, _) = create_backups();
+    complete_run(&mut lost, 102.0);
+    let mut restored = lost.clone();
+    lost.apply_valid(Command::ReleaseVersion { release: 3, version: 1, now_ms: lost.now_ms });
+    lost.apply_valid(Command::RollBackRelease { release: 4, target: 2, now_ms: lost.now_ms });
+    restored.apply_valid(Command::StartEpoch { epoch: 7, now_ms: lost.now_ms });
+    if !has_model {
+        let hash = restored.store.get_version(1).unwrap().unwrap().manifest.model_hash;
+        restored.apply_valid(Command::ForgetModel { hash });
+    }
+    restored.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
+    finish_restore(&mut restored, SITE_COUNT);
+    assert_eq!(restored.get_released_version(), Some(2));
+    list_undone_releases(&restored.store.list_releases(None, usize::MAX).unwrap()) == [[3, 3], [1, 1]]
+}
+
+#[test]
+fn returned_rollback_undoes_every_release_of_its_version() {
+    assert!(is_first_release_undone(true));
+}
+
+#[test]
+#[should_panic(expected = "release 1 is not undone")]
+fn returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost() {
+    assert!(is_first_release_undone(false), "release 1 is not undone");
+}
