@@ -73,6 +73,21 @@ fn has_lost_enrolment(coordinator: &Coordinator, certificate: &CertificateInfo) 
     coordinator.read_ledger(|ledger| ledger.has_lost_enrolment(&id, Hash(certificate.key_hash)))
 }
 
+/// Makes a restore wait for a site whose enrolment it lost, and whose certificate `check_revocation` therefore refuses
+/// after a rotation. The certificate gains no other access.
+pub async fn await_refused_site(parts: &Parts, coordinator: &Coordinator) -> Result<()> {
+    let Peer { certificate, has_replaced_issuer, .. } = get_peer(parts);
+    let is_candidate = *has_replaced_issuer && certificate.identity.role == Role::Site && certificate.is_valid_now();
+    let Some(id) = parse_site_id(certificate).ok().filter(|_| is_candidate) else { return Ok(()) };
+    if coordinator.read_ledger(|ledger| ledger.can_await_site(&id))? {
+        coordinator.wait_for_read_barrier().await?;
+        if has_lost_enrolment(coordinator, certificate)? {
+            coordinator.await_site(&id).await?;
+        }
+    }
+    Ok(())
+}
+
 /// An operator. The read barrier has passed, so the handler's reads are linearizable.
 pub struct OperatorCaller {
     pub name: String,

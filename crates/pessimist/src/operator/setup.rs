@@ -1,6 +1,6 @@
 //! Writes a cluster directory: `authority/`, `operator/`, `monitor/`, and `nodes/NAME/` to copy to each machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
 use pessimist_task::Task;
 use serde_json::json;
 
-use super::members::{find_members, list_api_addresses};
+use super::members::{Members, find_members, list_api_addresses};
 use super::values::{NodeAddress, parse_duration};
 use crate::output::Output;
 
@@ -137,8 +137,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             } else {
                 Role::Operator
             };
-            let addresses = find_members(&cluster.path, &cluster.authority)?.addresses;
-            cluster.issue_credentials(&credentials, &Identity::new(role, name), &addresses)?;
+            let members = find_members(&cluster.path, &cluster.authority)?;
+            cluster.issue_member_credentials(&credentials, &Identity::new(role, name), &members)?;
             vec![credentials]
         }
     };
@@ -263,35 +263,65 @@ impl ClusterDirectory {
 
     /// The new keys travel as files. A replica must not take them over a connection that the stolen key could make.
     fn rotate_authority(self) -> anyhow::Result<Vec<PathBuf>> {
-        let directories = list_credentials_directories(&self.path)?;
+        let mut holders = BTreeMap::new();
+        for directory in list_credentials_directories(&self.path)? {
+            let path = self.path.join(&directory);
+            let identity =
+                Credentials::read_identity(&path).with_context(|| format!("cannot rotate {}", path.display()))?;
+            holders.insert(directory, identity);
+        }
         let staging_path = self.path.join(STAGING_DIRECTORY);
         if staging_path.exists() {
             fs::remove_dir_all(&staging_path)?;
         }
-        let addresses = find_members(&self.path, &self.authority)?.addresses;
+        let members = find_members(&self.path, &self.authority)?;
+        // A member's directory may have been moved to its machine, or created by another operator.
+        for node in &members.nodes {
+            let directory = Path::new("nodes").join(&node.name).join("credentials");
+            holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));
+        }
         let cluster = Self { authority: self.authority.generate_successor()?, ..self };
-        cluster.stage_rotation(&staging_path, &directories, &addresses).inspect_err(|_| {
+        cluster.stage_rotation(&staging_path, &holders, &members).inspect_err(|_| {
             // The next rotation removes what this leaves.
             fs::remove_dir_all(&staging_path).ok();
         })?;
         fs::rename(&staging_path, cluster.path.join(ROTATION_DIRECTORY))?;
         sync_directory(&cluster.path)?;
         install_rotation(&cluster.path)?;
-        Ok(directories.iter().map(|directory| cluster.path.join(directory)).collect())
+        let known_addresses = list_api_addresses(&members.nodes);
+        for address in members.addresses.iter().filter(|address| !known_addresses.contains(address)) {
+            eprintln!(
+                "No node answered, so the node at {address} may lack new credentials. If so, restart the others, \
+                 and then run `pessimist cluster issue NAME --node` for it."
+            );
+        }
+        Ok(holders.keys().map(|directory| cluster.path.join(directory)).collect())
     }
 
-    /// Durably writes this authority, and new credentials for each of `directories`, under `staging_path`.
-    fn stage_rotation(&self, staging_path: &Path, directories: &[PathBuf], addresses: &[String]) -> anyhow::Result<()> {
+    /// Durably writes this authority, and new credentials for each of `holders`, under `staging_path`.
+    fn stage_rotation(
+        &self,
+        staging_path: &Path,
+        holders: &BTreeMap<PathBuf, Identity>,
+        members: &Members,
+    ) -> anyhow::Result<()> {
         self.authority.save_files(&staging_path.join("authority"))?;
-        for directory in directories {
+        for (directory, identity) in holders {
             let (current_path, staged_path) = (self.path.join(directory), staging_path.join(directory));
-            let identity = Credentials::read_identity(&current_path)
-                .with_context(|| format!("cannot rotate {}", current_path.display()))?;
-            self.issue_credentials(&staged_path, &identity, addresses)?;
+            self.issue_member_credentials(&staged_path, identity, members)?;
             if current_path.join("ca-key.pem").exists() {
                 self.authority.save_files(&staged_path)?;
             }
             directory.ancestors().try_for_each(|ancestor| sync_directory(&staging_path.join(ancestor)))?;
+        }
+        Ok(())
+    }
+
+    /// Adds the authority's key if `identity` is that of a replica among `members`.
+    fn issue_member_credentials(&self, directory: &Path, identity: &Identity, members: &Members) -> anyhow::Result<()> {
+        self.issue_credentials(directory, identity, &members.addresses)?;
+        if identity.role == Role::Node && members.nodes.iter().any(|node| node.name == identity.name && !node.worker) {
+            self.authority.save_files(directory)?;
         }
         Ok(())
     }
