@@ -15,5 +15,10 @@ counts while the moved replica is silent. docs/recovery.md therefore tests backu
 
 **Cost.** None.
 
+**A slow replica counted as silent.** A developer saw that test fail at a load average of 270, and pauses of its process repeat it. A poll with a leader's report waited only 250 ms for
+the moved replica's. It now waits for every report, up to 2 s, if a replica seems to have left for another epoch:
+`sufficient_poll_waits_for_a_moved_replica_whose_former_machine_tests_a_backup`. A report that misses the 2 s is the open case, for one poll. So if the restart
+took that long, the first test now requires that the replica becomes ready afterwards.
+
 **Still open.** While the moved replica is silent, a replica that restarts reports that it was removed. The expected failure is
 `backup_test_on_the_former_machine_of_a_silent_replica_leaves_the_cluster_alone`.

@@ -39,7 +39,8 @@ pub async fn poll_nodes(node: &Node) -> Poll {
     poll_until(node, |_| false).await
 }
 
-/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds.
+/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds, unless
+/// a replica seems to have left for another epoch.
 pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> Poll {
     let start = Instant::now();
     let mut poll = Poll {
@@ -70,7 +71,7 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
         if deadline.is_none() && is_sufficient(&poll) {
             deadline = Some(Instant::now() + node.transport.scale_timeout(STRAGGLER_TIMEOUT));
         }
-        let result = match deadline {
+        let result = match deadline.filter(|_| !poll.has_departed_replica()) {
             Some(deadline) => timeout_at(deadline.into(), requests.next()).await,
             None => Ok(requests.next().await),
         };

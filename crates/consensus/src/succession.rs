@@ -127,6 +127,14 @@ impl Poll {
         self.list_reports(other).any(is_replica)
     }
 
+    /// Whether a replica seems to have left one cluster for another. Its own report, if it has moved, would refute that.
+    pub fn has_departed_replica(&self) -> bool {
+        let clusters = self.list_clusters();
+        clusters
+            .iter()
+            .any(|&cluster| clusters.iter().any(|&other| other != cluster && self.has_replica_in(cluster, other)))
+    }
+
     fn admits_node(&self, cluster: Cluster, node: &Node) -> bool {
         self.find_latest_report(cluster).is_some_and(|report| report.lists_member(&node.config.node))
     }

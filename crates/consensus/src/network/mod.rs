@@ -9,4 +9,6 @@ mod transport;
 pub use message::{BarrierReply, Call, MembershipChange, NodeBarrier, NodeReport, ProposalResult};
 pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};
+#[cfg(test)]
+pub use transport::REPORT_TIMEOUT;
 pub use transport::{IDLE_TIMEOUT, Transport, is_closed_reply};

@@ -24,7 +24,7 @@ use crate::{Error, Peer};
 /// The server closes a connection after twice this time.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers the three round trips of a new connection at the highest latency that the lease tolerates.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a read barrier before a download, and the fsync of a large snapshot.
 const TRANSFER_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(3);

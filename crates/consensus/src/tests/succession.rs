@@ -2,12 +2,15 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use pessimist_ledger::{Command, SiteStatus};
 use pessimist_protocol::pki::{self, Authority, DEFAULT_CERTIFICATE_LIFETIME};
 use pessimist_protocol::runtime::get_now_ms;
 
 use super::cluster::TestCluster;
+use crate::network::REPORT_TIMEOUT;
+use crate::poll::poll_until;
 use crate::{
     Config, Phase, Role, Status, apply_archived_log, download_ledger, open_ledger_file, override_quorum, restore_ledger,
 };
@@ -441,8 +444,8 @@ async fn backup_ignores_a_backup_test_on_a_removed_replica() {
     assert!(matches!(error, crate::Error::Unavailable(_)), "{error}");
 }
 
-/// Moves node-2 to another machine, and returns the status of node 0 while the former machine tests a backup.
-async fn run_backup_test_after_move(is_moved_replica_silent: bool) -> Status {
+/// Moves node-2 to another machine. Returns the cluster and the index of that machine.
+async fn start_cluster_with_moved_replica() -> (TestCluster, usize) {
     let mut cluster = TestCluster::start_voters(3).await;
     cluster.stop_node(2).await;
     let moved = cluster.add_config(Role::Voter);
@@ -454,6 +457,12 @@ async fn run_backup_test_after_move(is_moved_replica_silent: bool) -> Status {
     cluster.wait_until("the admission commits", admit_node).await;
     cluster.start_node(moved);
     cluster.wait_for_complete_membership().await;
+    (cluster, moved)
+}
+
+/// Returns the status of node 0 while the former machine of node-2 tests a backup.
+async fn run_backup_test_after_move(is_moved_replica_silent: bool) -> Status {
+    let (mut cluster, moved) = start_cluster_with_moved_replica().await;
     let path = create_backup(&cluster).await;
     if is_moved_replica_silent {
         cluster.keeps_runtime_records = true;
@@ -463,14 +472,32 @@ async fn run_backup_test_after_move(is_moved_replica_silent: bool) -> Status {
 
     // A restarted replica polls the former address before it continues.
     cluster.stop_node(0).await;
+    let start = Instant::now();
     cluster.start_node(0);
     cluster.wait_for_status(0, |status| status.is_ready() || status.phase == Phase::Removed).await;
+    // A stall can make one report time out. The replica was then silent for that poll, and the next must correct it.
+    if !is_moved_replica_silent && start.elapsed() >= REPORT_TIMEOUT {
+        cluster.wait_for_status(0, Status::is_ready).await;
+    }
     cluster.get_node(0).get_status()
 }
 
 #[tokio::test]
 async fn backup_test_on_the_former_machine_of_a_moved_replica_leaves_the_cluster_alone() {
     assert!(run_backup_test_after_move(false).await.is_ready());
+}
+
+#[tokio::test]
+async fn sufficient_poll_waits_for_a_moved_replica_whose_former_machine_tests_a_backup() {
+    let (mut cluster, moved) = start_cluster_with_moved_replica().await;
+    let path = create_backup(&cluster).await;
+    start_backup_test(&mut cluster, 2, &path).await;
+    cluster.block_link(0, moved);
+    let start = Instant::now();
+    // Node 0, node 1 and the backup test answer.
+    let poll = poll_until(&cluster.get_node(0).node, |poll| poll.reports.len() >= 3).await;
+    let duration = start.elapsed();
+    assert!(!poll.has_departed_replica() || duration >= REPORT_TIMEOUT, "the poll ended after {duration:?}");
 }
 
 /// See `journal/bug-backup-test-stops-cluster-after-move.md`.
