@@ -64,9 +64,12 @@ async def test_a_gateway_that_drops_early_requests_gets_delays(modbus_site, is_c
 
 
 async def test_a_request_delay_that_makes_each_heartbeat_late_is_reset(modbus_site):
-    site, server = modbus_site, modbus_site.server
+    site, server, loop = modbus_site, modbus_site.server, asyncio.get_running_loop()
+    start_time = loop.time()
 
     async def drop_second_request(frame, forward_frame):
+        # A constant clock is stale after `timeout_seconds`, so any further timeout would prevent the step.
+        await server.set_value("clock", site.plant.clock + int(loop.time() - start_time))
         is_dropped = "request_delay_seconds = 0.128" not in site.read_output() and frame[1] == 1
         return b"" if is_dropped else await forward_frame(frame)
 
