@@ -39,3 +39,20 @@ gets the action for the earlier mean reading. The second condition keeps an inpu
 - The first layer's shift alone also dropped inputs with large trained weights, and gave a holder 0.5.
 
 **Limits.** A jump of 23 scales (0 ± 2 to 45 ± 2) is still extrapolated: the error was up to 0.06 without the sensor, and up to 0.34 at the holder. A required observation is never dropped.
+
+## A plant that joined with distant readings got every round refused
+
+Case `far-optional-sensor-refuses-every-round`. **Found by** a tester of the site agent, as a regression of the repair above.
+
+**How it showed.** One plant's best action depended on a sensor that read 0 to 1, and a plant joined whose sensor read 50 to 51. A reference command then refused 50 of 50 rounds.
+The fleet check refused five rounds and then published the loss: the shared policy's cost rose from 0.034 to 0.040.
+
+**Cause.** The pooled statistics moved by over 32 scales, so each candidate dropped an input that the first plant still used. That loss does not shrink with the step.
+
+**Fix.** After a refusal, and in a run of one round, an input stays if any site's readings remain in the trained range. After two refusals by a reference command, every input stays.
+The fleet check does not score the shared file, so under it an input whose trained range no site reads is always dropped.
+
+**Tests.** `retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings` and `retry_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads`.
+
+**Cost.** One refused round. A kept input is extrapolated at the new plant and at the pooled mean until it is trained there. So if a working sensor joins a stuck one
+in such a round, the error is that of the second failed attempt above, 0.11.

@@ -122,15 +122,24 @@ impl Normalization {
         }
     }
 
+    /// Returns whether the typical values of `column` in `target` are in the range of a network in `self`'s coordinates.
+    pub fn is_in_trained_range(&self, target: &Self, column: usize) -> bool {
+        self.measure_distance(target, column) <= MAX_EXTRAPOLATION_DISTANCE
+    }
+
+    /// Returns how many of `self`'s scales the typical values of `column` in `target` lie from `self`'s mean.
+    fn measure_distance(&self, target: &Self, column: usize) -> f32 {
+        self.normalize_value(column, target.mean[column]).abs() + target.scale[column] / self.scale[column]
+    }
+
     /// Replaces by 0 each of `columns` at whose typical values in `target` the output of `network` is arbitrary, as after
     /// the repair of a stuck sensor. The shared policy reads an absent input as `target`'s mean, and a fit does not recover
     /// from the weights that the conversion would give.
     pub fn reset_extrapolated_inputs(&self, network: &mut Mlp, target: &Self, columns: &[usize]) {
-        let conversion = self.get_conversion(target);
         let layer = network.get_architecture().iterate_layers().next().expect("a network has a layer");
         let is_extrapolated = |column: usize| {
             let rows = network.get_parameters()[layer.get_weight_range()].chunks_exact(layer.input_width);
-            let distance = conversion.mean[column].abs() + conversion.scale[column];
+            let distance = self.measure_distance(target, column);
             distance > MAX_EXTRAPOLATION_DISTANCE
                 && distance * compute_root_mean_square(rows.map(|row| row[column])) > MAX_PREACTIVATION_SHIFT
         };

@@ -37,7 +37,7 @@ pub fn read_local_policy(tensors: &TensorMap, model: &GlobalModel, settings: &Se
 /// Returns the model of a fleet that consists of one site, with `policy` in that site's coordinates.
 pub fn create_single_site_model(model: &GlobalModel, statistics: &LogStatistics, policy: &Mlp) -> GlobalModel {
     let mut model = model.clone();
-    fleet::update_statistics(&mut model, &[statistics], Default::default());
+    fleet::update_statistics(&mut model, &[statistics], Default::default(), fleet::InputReset::All);
     model.network = model.convert_site_network(policy, &statistics.profile, &statistics.moments.replace_zero_scales());
     model.header.phase = Phase::Improvement;
     model

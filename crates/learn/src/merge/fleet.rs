@@ -137,9 +137,23 @@ fn get_inverse_size(site: &LogStatistics, size_scaling: &SizeScaling, index: usi
     if site.profile.is_absent(index) { f32::NAN } else { size_scaling.get_factor(&site.profile, index).recip() }
 }
 
+/// Which optional inputs are reset once their pooled readings have moved far beyond the trained range.
+#[derive(Clone, Copy)]
+pub enum InputReset {
+    All,
+    /// Only those at which no site's readings remain in that range.
+    Unused,
+    None,
+}
+
 /// Replaces the statistics in `model` by those of `sites`. Each site's policy stays the same function, except that it
-/// ignores an optional observation that has moved far beyond the trained range, until it is trained further.
-pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut size_scaling: SizeScaling) {
+/// ignores the inputs that `input_reset` selects, until it is trained further.
+pub fn update_statistics(
+    model: &mut GlobalModel,
+    sites: &[&LogStatistics],
+    mut size_scaling: SizeScaling,
+    input_reset: InputReset,
+) {
     if sites.is_empty() {
         return;
     }
@@ -161,8 +175,14 @@ pub fn update_statistics(model: &mut GlobalModel, sites: &[&LogStatistics], mut 
         }
     }
     let optional_columns: Vec<_> = (0..count).filter(|&column| header.observations[column].optional).collect();
+    let may_reset = |&column: &usize| match input_reset {
+        InputReset::All => true,
+        InputReset::Unused => !moments.iter().any(|site| earlier.is_in_trained_range(&site.observation, column)),
+        InputReset::None => false,
+    };
+    let reset_columns: Vec<_> = optional_columns.iter().copied().filter(may_reset).collect();
     for network in [&mut model.network].into_iter().chain(&mut model.size_independent_network) {
-        earlier.reset_extrapolated_inputs(network, &normalizations.observation, &optional_columns);
+        earlier.reset_extrapolated_inputs(network, &normalizations.observation, &reset_columns);
     }
     earlier.compensate_absent_inputs(&mut model.network, &normalizations.observation, &optional_columns);
     model.network = header.normalizations.convert_policy(&model.network, &normalizations);

@@ -181,7 +181,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
 
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
-    fleet::update_statistics(&mut model, &usable_sites, size_scaling);
+    fleet::update_statistics(&mut model, &usable_sites, size_scaling, select_input_reset(input));
     model.header.settings = states.settings.clone();
     state.run.disputed_actions.clone_from(&disputed_actions);
     state.run.has_new_sizes &= !is_resized;
@@ -206,6 +206,20 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
             }
         });
     Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics, disputed_actions })
+}
+
+/// A reset does not shrink with the step, and the gate may refuse it in every round. So a retry, or a round that has
+/// none, keeps each input that a site still uses. Keeping the others can ruin the shared policy, which only an external
+/// check scores.
+fn select_input_reset(input: MergeInput) -> fleet::InputReset {
+    let is_only_round = input.position.round_count == 1;
+    if input.check.is_some() && input.step_scale <= REPEATED_REFUSAL_STEP_SCALE {
+        fleet::InputReset::None
+    } else if input.step_scale < 1.0 || is_only_round {
+        fleet::InputReset::Unused
+    } else {
+        fleet::InputReset::All
+    }
 }
 
 /// Returns the fraction by which a candidate's inherited action ranges approach the task's.

@@ -574,3 +574,58 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
         }
     }
 }
+
+/// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a round at `step_scale` after a
+/// plant with a wind of 50 to 51 has joined. Returns the shared policy's slope in the wind, relative to that before.
+fn measure_remaining_sensor_effect(
+    is_holder_present: bool,
+    has_check: bool,
+    step_scale: f32,
+    round_count: usize,
+) -> f32 {
+    let mut task = create_pump_task("");
+    task.observations[1].max = 100.0;
+    let generate_log = |seed, wind_offset: Option<f32>| {
+        let (mut builder, mut rng) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(seed));
+        builder.start_segment("pump", 0);
+        for _ in 0..2000 {
+            let [load, wind, speed]: [f32; 3] = rng.random();
+            builder.push_row(
+                &[load, wind_offset.map_or(0.0, |offset| wind + offset)],
+                &[speed],
+                -(speed - wind).powi(2),
+                false,
+            );
+        }
+        Log { is_observation_absent: vec![false, wind_offset.is_none()], ..builder.build_log() }
+    };
+    let measure_slope = |model: &GlobalModel| {
+        compute_action(&model.get_policy(), &[0.5, 0.8]) - compute_action(&model.get_policy(), &[0.5, 0.2])
+    };
+    let mut logs = vec![generate_log(0, Some(0.0)), generate_log(1, None)];
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
+    let earlier_slope = measure_slope(&fleet.run_night(20, |_, _| ()).model);
+    assert!(earlier_slope > 0.1, "the policy did not learn the sensor: slope {earlier_slope}");
+    logs.push(generate_log(3, Some(50.0)));
+    fleet.replace_logs(&task, &logs[usize::from(!is_holder_present)..]);
+    (fleet.has_check, fleet.step_scale) = (has_check, step_scale);
+    fleet.models.clear();
+    fleet.run_night(round_count, |_, _| ());
+    measure_slope(&fleet.models[0]) / earlier_slope
+}
+
+/// See `journal/bug-absent-sensor-shifts-policies.md`.
+#[test]
+fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
+    for case @ (is_holder_present, has_check, step_scale, round_count) in
+        [(true, false, 0.5, 2), (true, false, 1.0, 1), (false, true, 0.25, 2)]
+    {
+        let effect = measure_remaining_sensor_effect(is_holder_present, has_check, step_scale, round_count);
+        assert!(effect > 0.5, "{case:?}: {effect} of the sensor's effect remains");
+    }
+}
+
+#[test]
+fn retry_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads() {
+    assert_eq!(measure_remaining_sensor_effect(false, false, 0.25, 2), 0.0);
+}
