@@ -27,5 +27,9 @@ and those that may have it, silent ones included, are a majority. One replica th
 
 **Cost.** A new internal route, on which an earlier build counts as silent. An edit is saved only once a majority has dropped the old contents. If a file differs, a replica that hangs delays the backup by 30 s.
 
+**Regression (`backup-mixes-two-tasks`), found by the tester of this fix.** During a rolling edit, the backup kept the old `task.toml` and dropped the log that it names. If `task.toml` is kept, the whole
+saved directory now is. The test is `test_backup_during_a_rolling_edit_keeps_the_files_of_the_saved_task`. Keeping the whole directory for any confirmed file was rejected: one file that only this node has
+deleted would then freeze the saved task. The second test above now returns its node to the current `task.toml` before it edits other files.
+
 **Still open.** A backup takes files only from its own node and from the previous backup. So an outdated node's file is saved in a new backup, or if the other replicas have changed it since the
 last one, or if a majority is outdated. The expected failure is `test_first_backup_saves_a_script_that_only_its_node_lacks`.

@@ -37,5 +37,8 @@ With `mount --bind` under the real program, no row was lost: on a used disk, on 
 
 **Cost.** Four file status calls for each poll. The disk's pending row can follow the copied rows in its file. Import sorts them.
 
+**A step that is recorded twice (`late-mount-repeats-step`), found by the tester of this fix.** A stop, a restart and the mount within one step leave two rows with its timestamp, also before the fix.
+The earlier lacks the setpoints and the reward, and import uses the later of two such rows. Skipping the later row would lose the reward, so both stay.
+
 **Still open.** If the service ends before the mount or before its next poll, its rows stay hidden, since no unprivileged process can reach them afterwards. `mount --bind` of the parent
 file system shows them. The expected failure is `late_mount_keeps_the_rows_of_a_service_that_ended_before_it`.

@@ -278,6 +278,7 @@ def test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one(cl
     assert install_and_save("task.toml", dict.fromkeys("abc", second_text)) == second_text
     # Neither task has run.
     assert install_and_save("task.toml", {"b": first_text}) == second_text
+    assert install_and_save("task.toml", {"b": second_text}) == second_text
     assert install_and_save("scratch.log", {"a": "a", "b": "1", "c": "c"}) == "1"
     assert install_and_save("scratch.log", {"b": "2"}) == "2"
     assert install_and_save("modules/model.py", dict.fromkeys("abc", "1")) == "1"
@@ -287,6 +288,22 @@ def test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one(cl
     cluster.stop_process("c")
     assert install_and_save("modules/model.py", {"b": "1"}) == "2"
     assert install_and_save("modules/model.py", dict.fromkeys("ab", "3")) == "3"
+
+
+def test_backup_during_a_rolling_edit_keeps_the_files_of_the_saved_task(cluster):
+    def read_saved_files():
+        return {path.name: path.read_bytes() for path in (cluster.root / "backup/task").iterdir()}
+
+    create_backup(cluster)
+    expected = read_saved_files()
+    for name in "abc":
+        with (cluster.root / name / "task/reference.csv").open("a") as log:
+            log.write("\n")
+    directory = cluster.root / "b/task"
+    (directory / "reference.csv").rename(directory / "renamed.csv")
+    (directory / "task.toml").write_text(TASK.replace("reference.csv", "renamed.csv"))
+    create_backup(cluster)
+    assert read_saved_files() == expected
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a backup copies only its own node's task files")

@@ -25,7 +25,7 @@ use serde::Serialize;
 use crate::installed_task::read_installed_task;
 use crate::peers::Peers;
 use crate::server::create_consensus_config;
-use crate::task_files::keep_confirmed_files;
+use crate::task_files::{keep_saved_files, list_confirmed_files};
 use crate::{BlobKey, BlobStore, CoordinatorConfig};
 
 const LEDGER_FILE: &str = "ledger.redb";
@@ -120,7 +120,16 @@ async fn save_node_files(
     })?;
     // As in the choice of a run's task, the ledger outranks a majority of the replicas.
     if !is_task_outdated(&saved_path, &staged_path, ledger)? {
-        keep_confirmed_files(&saved_path, &staged_path, &config.name, &ledger.list_nodes()?, peers).await?;
+        let paths = list_confirmed_files(&saved_path, &staged_path, &config.name, &ledger.list_nodes()?, peers).await?;
+        // The node's other files belong to its own task.
+        if paths.iter().any(|path| path == TASK_FILE) {
+            tracing::warn!(
+                "the backup keeps its task, since other replicas have its {TASK_FILE} and {} does not",
+                config.name
+            );
+            return remove_directory(&staged_path);
+        }
+        keep_saved_files(&saved_path, &staged_path, &config.name, &paths)?;
     }
     if path.try_exists()? {
         remove_directory(&previous_path)?;

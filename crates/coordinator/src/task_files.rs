@@ -32,15 +32,15 @@ fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Copies a file of `saved` over `staged`, the copy of node `own_name`'s directory, if another replica confirms its
-/// content and those that may have it are a majority. Neither a scratch file nor a minority that missed an update does that.
-pub async fn keep_confirmed_files(
+/// Lists each file of `saved` that differs in `staged`, the copy of node `own_name`'s directory, if another replica confirms
+/// its content and those that may have it are a majority. Neither a scratch file nor a minority that missed an update does that.
+pub async fn list_confirmed_files(
     saved: &Path,
     staged: &Path,
     own_name: &str,
     nodes: &[Node],
     peers: &Peers,
-) -> io::Result<()> {
+) -> io::Result<Vec<String>> {
     let files = if saved.is_dir() { list_files(saved)? } else { Vec::new() };
     let find_changed_file = |path: &PathBuf| {
         let relative_path = path.strip_prefix(saved).ok()?.to_str()?;
@@ -50,7 +50,7 @@ pub async fn keep_confirmed_files(
     };
     let (paths, digests): (Vec<_>, Vec<_>) = files.iter().filter_map(find_changed_file).unzip();
     if paths.is_empty() {
-        return Ok(());
+        return Ok(paths);
     }
     // A replica that is rejoining is a voter twice.
     let voters: BTreeMap<_, _> =
@@ -60,12 +60,20 @@ pub async fn keep_confirmed_files(
         false => peers.get_node_peer(voter).fetch_task_digests(&paths, DIGEST_TIMEOUT).await.ok(),
     });
     let replies: Vec<_> = join_all(requests).await.into_iter().flatten().collect();
-    for (index, (path, digest)) in paths.iter().zip(digests).enumerate() {
-        let digest = Some(digest);
+    let is_confirmed = |index: usize| {
+        let digest = Some(digests[index].clone());
         let opponent_count = replies.iter().filter(|reply| reply.get(index) != Some(&digest)).count();
+        opponent_count < replies.len() && 2 * opponent_count < voters.len()
+    };
+    Ok(paths.into_iter().enumerate().filter(|(index, _)| is_confirmed(*index)).map(|(_, path)| path).collect())
+}
+
+/// Copies `paths` from `saved` over `staged`, the copy of node `own_name`'s directory.
+pub fn keep_saved_files(saved: &Path, staged: &Path, own_name: &str, paths: &[String]) -> io::Result<()> {
+    for path in paths {
         let target = staged.join(path);
         let has_other_layout = target.is_dir() || target.ancestors().skip(1).any(Path::is_file);
-        if opponent_count < replies.len() && 2 * opponent_count < voters.len() && !has_other_layout {
+        if !has_other_layout {
             tracing::warn!("the backup keeps its {path}, which other replicas have, instead of that of {own_name}");
             let file = File::open(saved.join(path))?;
             target.parent().map(fs::create_dir_all).transpose()?;
