@@ -104,14 +104,17 @@ impl Storage {
                 .and_then(|()| if is_new { sync_directory(&self.directory) } else { Ok(()) })
         } else {
             let temporary_path = path.with_extension("tmp");
-            write_file(&temporary_path).and_then(|file| {
-                if matches!(slot, Slot::LatestModel) {
-                    return fs::rename(&temporary_path, &path);
-                }
-                file.sync_data()?;
-                fs::rename(&temporary_path, &path)?;
-                sync_directory(&self.directory)
-            })
+            write_file(&temporary_path)
+                .and_then(|file| {
+                    if matches!(slot, Slot::LatestModel) {
+                        return fs::rename(&temporary_path, &path);
+                    }
+                    file.sync_data()?;
+                    fs::rename(&temporary_path, &path)?;
+                    sync_directory(&self.directory)
+                })
+                // A partial file would keep the last free bytes of a full disk.
+                .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         };
         result.with_context(|| format!("cannot write {}", path.display()))
     }
@@ -236,6 +239,16 @@ fn encode_header(number: u64, contents: &[u8]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn failed_write_leaves_no_temporary_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open_directory(directory.path()).unwrap();
+        let path = storage.get_path(Slot::LatestModel);
+        fs::create_dir(&path).unwrap();
+        storage.write_slot(Slot::LatestModel, 1, b"model").unwrap_err();
+        assert!(!path.with_extension("tmp").exists());
+    }
 
     #[test]
     fn torn_slot_reads_as_absent() {
