@@ -19,6 +19,8 @@ use crate::{AdvicePolicy, Advisor, Decision, SupervisorState, TrialConfig, Trial
 
 /// The states are also stored this often, so that repeated crashes cannot refill a budget.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+/// A withdrawal need not change the policy file. Its check reads several files, which is too slow for each row.
+const WITHDRAWAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A row is current if it is within this many steps of the system clock.
 const CURRENT_STEP_COUNT: f64 = 2.0;
 
@@ -41,6 +43,7 @@ pub struct LiveAdvisor {
     policy_version: Option<[FileVersion; 2]>,
     /// Whether the policy file must count as absent.
     is_withdrawn: Box<dyn Fn() -> bool + Send>,
+    withdrawal_checked_at: Instant,
     /// Of the supervisor's and the trial's state, as this process last read or wrote them.
     state_versions: [FileVersion; 2],
     saved_event_count: usize,
@@ -81,6 +84,7 @@ impl LiveAdvisor {
             policy_path: policy_path.into(),
             policy_version: None,
             is_withdrawn: Box::new(|| false),
+            withdrawal_checked_at: Instant::now(),
             state_versions,
             saved_event_count: 0,
             saved_step_count: 0,
@@ -93,7 +97,8 @@ impl LiveAdvisor {
         Ok(live)
     }
 
-    /// `is_withdrawn` is called before a policy file is used, since an earlier copy can bring a withdrawn one back.
+    /// `is_withdrawn` is called before a policy file is used, since an earlier copy can bring a withdrawn one back,
+    /// and while it is used, since its removal can fail.
     pub fn with_withdrawal_check(mut self, is_withdrawn: impl Fn() -> bool + Send + 'static) -> Self {
         (self.is_withdrawn, self.policy_version) = (Box::new(is_withdrawn), None);
         self.reload_policy();
@@ -104,8 +109,11 @@ impl LiveAdvisor {
     pub fn reload_policy(&mut self) -> bool {
         let mut version =
             [&self.policy_path, &get_supplement_path(&self.policy_path)].map(|path| read_file_version(path));
-        if self.policy_version != Some(version) && (self.is_withdrawn)() {
-            version[0] = Err(ErrorKind::NotFound);
+        if self.policy_version != Some(version) || self.withdrawal_checked_at.elapsed() >= WITHDRAWAL_CHECK_INTERVAL {
+            self.withdrawal_checked_at = Instant::now();
+            if (self.is_withdrawn)() {
+                version[0] = Err(ErrorKind::NotFound);
+            }
         }
         if self.policy_version.replace(version) == Some(version) {
             return false;

@@ -32,6 +32,22 @@ fn a_running_advisor_follows_a_release_a_rollback_and_a_withdrawal() {
 }
 
 #[test]
+fn a_running_advisor_follows_a_withdrawal_that_leaves_the_policy_file() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let [path, hold_path] = ["policy.onnx", "hold.json"].map(|name| directory.path().join(name));
+    fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
+    let checked_path = hold_path.clone();
+    let advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+    let mut advisor = advisor.with_withdrawal_check(move || checked_path.exists());
+    let mut get_status = || plant.run_steps(1, |row| advisor.decide_row(row))[0].status;
+    assert_eq!(get_status(), Status::Ok);
+    fs::write(&hold_path, "").unwrap();
+    // The interval of the withdrawal check.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert_eq!(get_status(), Status::Baseline);
+}
+
+#[test]
 fn a_trial_keeps_its_offsets_through_a_crash() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let (path, config) = (directory.path().join("policy.onnx"), create_trial_config());
