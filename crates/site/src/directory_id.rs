@@ -15,6 +15,8 @@ use crate::history::HISTORY_FILE;
 use crate::storage::{read_if_present, write_if_changed};
 
 pub(crate) const DIRECTORY_ID_FILE: &str = "data-directory-id.txt";
+/// Holds the ID of a copy that could not be replaced, and then the ID that it stands for.
+const ID_ALIAS_FILE: &str = "data-directory-alias.txt";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum DirectoryState {
@@ -81,12 +83,23 @@ impl DirectoryIdentity {
 
 /// Tells whether the agent last ran with another data directory.
 pub(crate) fn is_directory_replaced(config: &SiteConfig) -> Result<bool> {
-    let expected = read_if_present(&config.credentials_directory.join(DIRECTORY_ID_FILE))?;
-    Ok(expected.is_some() && expected != read_if_present(&config.data_directory.join(DIRECTORY_ID_FILE))?)
+    let Some(expected) = read_if_present(&config.credentials_directory.join(DIRECTORY_ID_FILE))? else {
+        return Ok(false);
+    };
+    let Some(actual) = read_if_present(&config.data_directory.join(DIRECTORY_ID_FILE))? else { return Ok(true) };
+    Ok(expected != actual
+        && read_if_present(&config.data_directory.join(ID_ALIAS_FILE))? != Some([expected, actual].concat()))
 }
 
 /// Makes the data directory the expected one.
 pub(crate) fn record_directory_id(config: &SiteConfig) -> Result<()> {
+    record_directory_id_with(config, |path, id| write_if_changed(path, id, PUBLIC_MODE))
+}
+
+fn record_directory_id_with(
+    config: &SiteConfig,
+    write_copy: impl Fn(&Path, &[u8]) -> std::io::Result<()>,
+) -> Result<()> {
     let path = config.data_directory.join(DIRECTORY_ID_FILE);
     let id = match read_if_present(&path)? {
         Some(id) => id,
@@ -97,5 +110,43 @@ pub(crate) fn record_directory_id(config: &SiteConfig) -> Result<()> {
         }
     };
     let path = config.credentials_directory.join(DIRECTORY_ID_FILE);
-    write_if_changed(&path, &id, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))
+    let result = write_copy(&path, &id).with_context(|| format!("cannot write {}", path.display()));
+    // `credentials_directory` may be read-only.
+    if result.is_err()
+        && let Some(outdated_id) = read_if_present(&path)?
+    {
+        let path = config.data_directory.join(ID_ALIAS_FILE);
+        write_if_changed(&path, &[outdated_id, id].concat(), PUBLIC_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn unwritable_copy_reports_each_lost_directory_once() {
+        let [data, credentials] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let config = SiteConfig {
+            data_directory: data.path().into(),
+            credentials_directory: credentials.path().into(),
+            ..SiteConfig::default()
+        };
+        record_directory_id(&config).unwrap();
+        let copy_path = credentials.path().join(DIRECTORY_ID_FILE);
+        // Modes do not restrict root, so the write itself is replaced.
+        let refuse_write = |_: &Path, _: &[u8]| Err(ErrorKind::ReadOnlyFilesystem.into());
+        let first_id = fs::read(&copy_path).unwrap();
+        for _ in 0..2 {
+            fs::remove_file(data.path().join(DIRECTORY_ID_FILE)).unwrap();
+            assert!(is_directory_replaced(&config).unwrap());
+            record_directory_id_with(&config, refuse_write).unwrap_err();
+            assert!(!is_directory_replaced(&config).unwrap());
+            assert_eq!(fs::read(&copy_path).unwrap(), first_id);
+        }
+    }
 }
