@@ -23,6 +23,7 @@ use crate::hold::HoldFiles;
 use crate::policy_directory::{POLICY_FILE, PolicyDirectory, PolicyFiles};
 use crate::records::{HoldRecord, PolicyRecord};
 use crate::release_state::{ReleaseState, ReleaseStateFiles};
+use crate::site_policy::MergeDiagnosis;
 
 const UNDONE_REASON: &str = "the alliance withdrew or rolled back this release";
 
@@ -140,6 +141,7 @@ impl PolicyStore {
     /// Keeps the installed policy until [`Self::approve_release`] or [`Self::resume_releases`].
     pub fn hold_releases(&self) -> Result<()> {
         let _lock = self.lock_directory()?;
+        self.copy_fault_to_latest().unwrap_or_else(|error| tracing::warn!("{error:#}"));
         self.hold_files.write_hold(HoldRecord { is_after_data_loss: false, ..self.hold_files.read_hold() })?;
         self.ensure_durable_hold()
     }
@@ -154,6 +156,7 @@ impl PolicyStore {
     /// Returns the plant to its own controller, and holds releases.
     pub fn withdraw_policy(&self) -> Result<()> {
         let _lock = self.lock_directory()?;
+        self.copy_fault_to_latest().unwrap_or_else(|error| tracing::warn!("{error:#}"));
         let write_hold =
             || self.hold_files.write_hold(HoldRecord { withdrawn_at_ms: Some(get_now_ms()), ..HoldRecord::default() });
         // On a full disk the policy is removed all the same, which frees space for the hold.
@@ -192,6 +195,7 @@ impl PolicyStore {
     /// Installs the latest release, which must be `expected_release` if that is given. A hold stays.
     pub fn approve_release(&self, expected_release: Option<u64>) -> Result<()> {
         let _lock = self.lock_directory()?;
+        self.copy_fault_to_latest()?;
         let latest = self.latest_directory.read_record()?.context("no release has reached this site yet")?;
         let release = latest.release.release;
         if let Some(expected) = expected_release {
@@ -209,6 +213,7 @@ impl PolicyStore {
     /// Installs the latest release, and ends the hold.
     pub fn resume_releases(&self) -> Result<()> {
         let _lock = self.lock_directory()?;
+        self.copy_fault_to_latest()?;
         let latest = self.latest_directory.read_record()?;
         self.hold_files.ensure_copies_reachable()?;
         ensure!(
@@ -223,6 +228,54 @@ impl PolicyStore {
             self.install_policy(&latest, self.latest_directory.read_files()?.as_ref())?;
         }
         self.hold_files.remove_hold()
+    }
+
+    /// Without a hold, `released/` is written before `latest/`, so a crash can leave a new fault only there.
+    fn copy_fault_to_latest(&self) -> Result<()> {
+        let latest = self.latest_directory.read_valid_record().unwrap_or_default();
+        if let Some(installed) = self.released_directory.read_valid_record()
+            && installed.diagnosis.is_some()
+            && installed.diagnosis != latest.diagnosis
+            && installed.release.release >= latest.release.release
+            && !self.hold_files.is_held()?
+        {
+            self.latest_directory.write_policy(&installed, self.released_directory.read_files()?.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// Applies `diagnosis` to the stored policy if it is stricter than the stored one. It needs no log and no model.
+    pub(crate) fn store_fault(&self, diagnosis: &MergeDiagnosis) -> Result<()> {
+        let read_outdated_record = || {
+            (self.latest_directory.read_valid_record()).filter(|record| {
+                diagnosis.is_stricter_than(record.diagnosis.as_deref()) && !self.is_release_undone(&record.release)
+            })
+        };
+        // The first test takes no lock, so that a paused agent does not block the engineer's commands.
+        if read_outdated_record().is_none() {
+            return Ok(());
+        }
+        let _lock = self.lock_directory()?;
+        self.copy_fault_to_latest()?;
+        let Some(earlier) = read_outdated_record() else { return Ok(()) };
+        let mut record = PolicyRecord {
+            adopted: false,
+            verdict: None,
+            estimated_gain: None,
+            estimated_gain_percent: None,
+            diagnosis: diagnosis.finding.clone(),
+            diagnosis_version: diagnosis.version,
+            diagnosis_round: diagnosis.round,
+            ..earlier
+        };
+        // An unreadable policy is removed.
+        let files = self.latest_directory.read_files().ok().flatten().and_then(|files| {
+            let mut policy = SitePolicy::from_onnx(&files.onnx).ok()?;
+            policy.verdict.apply_diagnosis(diagnosis.finding.as_deref());
+            (record.verdict, record.reason) = (Some(policy.verdict.kind), policy.verdict.reason.clone());
+            Some(PolicyFiles { onnx: policy.to_onnx(), ..files })
+        });
+        self.write_latest(&record, files.as_ref())
     }
 
     fn install_policy(&self, record: &PolicyRecord, files: Option<&PolicyFiles>) -> Result<()> {
@@ -475,6 +528,46 @@ mod tests {
         store.approve_release(Some(2)).unwrap();
         store_policy(&store, &create_record(3, 30));
         assert_eq!(read_installed_version(&store), Some(20));
+    }
+
+    #[test]
+    fn fault_applies_to_the_stored_policy_without_a_derivation() {
+        let (store, _directory) = create_store();
+        let mut policy = SitePolicy::from_onnx(include_bytes!("../../safety/tests/version-1/policy.onnx")).unwrap();
+        policy.verdict.kind = VerdictKind::Adopted;
+        let files = PolicyFiles { onnx: policy.to_onnx(), task_text: None };
+        store.store_latest(&PolicyRecord { adopted: true, ..create_record(1, 10) }, Some(&files)).unwrap();
+        for (finding, expected) in [
+            (None, VerdictKind::Adopted),
+            (Some("opposite_effect"), VerdictKind::InsufficientEvidence),
+            (Some("wrong_unit"), VerdictKind::Vetoed),
+        ] {
+            store.store_fault(&MergeDiagnosis { finding: finding.map(Into::into), ..Default::default() }).unwrap();
+            for directory in [&store.released_directory, &store.latest_directory] {
+                let (record, files) = (directory.read_valid_record().unwrap(), directory.read_files().unwrap());
+                assert_eq!((record.adopted, record.diagnosis.as_deref()), (finding.is_none(), finding));
+                assert_eq!(SitePolicy::from_onnx(&files.unwrap().onnx).unwrap().verdict.kind, expected);
+            }
+        }
+    }
+
+    #[test]
+    fn commands_keep_a_fault_that_a_crash_left_only_in_released() {
+        let commands: [fn(&PolicyStore) -> Result<()>; 4] =
+            [PolicyStore::hold_releases, PolicyStore::withdraw_policy, PolicyStore::resume_releases, |store| {
+                store.approve_release(None)
+            }];
+        for command in commands {
+            let (store, directory) = create_store();
+            std::fs::write(directory.path().join(HISTORY_FILE), "").unwrap();
+            store_policy(&store, &create_record(1, 10));
+            let vetoed = PolicyRecord { diagnosis: Some("wrong_unit".into()), ..create_record(2, 20) };
+            store.install_policy(&vetoed, Some(&PolicyFiles { onnx: vec![20], task_text: None })).unwrap();
+            command(&store).unwrap();
+            store.resume_releases().unwrap();
+            assert_eq!(store.read_status().unwrap().installed, Some(vetoed));
+            assert_eq!(read_installed_version(&store), Some(20));
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use pessimist_ledger::Release;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::GainInterval;
 use pessimist_safety::EffectDirections;
+use pessimist_safety::{Verdict, VerdictKind};
 use pessimist_task::{Columns, ImportError, ImportErrorKind, Task};
 
 use crate::background::Problem;
@@ -36,6 +37,19 @@ pub(crate) struct MergeDiagnosis {
     pub(crate) version: Option<u64>,
     /// The round of the judged upload. Nodes of earlier builds report none.
     pub(crate) round: Option<u64>,
+}
+
+impl MergeDiagnosis {
+    /// Whether `self.finding` forbids more than `other_finding`.
+    pub(crate) fn is_stricter_than(&self, other_finding: Option<&str>) -> bool {
+        let rank_finding = |finding: Option<&str>| {
+            let mut verdict =
+                Verdict { kind: VerdictKind::Adopted, reason: String::new(), estimated_gain: None, reward_scale: 1.0 };
+            verdict.apply_diagnosis(finding);
+            (!verdict.allows_trial(), !verdict.is_adopted())
+        };
+        rank_finding(self.finding.as_deref()) > rank_finding(other_finding)
+    }
 }
 
 pub(crate) enum Derivation {

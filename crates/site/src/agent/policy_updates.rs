@@ -9,13 +9,14 @@ use pessimist_ledger::Release;
 use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::SiteView;
+use pessimist_task::Task;
 use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
-use crate::policy_directory::{POLICY_FILE, TASK_FILE, compute_task_hash};
+use crate::policy_directory::{POLICY_FILE, TASK_FILE};
 use crate::policy_store::{PolicyStatus, PolicyStore};
 use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
@@ -45,8 +46,15 @@ struct Schedule {
 }
 
 impl Schedule {
-    /// Takes the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
-    fn update_diagnosis(&mut self, view: &SiteView, is_same_task: impl FnOnce() -> bool) {
+    fn update_diagnosis(&mut self, view: &SiteView, has_same_inputs: impl FnOnce() -> bool) {
+        if let Some(diagnosis) = self.find_new_diagnosis(view, has_same_inputs) {
+            self.diagnosis = diagnosis;
+            (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
+        }
+    }
+
+    /// Returns the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
+    fn find_new_diagnosis(&self, view: &SiteView, has_same_inputs: impl FnOnce() -> bool) -> Option<MergeDiagnosis> {
         let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
         // A restored cluster may report a fault that the site has not heard of, but cannot end one.
         let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.finding.is_some();
@@ -55,10 +63,16 @@ impl Schedule {
             version: view.diagnosis_version,
             round: view.diagnosis_round,
         };
-        if is_final && !is_outdated && reported != self.diagnosis && is_same_task() {
-            self.diagnosis = reported;
-            (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
+        if !is_final || is_outdated || reported == self.diagnosis {
+            return None;
         }
+        if has_same_inputs() {
+            return Some(reported);
+        }
+        // A merge of other columns may have found a fault in a shared one, but cannot clear the release's columns.
+        reported
+            .is_stricter_than(self.diagnosis.finding.as_deref())
+            .then(|| MergeDiagnosis { finding: reported.finding, ..self.diagnosis.clone() })
     }
 
     fn is_retry_due(&self, fingerprint: Option<u64>, now: Instant) -> bool {
@@ -94,6 +108,16 @@ fn get_stored_diagnosis(status: &PolicyStatus) -> MergeDiagnosis {
         .unwrap_or_default()
 }
 
+/// Whether two task texts differ at most in `discount`, so that a merge judges the same data under both.
+fn has_same_inputs(first_text: &[u8], second_text: &[u8]) -> bool {
+    let compute_hash = |text: &[u8]| {
+        let mut task = Task::parse_toml(str::from_utf8(text).ok()?).ok()?;
+        task.discount = 0.0;
+        Some(task.compute_hash())
+    };
+    compute_hash(first_text) == compute_hash(second_text)
+}
+
 pub(super) struct PolicyUpdater<'a> {
     pub(super) source: Arc<LogSource>,
     pub(super) store: PolicyStore,
@@ -127,11 +151,12 @@ impl PolicyUpdater<'_> {
                 self.report.borrow_mut().is_derivation_current = false;
             }
             if let Some((view, contents)) = view.as_ref().zip(contents.as_ref()) {
-                schedule.update_diagnosis(view, || self.is_task_of_last_run(contents));
+                schedule.update_diagnosis(view, || self.has_inputs_of_last_run(contents));
             }
+            self.store_fault(&schedule.diagnosis).await.unwrap_or_else(|error| warnings.log_warning(error));
             if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
                 let release = contents.release.release;
-                let error = self.update_policy(contents, &mut schedule, &mut releases).await.err();
+                let error = self.update_policy(contents, &mut schedule, views.clone(), &mut releases).await.err();
                 let problem = error.map(|error| format!("cannot install release {release}: {error:#}"));
                 problem.iter().for_each(|problem| warnings.log_warning(problem));
                 self.report.borrow_mut().installation_problem = problem;
@@ -144,21 +169,30 @@ impl PolicyUpdater<'_> {
         }
     }
 
-    /// A fault under another task may be in a column that the release does not use, and the reverse.
-    fn is_task_of_last_run(&self, contents: &ReleaseContents) -> bool {
+    fn has_inputs_of_last_run(&self, contents: &ReleaseContents) -> bool {
         let last_text = std::fs::read(self.source.config.data_directory.join(TASK_FILE)).ok();
-        last_text
-            .zip(contents.task_text.as_ref())
-            .is_none_or(|(last, text)| compute_task_hash(&last) == compute_task_hash(text))
+        last_text.zip(contents.task_text.as_ref()).is_none_or(|(last, text)| has_same_inputs(&last, text))
+    }
+
+    /// Stores a fault before the derivation, which a run, a download or the log can delay indefinitely.
+    async fn store_fault(&self, diagnosis: &MergeDiagnosis) -> anyhow::Result<()> {
+        let (store, diagnosis) = (self.store.clone(), diagnosis.clone());
+        run_blocking(move || store.store_fault(&diagnosis)).await
     }
 
     async fn update_policy(
         &self,
         contents: ReleaseContents,
         schedule: &mut Schedule,
+        mut views: watch::Receiver<Option<SiteView>>,
         releases: &mut watch::Receiver<Option<ReleaseContents>>,
     ) -> anyhow::Result<()> {
         let (release, start) = (contents.release, Instant::now());
+        let has_new_fault = |view: &Option<SiteView>| {
+            (view.as_ref())
+                .and_then(|view| schedule.find_new_diagnosis(view, || self.has_inputs_of_last_run(&contents)))
+                .is_some_and(|new| new.is_stricter_than(schedule.diagnosis.finding.as_deref()))
+        };
         let derivation = tokio::select! {
             biased;
             // A later release waits neither for this derivation nor for a log that does not respond.
@@ -166,7 +200,9 @@ impl PolicyUpdater<'_> {
                 releases.mark_changed();
                 return Ok(());
             }
-            result = self.derive_policy(contents, schedule) => result?,
+            // Nor does a fault.
+            Ok(()) = async { views.wait_for(has_new_fault).await.map(drop) } => return Ok(()),
+            result = self.derive_policy(contents.clone(), schedule) => result?,
         };
         let Some((derivation, fingerprint, cpu_time)) = derivation else {
             schedule.refresh_at = compute_next_import_time(Duration::ZERO);
@@ -283,6 +319,27 @@ mod tests {
             let view = SiteView { diagnosis: reported.clone(), is_diagnosis_outdated, ..SiteView::default() };
             schedule.update_diagnosis(&view, || true);
             assert_eq!(&schedule.diagnosis.finding, expected);
+        }
+    }
+
+    #[test]
+    fn merge_of_other_inputs_adds_a_fault_but_ends_none() {
+        let mut schedule = Schedule {
+            is_release_new: false,
+            diagnosis: MergeDiagnosis::default(),
+            refresh_at: Instant::now(),
+            derived_at: Instant::now(),
+            postponed_since: None,
+            failed_fingerprint: None,
+        };
+        let (opposite, wrong_unit) = (Some("opposite_effect"), Some("wrong_unit"));
+        for (reported, expected) in
+            [(None, None), (opposite, opposite), (wrong_unit, wrong_unit), (opposite, wrong_unit), (None, wrong_unit)]
+        {
+            let view =
+                SiteView { diagnosis: reported.map(Into::into), diagnosis_version: Some(9), ..SiteView::default() };
+            schedule.update_diagnosis(&view, || false);
+            assert_eq!((schedule.diagnosis.finding.as_deref(), schedule.diagnosis.version), (expected, None));
         }
     }
 

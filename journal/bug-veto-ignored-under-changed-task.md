@@ -1,0 +1,14 @@
+# No veto reached a plant while the runs trained another task
+
+**Found by** a tester of the site agent.
+
+**Symptom.** After a change of `discount` and a rollback, a plant with `wrong_unit` gave trial setpoints on 547 of 1,000 rows.
+
+**Cause.** The agent discarded each diagnosis unless the last run's task had the release's hash.
+
+**Fix.** A task that differs only in `discount` counts as the same. Under any other task, a run can make the finding stricter, but cannot end it.
+
+**Test.** `merge_of_other_inputs_adds_a_fault_but_ends_none` in crates/site.
+
+**Cost.** A fault in a column that only the new task reads also vetoes the earlier release. Even after a repair,
+that veto lasts until the runs and the release have the same task again.
