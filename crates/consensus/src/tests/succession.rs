@@ -18,7 +18,8 @@ use crate::{
 async fn create_backup(cluster: &TestCluster) -> PathBuf {
     cluster.commit_site(0, "saved").await;
     let path = cluster.directory.path().join("backup.redb");
-    download_ledger(&cluster.configs[0], &path).await.unwrap();
+    // A stall can start an election, during which a download fails.
+    cluster.wait_until("the backup is saved", async || download_ledger(&cluster.configs[0], &path).await.ok()).await;
     path
 }
 
@@ -437,7 +438,7 @@ async fn backup_ignores_a_backup_test_on_a_removed_replica() {
     cluster.stop_node(0).await;
     cluster.commit_site(2, "saved").await;
     let (path, removed_config) = (cluster.directory.path().join("backup.redb"), cluster.configs[0].clone());
-    download_ledger(&removed_config, &path).await.unwrap();
+    cluster.wait_until("the backup is saved", async || download_ledger(&removed_config, &path).await.ok()).await;
     start_backup_test(&mut cluster, 0, &path).await;
     cluster.stop_node(1).await;
     let error = download_ledger(&cluster.configs[1], &path).await.expect_err("the test's ledger was saved");
