@@ -67,9 +67,21 @@ in 14 days and is never paused, as before that fix. It loses 4.7% if the extra f
 **Cause.** `check_price` in `crates/advice/src/supervisor/loss.rs` also sums advised steps, decides once after six hours, and discards the check. A loss that is a large part of the
 price difference looks like the live reward's new price. Without a trial, no steps of the own controller follow that would correct the bias.
 
-**Possible repair, not tried.** Advised steps cannot tell the two apart, so they should only be able to restore the earlier cost, never to confirm the new one. If they look like the new price,
-keep the check, return control until the own controller has settled, and decide on its steps. Charge the advised hours at the resulting bias. That would cost a pause of six hours and the settling time at each real price
-increase, which `advice_continues_while_only_the_reference_has_a_higher_price_and_after_the_live_reward_gets_it` now excludes.
+**Attempt, not merged.** Advised steps cannot tell the two apart, so they could only restore the earlier cost. If they looked like the new price, control returned until
+the own controller had settled and acted for six more hours. A clearly lower cost in those hours lowered the bias, and the advised hours were charged the loss that it had hidden.
+
+| Test plant, 14 days | Loss now | With the attempt |
+|---|---|---|
+| Reference price 30% higher, advice costs 30% more | 30% | 1.4% |
+| 40% higher, 35% more | 35% | 1.4% |
+| 10% higher, 10% more | 10% | 2.0% |
+| First reference 40% higher, 10% more | 10% | 10% |
+
+The expected failure below and `a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price` passed. The cost was a pause of 11 hours at a real price increase,
+and none in 60 days under one reference. Two tests forbid that pause: `a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives` (444 of 576 steps advised) and
+`advice_continues_while_only_the_reference_has_a_higher_price_and_after_the_live_reward_gets_it` (1,020 of 1,152). The other 138 tests of the test plant passed.
+It was not measured with the template, or with references that are fitted again each night.
+[Measuring the bias at intervals](bug-reference-error-hides-loss.md#attempts-to-measure-the-bias-again) does not replace it: with 96 hours, the first two losses were 5.3% and 6.1%.
 
 **Test.** The expected failure is `a_loss_is_detected_if_it_starts_with_the_reference_of_a_higher_price`. With a reference price that is 30% higher, the whole loss of 30% stays hidden,
 against 3.4% if it starts a day later. With one that is 40% higher, that plant's loss of 25% is detected and one of 35% is not.
