@@ -52,7 +52,10 @@ The fleet check refused five rounds and then published the loss: the shared poli
 **Fix.** After a refusal, and in a run of one round, an input stays if any site's readings remain in the trained range. After two refusals by a reference command, every input stays.
 The fleet check does not score the shared file, so under it an input whose trained range no site reads is always dropped.
 
-**Tests.** `retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings` and `retry_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads`.
+**Tests.** `retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings` and `retry_only_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads`.
 
 **Cost.** One refused round. A kept input is extrapolated at the new plant and at the pooled mean until it is trained there. So if a working sensor joins a stuck one
 in such a round, the error is that of the second failed attempt above, 0.11.
+
+**Limits.** If no plant reads the trained range any more, a kept input does not keep the policy there: two rounds later, -18% of its effect remained.
+A reference command that still scores only that range can refuse those rounds, and should then be updated.

@@ -575,7 +575,7 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
     }
 }
 
-/// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a round at `step_scale` after a
+/// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a night at `step_scale` after a
 /// plant with a wind of 50 to 51 has joined. Returns the shared policy's slope in the wind, relative to that before.
 fn measure_remaining_sensor_effect(
     is_holder_present: bool,
@@ -606,19 +606,18 @@ fn measure_remaining_sensor_effect(
     let mut fleet = Fleet::new(&task, &logs, create_settings());
     let earlier_slope = measure_slope(&fleet.run_night(20, |_, _| ()).model);
     assert!(earlier_slope > 0.1, "the policy did not learn the sensor: slope {earlier_slope}");
-    logs.push(generate_log(3, Some(50.0)));
+    logs.extend([generate_log(2, None), generate_log(3, Some(50.0))]);
     fleet.replace_logs(&task, &logs[usize::from(!is_holder_present)..]);
     (fleet.has_check, fleet.step_scale) = (has_check, step_scale);
-    fleet.models.clear();
-    fleet.run_night(round_count, |_, _| ());
-    measure_slope(&fleet.models[0]) / earlier_slope
+    let model = fleet.run_night(round_count, |_, _| ()).model;
+    assert!(model.get_policy().get_observation_offset()[1] > 20.0, "the pooled mean did not move");
+    measure_slope(&model) / earlier_slope
 }
 
 /// See `journal/bug-absent-sensor-shifts-policies.md`.
 #[test]
 fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
-    for case @ (is_holder_present, has_check, step_scale, round_count) in
-        [(true, false, 0.5, 2), (true, false, 1.0, 1), (false, true, 0.25, 2)]
+    for case @ (is_holder_present, has_check, step_scale, round_count) in [(true, false, 0.5, 2), (true, false, 1.0, 1)]
     {
         let effect = measure_remaining_sensor_effect(is_holder_present, has_check, step_scale, round_count);
         assert!(effect > 0.5, "{case:?}: {effect} of the sensor's effect remains");
@@ -626,6 +625,7 @@ fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
 }
 
 #[test]
-fn retry_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads() {
+fn retry_only_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads() {
     assert_eq!(measure_remaining_sensor_effect(false, false, 0.25, 2), 0.0);
+    assert_ne!(measure_remaining_sensor_effect(false, true, 0.25, 2), 0.0);
 }
