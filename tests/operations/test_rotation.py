@@ -1,6 +1,7 @@
 """An interrupted `cluster` command leaves a cluster directory that the next one can use."""
 
 import resource
+import shutil
 import subprocess
 
 import pytest
@@ -63,3 +64,22 @@ def test_a_refused_issue_keeps_the_earlier_holders_key(deployment, cluster_direc
     arguments = ["second", "--credentials", "cluster/operator", "--certificate-lifetime", "20000d"]
     assert "above 30 years" in deployment.run_process("cluster", "issue", *arguments).stderr
     assert read_files(cluster_directory) == files
+
+
+def test_a_directory_from_before_a_rotation_is_refused_until_it_has_the_current_authority(cluster):
+    outdated_directory = shutil.copytree(cluster.root / "cluster", cluster.root / "outdated")
+    cluster.run_command("cluster", "rotate-authority")
+    for name in "abc":
+        cluster.stop_process(name)
+        source = cluster.root / "cluster/nodes" / name / "credentials"
+        shutil.copytree(source, cluster.root / name / "credentials", dirs_exist_ok=True)
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    files, command = read_files(outdated_directory), ["cluster", "rotate-authority", "--directory", "outdated"]
+    assert "from before a rotation" in cluster.run_process(*command).stderr
+    assert read_files(outdated_directory) == files
+
+    for path in (cluster.root / "a/credentials").glob("ca*.pem"):
+        shutil.copy(path, outdated_directory / "authority")
+    cluster.run_command(*command)
+    check_rotated(outdated_directory, files)

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use anyhow::ensure;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
 use pessimist_ledger::{Node, NodeRole};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
@@ -87,7 +88,14 @@ fn fetch_members(authority: &Authority, addresses: &[String]) -> anyhow::Result<
         addresses,
         QUERY_CERTIFICATE_LIFETIME,
     )?;
-    let reports =
-        run_to_completion(async { inspect_nodes(&Client::new(credentials, ClientOptions::default())?, None).await })?;
+    let reports = run_to_completion(async {
+        inspect_nodes(&Client::new(credentials.clone(), ClientOptions::default())?, None).await
+    })?;
+    // The nodes would refuse this authority's certificates, and the sites would refuse its successor.
+    ensure!(
+        !credentials.is_authority_replaced(),
+        "this cluster directory is from before a rotation of the authority; use the current one, or copy the files \
+         ca*.pem from a replica's credentials into its directory `authority`"
+    );
     Ok(reports.into_iter().filter_map(|report| report.member).collect())
 }
