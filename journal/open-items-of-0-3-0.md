@@ -33,4 +33,11 @@ After the corrections of the supervisor, the year benchmark ran again at 62cc32b
 lack of time. The 48 plants saved 6.2%, and the worst 0.1%. The worst 14 days cost 4.7% more, and violations rose by at most 0.04 points. Two plants exceeded a
 bound, and none of 212 nights failed.
 
+At 1c7819f, seed 201 ran for the whole year on two workloads. The other two were stopped for lack of time. None of 106 nights failed, and no plant exceeded a bound.
+
+| | Mean | Best operator | Worst plant | Worst 14 days | Violations, points |
+|---|---|---|---|---|---|
+| `field` | -5.3 | -8.4 | -0.8 | +2.2 | +0.02 |
+| `independent` | -8.6 | -8.2 | -0.4 | +1.1 | +0.09 |
+
 The missed targets for speed, memory and savings are no bugs.
