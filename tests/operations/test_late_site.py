@@ -1,9 +1,10 @@
 """A site that receives a release before any merge has judged its log."""
 
 import random
+import shutil
 
 import pytest
-from deployment import TASK, create_rows, write_log
+from deployment import SITE_CONFIG, TASK, create_rows, write_log
 
 from tools.harness.cluster import wait_until
 
@@ -89,6 +90,62 @@ def test_merge_of_two_sites_keeps_the_refusal_of_a_reversed_meter(deployment):
     for name, expected in [("west", True), ("north", False)]:
         deployment.wait_for_policy(name, version)
         assert ("opposite way" in wait_for_derivation(deployment, name)["reason"]) == expected
+
+
+def add_cost_column(rows):
+    return [row | {"cost": -row["reward"]} for row in rows]
+
+
+def train_single_site(cluster):
+    """Returns the task's text and the released version."""
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (cluster.root / "task/task.toml").write_text(task_text)
+    write_log(cluster.root / "task/reference.csv", add_cost_column(create_rows("reference")))
+    cluster.start_cluster(names="a")
+    cluster.invite_site("north", SITE_CONFIG.replace('"reward"', '"reward", "cost"'))
+    write_log(cluster.root / "north/logs/log.csv", add_cost_column(create_metered_rows("north", 600, meter_gain=1)))
+    assert cluster.enrol_site("north").returncode == 0
+    cluster.start_agent("north")
+    version = cluster.complete_run()["released_version"]
+    assert "opposite way" not in wait_for_judged_reason(cluster, version, version)
+    return task_text, version
+
+
+def wait_for_judged_reason(cluster, version, diagnosis_version):
+    def read_reason():
+        record = wait_for_derivation(cluster, "north")
+        return (record["version"], record.get("diagnosis_version")) == (version, diagnosis_version) and record["reason"]
+
+    return wait_until(read_reason, f"version {version} with the diagnosis of version {diagnosis_version}")
+
+
+def test_rollback_ignores_the_effects_under_another_task(deployment):
+    task_text, version = train_single_site(deployment)
+    (deployment.root / "cost.toml").write_text(task_text.replace('reward = "reward"', 'reward = "cost"'))
+    later_version = deployment.start_run(3, "--wait", "--task", "cost.toml")["released_version"]
+    wait_for_judged_reason(deployment, later_version, later_version)
+    deployment.run_command("releases", "rollback")
+    assert "opposite way" not in wait_for_judged_reason(deployment, version, later_version)
+
+
+@pytest.mark.parametrize("restored_meter_gain", [1, -1])
+def test_restored_site_ignores_the_effects_of_an_earlier_upload(deployment, restored_meter_gain):
+    def write_site_log(meter_gain):
+        write_log(deployment.root / "north/logs/log.csv", create_metered_rows("north", 600, meter_gain))
+
+    train_single_site(deployment)
+    deployment.stop_process("north")
+    deployment.run_command("backup", deployment.root / "backup", "--config", "site.toml", machine="north")
+    write_site_log(-1)
+    deployment.start_agent("north")
+    version = deployment.complete_run()["released_version"]
+    assert "opposite way" not in wait_for_judged_reason(deployment, version, version)
+    deployment.stop_process("north")
+    shutil.rmtree(deployment.root / "north/data")
+    deployment.run_command("restore", deployment.root / "backup", "--config", "site.toml", machine="north")
+    write_site_log(restored_meter_gain)
+    deployment.start_agent("north")
+    assert ("opposite way" in wait_for_judged_reason(deployment, version, version)) == (restored_meter_gain == 1)
 
 
 NO_EARLIER_MAJORITY = pytest.mark.xfail(

@@ -17,7 +17,7 @@ use crate::policy_directory::PolicyFiles;
 use crate::policy_store::PolicyStore;
 use crate::records::PolicyRecord;
 use crate::trainer::{train_policy_from_log, train_site_policy};
-use crate::uploaded_effects::find_uploaded_effects;
+use crate::uploaded_effects::{compute_task_key, find_uploaded_effects};
 
 /// A release with what the site has of it.
 #[derive(Clone, PartialEq)]
@@ -136,10 +136,11 @@ impl ReleaseContents {
         let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
         let mut policy = policy.map_err(Problem::from_training_error)?;
         let mut directions = EffectDirections::from_model(model);
-        if diagnosis.version >= Some(self.release.version) {
-            // Earlier builds recorded no effects, so their uploads count as trained on the current log.
-            let judged_effects = find_uploaded_effects(&source.config.data_directory, diagnosis.round)
-                .unwrap_or_else(|| analysis.evaluator.list_mean_effects());
+        let (directory, current_effects) = (&source.config.data_directory, analysis.evaluator.list_mean_effects());
+        if diagnosis.version >= Some(self.release.version)
+            && let Some(judged_effects) =
+                find_uploaded_effects(directory, diagnosis.round, &compute_task_key(task), current_effects)
+        {
             directions = directions.apply_later_merge(&judged_effects);
         }
         site_model.apply_effect_directions(&mut policy.verdict, &directions);

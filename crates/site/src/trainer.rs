@@ -17,7 +17,7 @@ use crate::background::{Problem, run_in_background};
 use crate::log_source::{LogAnalysis, LogSource};
 use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
 use crate::storage::{Slot, Storage};
-use crate::uploaded_effects::record_uploaded_effects;
+use crate::uploaded_effects::{compute_task_key, record_uploaded_effects};
 
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;
@@ -28,7 +28,8 @@ pub(crate) struct Trainer {
     spec: RunSpec,
     pub(crate) analysis: Arc<LogAnalysis>,
     source: Arc<LogSource>,
-    has_recorded_upload: bool,
+    task_key: String,
+    first_upload_round: Option<u64>,
     storage: Storage,
     learner: Arc<Mutex<SiteLearner>>,
     unsaved_training_time: Duration,
@@ -86,7 +87,8 @@ impl Trainer {
             spec,
             analysis,
             source,
-            has_recorded_upload: false,
+            task_key: compute_task_key(&task),
+            first_upload_round: None,
             storage,
             learner,
             unsaved_training_time: Duration::ZERO,
@@ -132,7 +134,12 @@ impl Trainer {
         self.analysis.evaluator.insert_tensors(&mut tensors);
         self.unsaved_training_time += start.elapsed();
         let upload = tensors.to_bytes();
-        if !self.has_recorded_upload {
+        let directory = &self.source.config.data_directory;
+        let rounds = [self.first_upload_round.unwrap_or(round.round), round.round];
+        let result =
+            record_uploaded_effects(directory, rounds, &self.task_key, self.analysis.evaluator.list_mean_effects());
+        if self.first_upload_round.is_none() {
+            result.map_err(Problem::from_storage_error)?;
             release_freed_memory();
             let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.get_shape().to_vec()));
             let record = UploadRecord {
@@ -141,12 +148,12 @@ impl Trainer {
                 tensor_shapes: shapes.collect(),
                 metadata: tensors.metadata.clone(),
             };
-            let directory = &self.source.config.data_directory;
             write_record(&directory.join(SENT_UPLOAD_FILE), &record, PUBLIC_MODE)
                 .map_err(Problem::from_storage_error)?;
-            record_uploaded_effects(directory, round.round, self.analysis.evaluator.list_mean_effects())
-                .map_err(Problem::from_storage_error)?;
-            self.has_recorded_upload = true;
+            self.first_upload_round = Some(round.round);
+        } else if let Err(error) = result {
+            // The release's signs apply to a round without a record, so a full disk need not end the run.
+            tracing::warn!("cannot record the effects of round {}: {error:#}", round.round);
         }
         Ok(upload.into())
     }

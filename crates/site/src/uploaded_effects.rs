@@ -3,8 +3,10 @@
 use std::path::Path;
 
 use pessimist_protocol::files::PRIVATE_MODE;
+use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 
+use crate::known_tasks::compute_input_hash;
 use crate::records::{read_record, write_record};
 
 const UPLOADED_EFFECTS_FILE: &str = "uploaded-effects.json";
@@ -13,8 +15,22 @@ const MAX_ENTRY_COUNT: usize = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 struct UploadedEffects {
-    /// The first round of each import and its effects, oldest first.
-    entries: Vec<(u64, Vec<f32>)>,
+    /// Oldest first.
+    entries: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    first_round: u64,
+    /// A restored directory has no record of the uploads after its backup.
+    last_round: u64,
+    task_key: String,
+    effects: Vec<f32>,
+}
+
+/// Effects are comparable under tasks with equal keys. The hash alone omits the reward's column.
+pub(crate) fn compute_task_key(task: &Task) -> String {
+    format!("{} {}", compute_input_hash(task), task.columns.reward)
 }
 
 /// A damaged file must not keep the site from training.
@@ -22,39 +38,72 @@ fn read_effects(data_directory: &Path) -> UploadedEffects {
     read_record(&data_directory.join(UPLOADED_EFFECTS_FILE)).ok().flatten().unwrap_or_default()
 }
 
-/// Records `effects` for the uploads from `first_round` on. Call it before the first is sent.
+/// Records `effects` for the uploads from `first_round` to `last_round`. Call it before that of `last_round` is sent.
 pub(crate) fn record_uploaded_effects(
     data_directory: &Path,
-    first_round: u64,
+    [first_round, last_round]: [u64; 2],
+    task_key: &str,
     effects: Vec<f32>,
 ) -> anyhow::Result<()> {
     let UploadedEffects { mut entries } = read_effects(data_directory);
-    entries.retain(|(round, _)| *round < first_round);
+    entries.retain(|entry| entry.first_round < first_round);
     // JSON has no non-finite numbers.
-    entries
-        .push((first_round, effects.into_iter().map(|effect| if effect.is_finite() { effect } else { 0.0 }).collect()));
+    let effects = effects.into_iter().map(|effect| if effect.is_finite() { effect } else { 0.0 }).collect();
+    entries.push(Entry { first_round, last_round, task_key: task_key.into(), effects });
     entries.drain(..entries.len().saturating_sub(MAX_ENTRY_COUNT));
     write_record(&data_directory.join(UPLOADED_EFFECTS_FILE), &UploadedEffects { entries }, PRIVATE_MODE)
 }
 
-/// Returns the effects in the upload of `round`, or in the last one if that is `None`.
-pub(crate) fn find_uploaded_effects(data_directory: &Path, round: Option<u64>) -> Option<Vec<f32>> {
+/// Returns the effects in the upload of `round`, or in the last one if that is `None`. Returns `None` if the upload
+/// has no record or another `task_key`. Earlier builds recorded nothing, so their uploads count as `current_effects`.
+pub(crate) fn find_uploaded_effects(
+    data_directory: &Path,
+    round: Option<u64>,
+    task_key: &str,
+    current_effects: Vec<f32>,
+) -> Option<Vec<f32>> {
     let mut entries = read_effects(data_directory).entries.into_iter();
-    entries.rfind(|(first_round, _)| round.is_none_or(|round| *first_round <= round)).map(|(_, effects)| effects)
+    let Some(entry) = entries.rfind(|entry| round.is_none_or(|round| entry.first_round <= round)) else {
+        return Some(current_effects);
+    };
+    (round <= Some(entry.last_round) && entry.task_key == task_key).then_some(entry.effects)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const CURRENT_EFFECT: f32 = 7.0;
+
+    fn find_effect(directory: &Path, round: Option<u64>, task_key: &str) -> Option<f32> {
+        find_uploaded_effects(directory, round, task_key, vec![CURRENT_EFFECT]).map(|effects| effects[0])
+    }
+
     #[test]
     fn later_import_keeps_the_effects_of_earlier_uploads() {
         let directory = tempfile::tempdir().unwrap();
         // A restart can train a round again.
-        for (first_round, effect) in [(2, -1.0), (5, 1.0), (5, 2.0), (9, f32::NAN)] {
-            record_uploaded_effects(directory.path(), first_round, vec![effect]).unwrap();
+        for (rounds, effect) in [([2, 2], -1.0), ([2, 5], -1.0), ([5, 5], 1.0), ([5, 5], 2.0), ([9, 9], f32::NAN)] {
+            record_uploaded_effects(directory.path(), rounds, "task", vec![effect]).unwrap();
         }
-        let find_effect = |round| find_uploaded_effects(directory.path(), round).map(|effects| effects[0]);
-        assert_eq!([Some(1), Some(4), Some(5), None].map(find_effect), [None, Some(-1.0), Some(2.0), Some(0.0)]);
+        let effects = [Some(1), Some(4), Some(5), None].map(|round| find_effect(directory.path(), round, "task"));
+        assert_eq!(effects, [CURRENT_EFFECT, -1.0, 2.0, 0.0].map(Some));
+    }
+
+    #[test]
+    fn entry_covers_only_its_own_rounds_and_task() {
+        let directory = tempfile::tempdir().unwrap();
+        record_uploaded_effects(directory.path(), [1, 3], "first", vec![1.0]).unwrap();
+        record_uploaded_effects(directory.path(), [7, 9], "second", vec![-1.0]).unwrap();
+        for (round, task_key, expected) in [
+            (Some(3), "first", Some(1.0)),
+            (Some(4), "first", None),
+            (Some(9), "first", None),
+            (None, "first", None),
+            (Some(9), "second", Some(-1.0)),
+            (Some(10), "second", None),
+        ] {
+            assert_eq!(find_effect(directory.path(), round, task_key), expected, "{round:?} {task_key}");
+        }
     }
 }

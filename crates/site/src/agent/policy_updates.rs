@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
+use crate::known_tasks::compute_input_hash;
 use crate::log_source::LogSource;
 use crate::policy_directory::{POLICY_FILE, TASK_FILE};
 use crate::policy_store::{PolicyStatus, PolicyStore};
@@ -110,11 +111,7 @@ fn get_stored_diagnosis(status: &PolicyStatus) -> MergeDiagnosis {
 
 /// Whether two task texts differ at most in `discount`, so that a merge judges the same data under both.
 fn has_same_inputs(first_text: &[u8], second_text: &[u8]) -> bool {
-    let compute_hash = |text: &[u8]| {
-        let mut task = Task::parse_toml(str::from_utf8(text).ok()?).ok()?;
-        task.discount = 0.0;
-        Some(task.compute_hash())
-    };
+    let compute_hash = |text: &[u8]| Some(compute_input_hash(&Task::parse_toml(str::from_utf8(text).ok()?).ok()?));
     compute_hash(first_text) == compute_hash(second_text)
 }
 
