@@ -390,6 +390,21 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     assert!(partial_sum.is_nan() || partial_sum == -5.0, "the partial sum passed for the step's reward: {partial_sum}");
 }
 
+/// See `journal/bug-zero-omitting-feed-hides-loss.md`.
+#[test]
+#[should_panic(expected = "no step has a reward")]
+fn a_held_feed_that_omits_its_zeros_has_rewards() {
+    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
+    let [complete_sum, sparse_sum] = ["0", ""].map(|zero_text| {
+        let format_line =
+            |seconds| format!("\n{seconds},1,900,80,{}", if seconds % 300 == 120 { zero_text } else { "-1" });
+        let lines: String = (0..=6000).step_by(60).map(format_line).collect();
+        read_live_rows(&reader, &format!("{HEADER}{lines}")).pop().unwrap().previous_reward
+    });
+    assert_eq!(complete_sum, -4.0);
+    assert!(sparse_sum == complete_sum, "no step has a reward: {sparse_sum}");
+}
+
 #[test]
 fn a_held_feed_loses_only_the_sums_that_lack_a_summand() {
     for format in ["format.hold_seconds = 300", "format.columns.setpoint.hold_seconds = 3600"] {
