@@ -28,8 +28,10 @@ async def stop_last_old_replica(injector: Injector, replica: Replica) -> None:
     old_policies = await download_policies(injector, replica)
     await replica.stop_with_signal(signal.SIGTERM)
     injector.workload.recorder.record_event("upgrade")
+    # Rounds continue, so a later list could name a version that `policies` lacks.
+    manifests = await injector.workload.list_manifests()
     policies, scores = await download_policies(injector, injector.replicas[0]), read_scores(control_directory)
-    for manifest in await injector.workload.list_manifests():
+    for manifest in manifests:
         version, score = manifest["version"], manifest["score"]
         if version in old_policies:
             score = scores[compute_policy_digest(old_policies[version])]
