@@ -17,4 +17,6 @@ get a snapshot, so the rule needs no new ledger version.
 **Open.** A backup from before the first version lacks that time, and can skip more than a later restore does:
 `forced_restore_skips_the_numbers_of_a_forced_restore_from_before_the_first_version`. Counting from 1970 would cover it, with 12-digit
 numbers after every forced restore; that was not tried. A withdrawal during a restore adds the bound to the last release's number, so after two such
-withdrawals a third restore's can have a lower number. That follows from the code, and was not reproduced.
+withdrawals a third restore's can have a lower number. That is a regression of this fix, which its tester reproduced (`third-restore-withdrawal-has-lower-number`): 86,403,610 against a lost
+172,803,987. The plants still ended their policy, also a held one that was offline, since agents compare epochs and times too. A repair changes a replicated rule, and the old bug was worse.
+The expected failure is `withdrawal_during_a_third_restore_follows_those_of_two_earlier_ones`.

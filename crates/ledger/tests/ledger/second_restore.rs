@@ -172,3 +172,22 @@ fn returned_rollback_undoes_every_release_of_its_version() {
 fn returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost() {
     assert!(is_first_release_undone(false), "release 1 is not undone");
 }
+
+#[test]
+#[should_panic(expected = "the third withdrawal is below the lost one")]
+fn withdrawal_during_a_third_restore_follows_those_of_two_earlier_ones() {
+    let restore_and_withdraw = |ledger: &mut Harness, epoch: u64, now_ms: u64| {
+        ledger.apply_valid(Command::StartEpoch { epoch, now_ms });
+        ledger.apply_valid(Command::WithdrawRelease { release: ledger.get_state().last_release + 1, now_ms });
+        finish_restore(ledger, 0);
+        ledger.get_state().last_release
+    };
+    let (mut backup, _) = create_backups();
+    backup.now_ms += 240 * 3_600_000;
+    complete_run(&mut backup, 102.0);
+    let (mut lost, now_ms) = (backup.clone(), backup.now_ms);
+    restore_and_withdraw(&mut lost, 7, now_ms + 60_000);
+    let lost_release = restore_and_withdraw(&mut lost, 8, now_ms + 120_000);
+    let release = restore_and_withdraw(&mut backup, 9, now_ms + 180_000);
+    assert!(release > lost_release, "the third withdrawal is below the lost one");
+}
