@@ -31,5 +31,8 @@ and those that may have it, silent ones included, are a majority. One replica th
 saved directory now is. The test is `test_backup_during_a_rolling_edit_keeps_the_files_of_the_saved_task`. Keeping the whole directory for any confirmed file was rejected: one file that only this node has
 deleted would then freeze the saved task. The second test above now returns its node to the current `task.toml` before it edits other files.
 
+The next tester found that a differing comment then froze the saved script (`backup-keeps-script-that-no-replica-has`). The whole directory now stays only if the tasks or their references differ.
+The test is `test_backup_saves_a_new_script_although_its_nodes_task_has_another_comment`.
+
 **Still open.** A backup takes files only from its own node and from the previous backup. So an outdated node's file is saved in a new backup, or if the other replicas have changed it since the
 last one, or if a majority is outdated. The expected failure is `test_first_backup_saves_a_script_that_only_its_node_lacks`.

@@ -290,6 +290,15 @@ def test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one(cl
     assert install_and_save("modules/model.py", dict.fromkeys("ab", "3")) == "3"
 
 
+def test_backup_saves_a_new_script_although_its_nodes_task_has_another_comment(cluster):
+    create_backup(cluster)
+    (cluster.root / "b/task/task.toml").write_text(TASK + "# A comment\n")
+    for name in "abc":
+        (cluster.root / name / "task/check.sh").write_text("echo 2.0\n")
+    create_backup(cluster)
+    assert (cluster.root / "backup/task/check.sh").read_text() == "echo 2.0\n"
+
+
 def test_backup_during_a_rolling_edit_keeps_the_files_of_the_saved_task(cluster):
     def read_saved_files():
         return {path.name: path.read_bytes() for path in (cluster.root / "backup/task").iterdir()}

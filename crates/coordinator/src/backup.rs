@@ -19,10 +19,10 @@ use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::files::{PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
-use pessimist_task::Task;
+use pessimist_task::{Reference, Task};
 use serde::Serialize;
 
-use crate::installed_task::read_installed_task;
+use crate::installed_task::{identify_task, read_installed_task};
 use crate::peers::Peers;
 use crate::server::create_consensus_config;
 use crate::task_files::{keep_saved_files, list_confirmed_files};
@@ -122,7 +122,9 @@ async fn save_node_files(
     if !is_task_outdated(&saved_path, &staged_path, ledger)? {
         let paths = list_confirmed_files(&saved_path, &staged_path, &config.name, &ledger.list_nodes()?, peers).await?;
         // The node's other files belong to its own task.
-        if paths.iter().any(|path| path == TASK_FILE) {
+        if paths.iter().any(|path| path == TASK_FILE)
+            && identify_installed_task(&saved_path) != identify_installed_task(&staged_path)
+        {
             tracing::warn!(
                 "the backup keeps its task, since other replicas have its {TASK_FILE} and {} does not",
                 config.name
@@ -140,11 +142,14 @@ async fn save_node_files(
     remove_directory(&previous_path)
 }
 
+fn identify_installed_task(directory: &Path) -> Option<(String, Reference)> {
+    identify_task(&read_installed_task(directory).ok()?)
+}
+
 /// Tells whether both directories' tasks have run, and that in `other` since that in `directory` last ran or was scheduled.
 /// A rebuilt node can be outdated.
 fn is_task_outdated(directory: &Path, other: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
-    let identify_task = |text: &str| Task::parse_toml(text).ok().map(|task| (task.compute_hash(), task.reference));
-    let [task, other_task] = [directory, other].map(|path| identify_task(&read_installed_task(path).ok()?));
+    let [task, other_task] = [directory, other].map(identify_installed_task);
     if task.is_none() || other_task.is_none() || task == other_task {
         return Ok(false);
     }

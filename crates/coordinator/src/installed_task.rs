@@ -22,7 +22,7 @@ pub fn read_installed_task(task_directory: &Path) -> Result<String> {
 }
 
 /// Returns what a run's policy and scores depend on, or `None` for an invalid task.
-fn identify_task(text: &str) -> Option<(String, Reference)> {
+pub fn identify_task(text: &str) -> Option<(String, Reference)> {
     Task::parse_toml(text).ok().map(|task| (task.compute_hash(), task.reference))
 }
 
