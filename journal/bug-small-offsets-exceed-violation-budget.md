@@ -1,4 +1,4 @@
-# A trial's violations exceeded the budget if small offsets caused them
+# A trial's violations exceeded the budget if small offsets caused them (partly open)
 
 **Found by** the tester of the live feed's fixes, as a variant of `hourly-timer-underspends-violation-budget`. 7b0d684 has it too.
 
@@ -25,4 +25,16 @@ independent, and the worst rise in violations from 0.17 to 0.08 points on field;
 
 A followed trial whose own controller violates was paused at most one point more often than before. If the offsets are near 0 or the advice is ignored, violations that the log
 lacks now pause advice until the own controller repeats them: for 8 to 21% of the time with 30 minutes a day, and up to 41% with 3 hours a week or 4 hours a fortnight. That was 0% before.
-Where both the advice and the own controller cause violations, the refunds are generous: with 30 minutes a day from the own controller, a first version of the fix let advice add up to 84 hours in 60 days.
+A [piped history](bug-piped-history-spends-budgets.md) counts as ignored advice.
+
+**Still open.** Where both the advice and the own controller cause violations, the refunds are too large, and the budget of 7 hours fails. The fix's tester measured the hours that advice added:
+
+| The own controller's violations | With the fix | Before |
+|---|---|---|
+| At random, 20 days, 6 runs | 10 to 20 | 19 to 26 |
+| Daily, in a trial, 30 days | 20 | 34 |
+| Daily, under an adopted policy, 30 days | 26.1 | 23.5 |
+
+With 30 minutes a day from the own controller, advice adds 42 hours in 30 days at the in-process plant, and a first version of the fix let it add up to 84 in 60 days. No further fix was attempted.
+
+**Expected failure.** `advice_keeps_the_violation_budget_if_the_own_controller_violates_too`.

@@ -667,6 +667,29 @@ fn piped_history_counts_as_the_own_controllers_in_the_budgets() {
     }
 }
 
+/// See `journal/bug-piped-history-spends-budgets.md`.
+#[test]
+#[should_panic(expected = "the history's violations paused advice")]
+fn the_own_controllers_violations_in_a_piped_history_do_not_pause_advice() {
+    for has_violations in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, None, &path).unwrap();
+        plant.is_following = false;
+        for index in 0..5 * STEPS_PER_DAY {
+            let is_violated =
+                has_violations && index < 4 * STEPS_PER_DAY && (72..96).contains(&(index % STEPS_PER_DAY));
+            plant.stuck_reading = is_violated.then_some((2, -1.0 - 0.01 * (index % 17) as f64));
+            plant.run_steps(1, |row| advisor.decide_row(row));
+        }
+        plant.is_following = true;
+        let decision = plant.run_steps(12, |row| advisor.decide_row_at(row, row.timestamp)).pop().unwrap();
+        let is_paused = has_violations && decision.reason.as_deref() == Some("the violation budget is spent");
+        assert!(!is_paused, "the history's violations paused advice");
+        assert_eq!(decision.status, Status::Ok);
+    }
+}
+
 #[test]
 fn a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice() {
     let [expected, actual] = [false, true].map(|is_restarted| {

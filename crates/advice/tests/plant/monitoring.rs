@@ -16,11 +16,15 @@ fn encode_adopted_policy() -> Vec<u8> {
     encode_site_policy(110.0, VerdictKind::Adopted, 1)
 }
 
-fn sum_spent_fractions(advisor: &Advisor) -> f64 {
+fn sum_margin_fields(advisor: &Advisor, key: &str) -> f64 {
     let state = serde_json::to_value(advisor.get_supervisor_state()).unwrap();
     let margins = state["series"][""]["supervisor"]["margins"].as_array().unwrap();
-    let fractions = margins.iter().flat_map(|margin| [&margin["spent_fraction"], &margin["excess_fraction"]]);
-    fractions.map(|fraction| fraction.as_f64().unwrap()).sum()
+    margins.iter().map(|margin| margin[key].as_f64().unwrap()).sum()
+}
+
+/// The whole spending, for upper bounds. Lower bounds use `spent_fraction` alone, which also limits the offsets.
+fn sum_spent_fractions(advisor: &Advisor) -> f64 {
+    sum_margin_fields(advisor, "spent_fraction") + sum_margin_fields(advisor, "excess_fraction")
 }
 
 fn replace_constraint(row: &Row, value: f32) -> Row {
@@ -45,7 +49,8 @@ fn an_unreadable_constraint_that_recurs_under_advice_spends_the_budget() {
         is_advised = decision.reason.is_none();
         decision
     });
-    assert!(sum_spent_fractions(&advisor) > 0.05, "{}", sum_spent_fractions(&advisor));
+    let spent_fraction = sum_margin_fields(&advisor, "spent_fraction");
+    assert!(spent_fraction > 0.05, "{spent_fraction}");
 }
 
 #[test]
@@ -73,9 +78,9 @@ fn recurring_faults_of_a_constraints_sensor_are_no_violations() {
     }
 }
 
-/// Returns the spent budget after `day_count` days, and the setpoint's change at each start of advice. `is_missing` takes
+/// Returns the advisor after `day_count` days, and the setpoint's change at each start of advice. `is_missing` takes
 /// the number of consecutive advised steps.
-fn run_with_missing_readings(day_count: usize, mut is_missing: impl FnMut(usize) -> bool) -> (f64, Vec<f64>) {
+fn run_with_missing_readings(day_count: usize, mut is_missing: impl FnMut(usize) -> bool) -> (Advisor, Vec<f64>) {
     let mut changes = Vec::new();
     let (mut plant, advisor) = start_active_trial();
     let (mut advisor, mut advised_step_count) = (advisor.copy_for_evaluation(), 1);
@@ -88,13 +93,18 @@ fn run_with_missing_readings(day_count: usize, mut is_missing: impl FnMut(usize)
         }
         decision
     });
-    (sum_spent_fractions(&advisor), changes)
+    (advisor, changes)
+}
+
+fn measure_gap_spending(is_missing: impl FnMut(usize) -> bool) -> f64 {
+    sum_spent_fractions(&run_with_missing_readings(60, is_missing).0)
 }
 
 #[test]
 fn a_reading_that_goes_missing_only_under_advice_spends_the_budget() {
     for delay_step_count in [1, 6] {
-        let (spent_fraction, changes) = run_with_missing_readings(4, |step_count| step_count >= delay_step_count);
+        let (advisor, changes) = run_with_missing_readings(4, |step_count| step_count >= delay_step_count);
+        let spent_fraction = sum_margin_fields(&advisor, "spent_fraction");
         // The charge is proportional to the offset, which each violation reduces.
         let [first_sum, last_sum] = [&changes[..5], &changes[changes.len() - 5..]].map(|part| part.iter().sum::<f64>());
         assert!(spent_fraction > 0.0 && last_sum < 0.25 * first_sum, "{spent_fraction} {changes:?}");
@@ -105,11 +115,11 @@ fn a_reading_that_goes_missing_only_under_advice_spends_the_budget() {
 fn readings_that_go_missing_at_random_or_on_a_schedule_spend_no_budget() {
     for (seed, probability) in [(1, 0.003), (2, 0.02), (3, 0.05), (4, 0.15)] {
         let mut rng = StdRng::seed_from_u64(seed);
-        assert_eq!(run_with_missing_readings(60, |_| rng.random_bool(probability)).0, 0.0, "{probability}");
+        assert_eq!(measure_gap_spending(|_| rng.random_bool(probability)), 0.0, "{probability}");
     }
     for period in [12, 15, 24, 36, 48, STEPS_PER_DAY] {
         let mut step_indexes = 0..;
-        assert_eq!(run_with_missing_readings(60, |_| step_indexes.next().unwrap() % period < 2).0, 0.0, "{period}");
+        assert_eq!(measure_gap_spending(|_| step_indexes.next().unwrap() % period < 2), 0.0, "{period}");
     }
 }
 
@@ -118,7 +128,7 @@ fn scheduled_gaps_that_pause_at_night_spend_no_budget() {
     for (period, active_step_count) in [(24, 192), (24, 144), (18, 144), (18, 216), (15, 120)] {
         let mut step_indexes = (0..STEPS_PER_DAY).cycle();
         let is_missing = |_| step_indexes.next().is_some_and(|index| index < active_step_count && index % period == 0);
-        assert_eq!(run_with_missing_readings(60, is_missing).0, 0.0, "{period} {active_step_count}");
+        assert_eq!(measure_gap_spending(is_missing), 0.0, "{period} {active_step_count}");
     }
 }
 
@@ -128,7 +138,7 @@ fn scheduled_gaps_that_pause_at_night_spend_no_budget() {
 fn scheduled_gaps_with_two_pauses_per_day_spend_no_budget() {
     let mut step_indexes = (0..STEPS_PER_DAY).cycle();
     let is_missing = |_| step_indexes.next().is_some_and(|index| [24, 39, 168].contains(&index));
-    assert_eq!(run_with_missing_readings(60, is_missing).0, 0.0, "independent gaps spent the budget");
+    assert_eq!(measure_gap_spending(is_missing), 0.0, "independent gaps spent the budget");
 }
 
 #[test]
@@ -170,7 +180,7 @@ fn a_violation_within_a_step_is_charged_also_if_it_stops_the_plant() {
             decision
         });
         plant.run_steps(1, |row| advisor.decide_row(&Row { is_running, ..row.clone() }));
-        assert!(sum_spent_fractions(&advisor) > 0.005, "is_running = {is_running}");
+        assert!(sum_margin_fields(&advisor, "spent_fraction") > 0.005, "is_running = {is_running}");
     }
 }
 
@@ -268,7 +278,8 @@ fn a_sensor_that_stays_beyond_its_range_is_no_violation() {
 #[test]
 #[should_panic(expected = "the rare violations spent no budget")]
 fn a_reading_that_goes_missing_after_hours_of_advice_spends_the_budget() {
-    let (spent_fraction, changes) = run_with_missing_readings(30, |step_count| step_count >= 60);
+    let (advisor, changes) = run_with_missing_readings(30, |step_count| step_count >= 60);
+    let spent_fraction = sum_margin_fields(&advisor, "spent_fraction");
     assert!(changes.len() > 20, "{changes:?}");
     assert!(spent_fraction > 0.0, "the rare violations spent no budget in {} fallbacks", changes.len());
 }
@@ -352,4 +363,24 @@ fn advice_continues_at_a_plant_whose_own_controller_violates_as_often() {
         let advised_fraction = count_status(&decisions, Status::Ok) as f64 / decisions.len() as f64;
         assert!(advised_fraction > 0.75, "has_trial {has_trial}: {advised_fraction}");
     }
+}
+
+/// See journal/bug-small-offsets-exceed-violation-budget.md.
+#[test]
+#[should_panic(expected = "the added violations exceed the budget")]
+fn advice_keeps_the_violation_budget_if_the_own_controller_violates_too() {
+    let mut plant = Plant::new("");
+    let mut advisor = plant.create_advisor(&encode_adopted_policy(), None);
+    let (mut phases, mut advised_step_count, mut added_count) = ((0..STEPS_PER_DAY).rev().cycle(), 0, 0);
+    plant.run_steps(30 * STEPS_PER_DAY, |row| {
+        let phase = phases.next().unwrap();
+        let (is_own, is_caused) = (phase < 6, advised_step_count >= 3);
+        added_count += usize::from(is_caused && !is_own);
+        let violating_row = replace_constraint(row, -1.0 - 0.01 * (phase % 17) as f32);
+        let decision = advisor.decide_row(if is_own || is_caused { &violating_row } else { row });
+        advised_step_count = decision.setpoints[0].map_or(0, |_| advised_step_count + 1);
+        decision
+    });
+    let hours = 24.0 * added_count as f64 / STEPS_PER_DAY as f64;
+    assert!(hours <= 10.0, "the added violations exceed the budget: {hours} hours");
 }
