@@ -295,10 +295,10 @@ impl Advisor {
         let is_trusted = is_current || self.trial.is_none();
         self.state.inherit_supervisor(&row.series);
         let repetition = self.find_repetition(row);
-        if let Some(newest_row) = self.received_rows.get(&row.series).and_then(ReceivedRows::get_newest_row) {
+        if let Some(received_rows) = self.received_rows.get(&row.series) {
             let (tracker, series) =
                 (self.rewinds.entry(row.series.clone()).or_default(), self.state.get_series(&row.series));
-            let is_restored = tracker.observe_row(&self.settings, series, newest_row, row, repetition.is_some());
+            let is_restored = tracker.observe_row(&self.settings, series, received_rows, row, repetition.is_some());
             self.event_count += usize::from(is_restored);
         }
         if let Some(repetition) = repetition {

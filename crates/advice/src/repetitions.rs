@@ -1,12 +1,15 @@
 //! Recognizes the rows that a feed sends again, because its queries overlap or it has reconnected.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use pessimist_task::Row;
 
 /// A day of one-minute rows.
 const MAX_ROW_COUNT: usize = 1440;
+/// A week of them.
+const MAX_OUTCOME_COUNT: usize = 7 * MAX_ROW_COUNT;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Repetition {
@@ -38,24 +41,48 @@ impl ReceivedRow {
     }
 }
 
-/// A series' latest rows, newest first.
+/// Hashes what each budget is charged by: the constraints, and then the reward. Both hashes include the setpoints, so
+/// that a coarse reading rarely matches that of another step.
+fn hash_outcomes(row: &Row) -> [u32; 2] {
+    [&row.constraints[..], &[row.previous_reward]].map(|values| {
+        let mut hasher = DefaultHasher::new();
+        values.iter().chain(&row.previous_action).for_each(|value| value.to_bits().hash(&mut hasher));
+        hasher.finish() as u32
+    })
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct ReceivedRows(VecDeque<ReceivedRow>);
+pub(crate) struct ReceivedRows {
+    /// A series' latest rows, newest first.
+    rows: VecDeque<ReceivedRow>,
+    /// From [`hash_outcomes`], by the row's time.
+    outcome_hashes: BTreeMap<i64, [u32; 2]>,
+}
 
 impl ReceivedRows {
     pub fn find_repetition(&self, row: &Row) -> Option<Repetition> {
-        let index = self.0.iter().position(|original| original.is_repeated_by(row));
+        let index = self.rows.iter().position(|original| original.is_repeated_by(row));
         let index = index.filter(|_| row.earlier_violation.is_none())?;
         Some(if index == 0 { Repetition::Newest } else { Repetition::Superseded })
     }
 
+    /// Returns whether an earlier row at the time of `row` had its constraints, and whether it had its reward.
+    pub fn match_outcomes(&self, row: &Row) -> [bool; 2] {
+        let (earlier, hashes) = (self.outcome_hashes.get(&row.timestamp.as_microsecond()), hash_outcomes(row));
+        [0, 1].map(|index| earlier.is_some_and(|earlier| earlier[index] == hashes[index]))
+    }
+
     pub fn get_newest_row(&self) -> Option<&ReceivedRow> {
-        self.0.front()
+        self.rows.front()
     }
 
     pub fn record_row(&mut self, row: &Row) {
-        self.0.truncate(MAX_ROW_COUNT - 1);
+        self.rows.truncate(MAX_ROW_COUNT - 1);
         let microseconds = row.timestamp.as_microsecond();
-        self.0.push_front(ReceivedRow { microseconds, values: list_values(row).collect() });
+        self.rows.push_front(ReceivedRow { microseconds, values: list_values(row).collect() });
+        self.outcome_hashes.insert(microseconds, hash_outcomes(row));
+        if self.outcome_hashes.len() > MAX_OUTCOME_COUNT {
+            self.outcome_hashes.pop_first();
+        }
     }
 }

@@ -1,14 +1,17 @@
 //! Tells a feed that resends rows from a corrected clock, when the rows themselves do not: they are revised, or too old
 //! to be recognized. Either moves the time backward, so the supervisor follows it as a corrected clock. If the later
 //! rows show that the clock was right, the state from before that rewind returns.
+//!
+//! That evidence can be wrong, so it never lowers the spending. Only readings that repeat earlier ones are not charged.
 
 use std::ops::RangeInclusive;
 
 use pessimist_task::Row;
 
-use crate::repetitions::ReceivedRow;
+use crate::repetitions::{ReceivedRow, ReceivedRows};
 use crate::settings::Settings;
 use crate::state::SeriesState;
+use crate::supervisor::Supervisor;
 
 /// A series whose time has moved backward, and has not passed `newest_row` again.
 #[derive(Clone)]
@@ -28,19 +31,25 @@ pub(crate) struct RewindTracker {
     pending: Option<Rewind>,
     /// The times that the latest completed rewind covered.
     previous_period: Option<RangeInclusive<i64>>,
+    /// If the latest row was part of a rewind, the supervisor from before it, and its [`ReceivedRows::match_outcomes`].
+    latest_charge: Option<(Supervisor, [bool; 2])>,
 }
 
 impl RewindTracker {
-    /// Call it for each row, before that changes `state`. `newest_row` is the series' latest unrecognized row, and
-    /// `is_recognized` is whether `row` repeats a known one. Returns whether an earlier `state` was restored.
+    /// Call it for each row, before that changes `state`. `is_recognized` is whether `row` repeats one of
+    /// `received_rows`. Returns whether an earlier `state` was restored.
     pub fn observe_row(
         &mut self,
         settings: &Settings,
         state: &mut SeriesState,
-        newest_row: &ReceivedRow,
+        received_rows: &ReceivedRows,
         row: &Row,
         is_recognized: bool,
     ) -> bool {
+        if let Some((earlier, are_outcomes_repeated)) = self.latest_charge.take() {
+            state.supervisor.revert_spending(earlier, are_outcomes_repeated);
+        }
+        let Some(newest_row) = received_rows.get_newest_row() else { return false };
         let microseconds = row.timestamp.as_microsecond();
         if let Some(rewind) = &mut self.pending {
             // A row without readings matches any other.
@@ -59,10 +68,13 @@ impl RewindTracker {
             if is_restored {
                 // A revised or late row may be the first to show a violation.
                 let supervisor = std::mem::replace(state, rewind.state).supervisor;
+                state.supervisor.merge_spending(&supervisor);
                 state.supervisor.merge_fallbacks(supervisor);
                 newest_row = rewind.newest_row;
             }
         }
+        // A resend ends with the newest row. If earlier times continue after it, that row had a wrong timestamp.
+        self.pending.take_if(|rewind| rewind.is_newest_row_repeated && microseconds < rewind.newest_row.microseconds);
         if let Some(rewind) = &mut self.pending {
             rewind.latest_microseconds = microseconds;
         } else if is_rewind {
@@ -74,6 +86,8 @@ impl RewindTracker {
                 is_newest_row_repeated: false,
             });
         }
+        self.latest_charge =
+            self.pending.is_some().then(|| (state.supervisor.clone(), received_rows.match_outcomes(row)));
         is_restored
     }
 

@@ -136,10 +136,14 @@ impl Margin {
         self.spent_fraction + self.excess_fraction
     }
 
+    pub fn copy_spending(&mut self, other: &Self) {
+        (self.spent_fraction, self.excess_fraction) = (other.spent_fraction, other.excess_fraction);
+    }
+
     pub fn merge_spending(&mut self, other: &Self) {
-        let total_fraction = self.get_total_fraction().max(other.get_total_fraction());
-        self.spent_fraction = self.spent_fraction.max(other.spent_fraction);
-        self.excess_fraction = total_fraction - self.spent_fraction;
+        let spent_fraction = self.spent_fraction.max(other.spent_fraction);
+        let compute_excess = |margin: &Self| margin.excess_fraction - (spent_fraction - margin.spent_fraction);
+        (self.spent_fraction, self.excess_fraction) = (spent_fraction, compute_excess(self).max(compute_excess(other)));
     }
 
     /// Returns the part of a distance that may be a sensor's drift. The excess counts up to twice, since a drift goes

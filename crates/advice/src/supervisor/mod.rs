@@ -451,11 +451,21 @@ impl Supervisor {
         }
     }
 
-    /// Takes the larger spending of each budget from `other`, which supervised the same loop in another process.
+    /// Takes the larger spending of each budget from `other`, which supervised the same loop.
     pub fn merge_spending(&mut self, other: &Self) {
         self.margins.resize_with(self.margins.len().max(other.margins.len()), Margin::default);
         self.margins.iter_mut().zip(&other.margins).for_each(|(margin, other)| margin.merge_spending(other));
         self.loss.merge_debts(&other.loss);
+    }
+
+    /// Returns the selected budgets to their state in `earlier`.
+    pub fn revert_spending(&mut self, earlier: Self, [reverts_violations, reverts_loss]: [bool; 2]) {
+        if reverts_violations {
+            self.margins.iter_mut().zip(&earlier.margins).for_each(|(margin, earlier)| margin.copy_spending(earlier));
+        }
+        if reverts_loss {
+            self.loss = earlier.loss;
+        }
     }
 
     /// Adds the fallbacks of `other`, which supervised the same loop in another process.

@@ -461,3 +461,109 @@ fn the_steps_after_a_setback_of_the_clock_still_count_when_it_has_caught_up() {
         assert!(spent_fraction > 0.005, "{setback_step_count} {missing_step_index:?}: {spent_fraction}");
     }
 }
+
+/// See `journal/bug-future-row-resets-supervisor.md`.
+#[test]
+fn no_sequence_of_wrong_timestamps_refunds_a_violation_or_a_loss() {
+    /// Gets a step's index, and returns the index and the shift in steps of each row that is sent then.
+    type Query = fn(i64) -> Vec<(i64, i64)>;
+    let queries: [(&str, Query); 6] = [
+        ("a future row in each query", |index| vec![(index, 0), (0, 100_000)]),
+        ("a future row that is resent once", |index| match index {
+            0 | 2 => vec![(0, 200), (index, 0)],
+            _ => vec![(index, 0)],
+        }),
+        ("a future row that is resent at its time", |index| match index {
+            0 | 200 => vec![(0, 200), (index, 0)],
+            _ => vec![(index, 0)],
+        }),
+        ("a setback with an overlap", |index| {
+            ((index - 3).max(0)..=index).map(|index| (index, -200 * i64::from(index > 5))).collect()
+        }),
+        ("two setbacks", |index| vec![(index, -144 * (i64::from(index > 5) + i64::from(index > 185)))]),
+        ("a temporary setback", |index| vec![(index, -1000 * i64::from((5..205).contains(&index)))]),
+    ];
+    let mut refunds = Vec::new();
+    for (name, query) in queries {
+        let (mut plant, mut rows) = (Plant::new(""), Vec::new());
+        let mut advisor = plant.create_advisor(&encode_site_policy(110.0, Adopted, 1), None);
+        plant.run_days(2, &mut advisor);
+        plant.advice_cost = 0.2;
+        let mut history = Vec::new();
+        for index in 0..1500 {
+            plant.stuck_reading = (index % 50 == 20).then_some((2, -1.0));
+            plant.run_steps(1, |row| {
+                rows.push(row.clone());
+                let send_row = |(row_index, shift): (i64, i64)| {
+                    let row = &rows[row_index as usize];
+                    let timestamp = row.timestamp + SignedDuration::from_mins(5 * shift);
+                    ((row_index, -shift), advisor.decide_row(&Row { timestamp, ..row.clone() }))
+                };
+                query(index).into_iter().map(send_row).max_by_key(|(key, _)| *key).unwrap().1
+            });
+            let supervisor = read_supervisor(&advisor);
+            history.push([read_spent_fraction(&supervisor), supervisor["loss"]["yearly_debt"].as_f64().unwrap()]);
+        }
+        // The limits exceed one step's refill and noise.
+        for (budget_index, max_decrease) in [0.005, 0.05].into_iter().enumerate() {
+            assert!(history[1499][budget_index] > 0.0 || name == queries[0].0, "{name}: nothing was charged");
+            let decreases = history.windows(2).map(|pair| pair[0][budget_index] - pair[1][budget_index]);
+            refunds
+                .extend(decreases.filter(|&amount| amount > max_decrease).map(|amount| (name, budget_index, amount)));
+        }
+    }
+    assert!(refunds.is_empty(), "{refunds:?}");
+}
+
+#[test]
+fn a_revised_reward_in_a_long_query_does_not_charge_the_other_rows_again() {
+    let [expected, actual] = [0, 1500].map(|row_count| {
+        let list_resent_rows = |rows: &[Row]| {
+            let mut resent_rows = revise_rows(rows, row_count, 0);
+            // The historian revises the reward of each overlapping step after five minutes.
+            let revised_count = rows.len() - 2 * 5 * STEPS_PER_DAY;
+            resent_rows.iter_mut().rev().take(revised_count).skip(5).for_each(|row| row.previous_reward -= 0.001);
+            resent_rows
+        };
+        run_resending_feed(None, list_resent_rows).1
+    });
+    assert_eq!(read_spent_fraction(&actual), read_spent_fraction(&expected));
+    // Each reward is charged once more, when it is revised.
+    let [expected, actual] = [expected, actual].map(|supervisor| supervisor["loss"]["debt"].as_f64().unwrap());
+    assert!((expected..2.0 * expected).contains(&actual), "debt {actual}, and {expected} without the queries");
+}
+
+/// See `journal/bug-overlapping-feed-hides-loss.md`.
+#[test]
+#[should_panic(expected = "revision 0.001: Some(\"mean_load needs 71 earlier steps")]
+fn a_short_query_with_revised_readings_keeps_a_long_window() {
+    let observation =
+        r#"{ name = "mean_load", expression = "mean(load, 72)", min = 0, max = 2, role = "disturbance" },"#;
+    let task = Task::parse_toml(&OFFSET_TASK.replace("]\nactions", &format!("{observation}\n]\nactions"))).unwrap();
+    for revision in [0.0, 0.001] {
+        let mut reader = RowReader::new(&task, &PlantConfig::default()).unwrap();
+        let mut push_row = |step: i64, revision: f64| {
+            let values = [("load", 0.6 + 1e-3 * step as f64 + revision), ("offset", 0.0)];
+            reader.push_values(Timestamp::from_second(300 * step).unwrap(), "", &values).problem
+        };
+        (0..100).for_each(|step| drop(push_row(step, 0.0)));
+        (97..100).for_each(|step| drop(push_row(step, revision)));
+        let problem = push_row(100, 0.0);
+        assert!(problem.is_none(), "revision {revision}: {problem:?}");
+    }
+}
+
+/// See `journal/bug-future-row-resets-supervisor.md`.
+#[test]
+#[should_panic(expected = "the revised rewards were charged again")]
+fn queries_that_revise_every_reward_charge_a_loss_once() {
+    let [expected, actual] = [0, 15].map(|row_count| {
+        let list_resent_rows = |rows: &[Row]| {
+            let mut resent_rows = revise_rows(rows, row_count, row_count.saturating_sub(5));
+            resent_rows.iter_mut().for_each(|row| row.previous_reward -= 1e-6 * rows.len() as f32);
+            resent_rows
+        };
+        run_resending_feed(None, list_resent_rows).1["loss"]["debt"].as_f64().unwrap()
+    });
+    assert!(actual < 1.1 * expected, "the revised rewards were charged again: debt {actual}, not {expected}");
+}
