@@ -6,7 +6,7 @@
 
 **Cause.** The agent discarded each diagnosis unless the last run's task had the release's hash.
 
-**Fix.** A task that differs only in `discount` counts as the same. Under any other task, a run can make the finding stricter, but cannot end it.
+**Fix.** Under a task with another hash, a run can make the finding stricter, but cannot end it.
 
 **Test.** `merge_of_other_inputs_adds_a_fault_but_ends_none` in crates/site.
 

@@ -92,6 +92,24 @@ def test_merge_of_two_sites_keeps_the_refusal_of_a_reversed_meter(deployment):
         assert ("opposite way" in wait_for_derivation(deployment, name)["reason"]) == expected
 
 
+def test_merge_under_another_discount_keeps_the_refusal_of_a_reversed_meter(deployment):
+    task_text = TASK.replace('name = "level"\n', 'name = "level"\nrole = "disturbance"\n')
+    (deployment.root / "task/task.toml").write_text(task_text)
+    deployment.start_cluster(names="a")
+    for name, mean_inflow, meter_gain in [("north", 600, 1), ("south", 600, 1), ("west", 400, -1)]:
+        add_metered_site(deployment, name, mean_inflow, meter_gain)
+    deployment.wait_for_policy("west", deployment.complete_run()["released_version"])
+    wait_until(lambda: wait_for_derivation(deployment, "west")["diagnosis"] == "opposite_effect", "the flag")
+    deployment.run_command("releases", "hold")
+    deployment.run_command("sites", "suspend", "south")
+    (deployment.root / "discount.toml").write_text(task_text.replace("discount = 0.9", "discount = 0.8"))
+    previous_ms = wait_for_derivation(deployment, "west")["checked_at_ms"]
+    deployment.start_run(3, "--wait", "--task", "discount.toml")
+    wait_until(lambda: wait_for_derivation(deployment, "west")["checked_at_ms"] != previous_ms, "a new derivation")
+    latest = wait_for_derivation(deployment, "west")
+    assert (latest["diagnosis"], latest["adopted"]) == ("opposite_effect", False), latest
+
+
 def add_cost_column(rows):
     return [row | {"cost": -row["reward"]} for row in rows]
 

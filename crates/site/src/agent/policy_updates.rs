@@ -9,15 +9,13 @@ use pessimist_ledger::Release;
 use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::SiteView;
-use pessimist_task::Task;
 use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
-use crate::known_tasks::compute_input_hash;
 use crate::log_source::LogSource;
-use crate::policy_directory::{POLICY_FILE, TASK_FILE};
+use crate::policy_directory::{POLICY_FILE, TASK_FILE, compute_task_hash};
 use crate::policy_store::{PolicyStatus, PolicyStore};
 use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
@@ -47,15 +45,15 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn update_diagnosis(&mut self, view: &SiteView, has_same_inputs: impl FnOnce() -> bool) {
-        if let Some(diagnosis) = self.find_new_diagnosis(view, has_same_inputs) {
+    fn update_diagnosis(&mut self, view: &SiteView, is_same_task: impl FnOnce() -> bool) {
+        if let Some(diagnosis) = self.find_new_diagnosis(view, is_same_task) {
             self.diagnosis = diagnosis;
             (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
         }
     }
 
     /// Returns the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
-    fn find_new_diagnosis(&self, view: &SiteView, has_same_inputs: impl FnOnce() -> bool) -> Option<MergeDiagnosis> {
+    fn find_new_diagnosis(&self, view: &SiteView, is_same_task: impl FnOnce() -> bool) -> Option<MergeDiagnosis> {
         let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
         // A restored cluster may report a fault that the site has not heard of, but cannot end one.
         let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.finding.is_some();
@@ -67,10 +65,10 @@ impl Schedule {
         if !is_final || is_outdated || reported == self.diagnosis {
             return None;
         }
-        if has_same_inputs() {
+        if is_same_task() {
             return Some(reported);
         }
-        // A merge of other columns may have found a fault in a shared one, but cannot clear the release's columns.
+        // A merge under another task may find a fault in a shared column, but may lack the release's columns and effect signs.
         reported
             .is_stricter_than(self.diagnosis.finding.as_deref())
             .then(|| MergeDiagnosis { finding: reported.finding, ..self.diagnosis.clone() })
@@ -109,12 +107,6 @@ fn get_stored_diagnosis(status: &PolicyStatus) -> MergeDiagnosis {
         .unwrap_or_default()
 }
 
-/// Whether two task texts differ at most in `discount`, so that a merge judges the same data under both.
-fn has_same_inputs(first_text: &[u8], second_text: &[u8]) -> bool {
-    let compute_hash = |text: &[u8]| Some(compute_input_hash(&Task::parse_toml(str::from_utf8(text).ok()?).ok()?));
-    compute_hash(first_text) == compute_hash(second_text)
-}
-
 pub(super) struct PolicyUpdater<'a> {
     pub(super) source: Arc<LogSource>,
     pub(super) store: PolicyStore,
@@ -148,7 +140,7 @@ impl PolicyUpdater<'_> {
                 self.report.borrow_mut().is_derivation_current = false;
             }
             if let Some((view, contents)) = view.as_ref().zip(contents.as_ref()) {
-                schedule.update_diagnosis(view, || self.has_inputs_of_last_run(contents));
+                schedule.update_diagnosis(view, || self.is_task_of_last_run(contents));
             }
             self.store_fault(&schedule.diagnosis).await.unwrap_or_else(|error| warnings.log_warning(error));
             if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
@@ -166,9 +158,11 @@ impl PolicyUpdater<'_> {
         }
     }
 
-    fn has_inputs_of_last_run(&self, contents: &ReleaseContents) -> bool {
+    fn is_task_of_last_run(&self, contents: &ReleaseContents) -> bool {
         let last_text = std::fs::read(self.source.config.data_directory.join(TASK_FILE)).ok();
-        last_text.zip(contents.task_text.as_ref()).is_none_or(|(last, text)| has_same_inputs(&last, text))
+        last_text
+            .zip(contents.task_text.as_ref())
+            .is_none_or(|(last, text)| compute_task_hash(&last) == compute_task_hash(text))
     }
 
     /// Stores a fault before the derivation, which a run, a download or the log can delay indefinitely.
@@ -187,7 +181,7 @@ impl PolicyUpdater<'_> {
         let (release, start) = (contents.release, Instant::now());
         let has_new_fault = |view: &Option<SiteView>| {
             (view.as_ref())
-                .and_then(|view| schedule.find_new_diagnosis(view, || self.has_inputs_of_last_run(&contents)))
+                .and_then(|view| schedule.find_new_diagnosis(view, || self.is_task_of_last_run(&contents)))
                 .is_some_and(|new| new.is_stricter_than(schedule.diagnosis.finding.as_deref()))
         };
         let derivation = tokio::select! {
