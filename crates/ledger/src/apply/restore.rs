@@ -3,6 +3,8 @@
 //! The restored ledger may be older than what the sites know. They report their highest numbers and return the
 //! manifests that they verified. If a site stays silent, the ledger skips all numbers that it could have seen.
 
+use std::collections::BTreeSet;
+
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::tables::{
@@ -60,13 +62,16 @@ impl Ledger<'_> {
         // A suspended site receives versions too, and the lost history may have resumed it.
         let mut sites = SITES.list_all(self.store)?;
         sites.retain(|site| matches!(site.status, SiteStatus::Active | SiteStatus::Suspended));
+        // An unfinished restore can wait for sites whose enrolment it lost.
+        let earlier_sites = self.state.restore.iter().flat_map(|restore| restore.awaited_sites.clone());
+        let awaited_sites: BTreeSet<_> = sites.into_iter().map(|site| site.id).chain(earlier_sites).collect();
         FINISHED_RESTORE.delete_record(self.store, &())?;
         RESTORE_WITHDRAWAL.delete_record(self.store, &())?;
         self.state.epoch = epoch;
         self.state.restore = Some(Restore {
             started_at_ms: now_ms,
             highest_seen: self.state.restore.as_ref().map(|restore| restore.highest_seen).unwrap_or_default(),
-            awaited_sites: sites.into_iter().map(|site| site.id).collect(),
+            awaited_sites: awaited_sites.into_iter().collect(),
             version_bound: shared_bound.max(self.state.next_version + lost_round_bound),
             round_bound: shared_bound.max(self.state.last_round + lost_round_bound),
             confirmed_epochs: Vec::new(),

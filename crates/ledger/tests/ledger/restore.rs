@@ -793,3 +793,11 @@ fn returned_list_keeps_a_token_from_after_the_restore() {
     ledger.apply_valid(create_enrolment(2, "third"));
     assert_eq!(ledger.store.get_site(&get_site_id(2)).unwrap().unwrap().status, SiteStatus::Active);
 }
+
+#[test]
+fn override_during_a_restore_keeps_waiting_for_a_site_that_the_backup_lacks() {
+    let (mut ledger, _) = restore_backup();
+    ledger.apply_valid(Command::AwaitSite { site: get_site_id(2), now_ms: ledger.now_ms });
+    ledger.apply_valid(Command::StartEpoch { epoch: 8, now_ms: ledger.now_ms });
+    assert_eq!(ledger.get_state().restore.unwrap().awaited_sites, [0, 1, 2].map(get_site_id));
+}
