@@ -12,7 +12,8 @@ that asks for `schedule set`. A lost run that released nothing does not count, s
 rejected: the ledger cannot know whether the operator had done so.
 
 A withdrawn release counts too, which the fix first missed (withdrawal-lets-schedule-revert-task, found by its tester). A withdrawal during the restore names the
-backup's version, and so hid the returned release (withdrawal-during-restore-reverts-task, found by a later tester of the operator's tools). The guard now also reads the release before the last withdrawals.
+backup's version, and so hid the returned release (withdrawal-during-restore-reverts-task, found by a later tester of the operator's tools). The guard now also reads the release before the last withdrawals and rollbacks,
+since a rollback hid it too (rollback-lifts-schedule-guard, found by the next tester).
 
 **Test.** `restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced`.
 
@@ -20,3 +21,6 @@ backup's version, and so hid the returned release (withdrawal-during-restore-rev
 
 **Still open.** `cluster create --from-backup` installs the backup's task, and `runs start` trains it. That cannot be told from a deliberate return to it. The expected failure is
 `manual_run_after_a_restore_does_not_release_the_replaced_task`.
+
+A rollback before the loss also lifts the guard, since sites do not return the release that it undid. Its run then looks like an experiment. The expected failure is
+`rollback_before_a_restore_does_not_return_the_schedule_to_the_replaced_task`.

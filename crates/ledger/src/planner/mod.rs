@@ -277,8 +277,8 @@ fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Sche
         {
             return has_lost_run_since(store, schedule.effective_from_ms, Some(manifest.task_hash));
         }
-        // A withdrawal names the version that it withdrew, but one during a restore knows only the backup's.
-        if !release.is_withdrawal {
+        // A rollback does not change the schedule, and a withdrawal during a restore knows only the backup's version.
+        if !release.is_reversal() {
             break;
         }
     }

@@ -257,6 +257,50 @@ fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() 
     }
 }
 
+/// The release of a later task is rolled back, before the loss of the cluster or after its restore.
+fn check_rollback_keeps_the_replaced_task_from_running(is_before_loss: bool) {
+    let mut lost = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
+    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
+    lost.run_night(&[101.0]);
+    let mut ledger = lost.clone();
+    lost.apply_valid(Command::SetReleaseHold { held: true });
+    lost.start_run("new", 1);
+    lost.open_round();
+    lost.complete_round([0], 102.0);
+    let (version, now_ms) = (lost.get_state().latest_version.unwrap(), parse_instant("2027-01-08T15:00Z"));
+    lost.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms: lost.now_ms });
+    let rollback = Command::RollBackRelease { release: 3, target: 1, now_ms };
+    if is_before_loss {
+        lost.apply_valid(rollback.clone());
+    }
+    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
+    for version in 0..=version {
+        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
+        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
+        ledger.apply_valid(Command::AdoptVersion { manifest, model });
+    }
+    ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+    if !is_before_loss {
+        ledger.apply_valid(rollback);
+    }
+    ledger.now_ms = parse_instant("2027-01-08T20:00Z");
+    let is_started = matches!(plan_action(&ledger), Action::Propose(Command::StartRun { .. }));
+    assert!(!is_started, "the replaced task runs");
+    assert!(record_failure(&mut ledger).contains("older task"));
+}
+
+#[test]
+fn rollback_after_a_restore_does_not_return_the_schedule_to_the_replaced_task() {
+    check_rollback_keeps_the_replaced_task_from_running(false);
+}
+
+#[test]
+#[should_panic(expected = "the replaced task runs")]
+fn rollback_before_a_restore_does_not_return_the_schedule_to_the_replaced_task() {
+    check_rollback_keeps_the_replaced_task_from_running(true);
+}
+
 /// See `journal/bug-restore-reverts-task.md`.
 #[test]
 #[should_panic(expected = "the run of the replaced task was released")]
