@@ -8,6 +8,7 @@ use pessimist_ledger::Queries;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE};
 use pessimist_task::{Reference, Task, read_text_file};
+use rustix::io::Errno;
 
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
@@ -18,7 +19,13 @@ const TASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Returns the text of this node's task.toml.
 pub fn read_installed_task(task_directory: &Path) -> Result<String> {
     let path = task_directory.join("task.toml");
-    read_text_file(&path).map_err(|error| Error::from_invalid_input(format!("cannot read {}: {error}", path.display())))
+    read_text_file(&path).map_err(|error| {
+        let code = match Errno::from_io_error(&error) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::IO) => ErrorCode::Unavailable,
+            _ => ErrorCode::InvalidRequest,
+        };
+        Error::new(code, format!("cannot read {}: {error}", path.display()))
+    })
 }
 
 /// Returns what a run's policy and scores depend on, or `None` for an invalid task.
@@ -110,5 +117,20 @@ impl Coordinator {
             return Err(Error::new(ErrorCode::Unavailable, "cannot compare task.toml with a majority of the replicas"));
         }
         Ok(replies.into_iter().flatten().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fault_of_the_node_is_retryable() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_code = || read_installed_task(directory.path()).unwrap_err().get_code();
+        assert_eq!(get_code(), ErrorCode::InvalidRequest);
+        // Address 0 is unmapped, so the read fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", directory.path().join("task.toml")).unwrap();
+        assert_eq!(get_code(), ErrorCode::Unavailable);
     }
 }
