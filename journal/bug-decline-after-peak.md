@@ -14,6 +14,9 @@ that: rollouts keep the actions near the logged ones, and end outside the fleet'
 Without that quarter's logs it falls from 14 to -10, and with average operators there it ends at 30.
 In its worst episodes, the pressure drifts below the required one at high load.
 
+A tester's fleet of 24 sites with such poor ones (seed 91000, at 1c7819f and 3a71383) scores 15 in round 5 and -3 at the end, without a flag or a dispute. It was not traced.
+The other 53 fleets of that measurement, on seeds from 91000 with poor sites or wrong meters, scored 28 to 66.
+
 **Attempts.** A clipped mean instead of the median made both seeds worse: -253 and 2. A [veto without the most relevant quarter](bug-quarter-errs-near-the-policy.md)
 took seed 0 to 19, still 26 below its peak, and seed 1 from 22 to 11. It also cost other clean fleets up to 27 points.
 

@@ -117,6 +117,27 @@ def test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked(dep
     deployment.run_command("versions", "list", "--credentials", "recreated/operator")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a returned revocation removes no member")
+def test_restore_removes_a_replica_that_was_revoked_after_the_backup(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    cluster.run_command("keys", "revoke", "node", "c")
+    release = cluster.run_command("releases", "create", 2)["release"]["release"]
+    cluster.wait_for_health("north", "release", lambda installed: installed == release)
+    cluster.stop_process("north")
+    destroy_replicas(cluster, REPLICAS)
+    for name in REPLICAS:
+        shutil.rmtree(cluster.root / name)
+        cluster.copy_node_directory(name)
+    restore_cluster(cluster)
+    cluster.start_agent("north")
+    wait_until(lambda: "node c" in cluster.run_command("keys", "list"), "the returned revocation")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    if any(node["name"] == "c" and node["member"] for node in cluster.run_command("nodes", "list")):
+        pytest.fail("the revoked replica is a member")
+
+
 def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
     fleet.complete_run()
     create_backup(fleet)
