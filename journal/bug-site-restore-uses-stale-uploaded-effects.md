@@ -1,4 +1,4 @@
-# After a site's restore, an earlier upload's effects stood for a later one
+# After a site's restore, an earlier upload's effects stood for a later one (partly open)
 
 **Found by** the tester of [the fix for reversed meters](bug-merged-site-adopts-reversed-meter.md), which caused the refusal below. No release has that.
 
@@ -12,4 +12,5 @@
 
 **Cost.** One small durable write for each round at a site, instead of one for each run. A plant that only a merge after the backup had cleared of a held release's signs refuses until the next run.
 
-**Limit.** An upload before the file's first entry still counts as trained on the current log, because earlier builds recorded none. That includes a restore of a backup from before the site's first upload.
+**Still open.** An upload before the file's first entry still counts as trained on the current log, because earlier builds recorded none. That includes a restore of a backup from before the site's first upload.
+Until a merge judges a new upload, such a site can adopt the release on a reversed log. No fix was tried. The expected failure is `backup_from_before_the_first_upload_has_no_effects_for_it`.

@@ -190,6 +190,25 @@ def test_restored_backup_does_not_undo_the_plants_withdrawal(cluster):
     assert show_policy(cluster).items() >= {"is_held": True, "has_policy": False}.items()
 
 
+def test_restore_beside_read_only_credentials_does_not_undo_the_plants_withdrawal(cluster):
+    def run_unprivileged(*arguments):
+        subprocess.run([*DROP_CAPABILITIES, cluster.binary, *arguments], cwd=directory, check=True)
+
+    directory = cluster.root / "north"
+    cluster.add_site("north")
+    install_next_version(cluster)
+    wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
+    cluster.stop_process("north")
+    (directory / "credentials").chmod(0o500)
+    run_unprivileged("backup", "../backup", "--config", "site.toml")
+    run_unprivileged("policy", "withdraw")
+    shutil.rmtree(directory / "data")
+    run_unprivileged("restore", "../backup", "--config", "site.toml")
+    assert show_policy(cluster).items() >= {"is_held": True, "has_policy": False}.items()
+    run_unprivileged("policy", "resume")
+    assert show_policy(cluster).items() >= {"is_held": False, "has_policy": True}.items()
+
+
 @contextlib.contextmanager
 def simulate_unmount(cluster, name="data"):
     directory, disk = cluster.root / "north" / name, cluster.root / f"{name}-disk"

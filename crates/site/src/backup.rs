@@ -119,7 +119,16 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
             }
         }
     }
-    PolicyStore::new(&config).remove_withdrawn_policy()?;
+    let store = PolicyStore::new(&config);
+    store.remove_withdrawn_policy()?;
+    // A read-only `credentials_directory` has no copy of a hold or withdrawal that followed the backup.
+    if tempfile::tempfile_in(&config.credentials_directory).is_err() {
+        store.hold_after_data_loss()?;
+        tracing::warn!(
+            "credentials_directory is not writable, so it may lack a withdrawal. No policy is installed until \
+             `pessimist policy approve` or `resume`"
+        );
+    }
     let named_paths = list_named_paths(&config, get_base_directory(config_path), Path::is_file).into_iter();
     let restored_paths = named_paths.filter(|path| path.exists() && path.starts_with(get_base_directory(config_path)));
     for path in restored_paths.chain([config.data_directory, config.credentials_directory, config_path.clone()]) {

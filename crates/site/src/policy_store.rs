@@ -571,6 +571,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "resume_releases lifted the veto")]
+    fn hold_keeps_a_fault_while_latest_is_not_writable() {
+        let (store, directory) = create_store();
+        std::fs::write(directory.path().join(HISTORY_FILE), "").unwrap();
+        store_policy(&store, &PolicyRecord { adopted: true, ..create_record(1, 10) });
+        // A directory at this path fails each write of `latest/`, as a full disk does.
+        let pending_path = store.latest_directory.0.join("pending-release.json");
+        std::fs::create_dir(&pending_path).unwrap();
+        let vetoed = PolicyRecord { diagnosis: Some("wrong_unit".into()), ..create_record(1, 10) };
+        store.store_latest(&vetoed, Some(&PolicyFiles { onnx: vec![11], task_text: None })).unwrap_err();
+        assert_eq!(store.read_status().unwrap().installed, Some(vetoed));
+        store.hold_releases().unwrap();
+        std::fs::remove_dir(&pending_path).unwrap();
+        store.resume_releases().unwrap();
+        let installed = store.read_status().unwrap().installed;
+        assert!(installed.is_none_or(|record| !record.adopted), "resume_releases lifted the veto");
+    }
+
+    #[test]
     fn later_verdict_on_a_held_release_is_reported() {
         let (store, _directory) = create_store();
         let adopted = PolicyRecord { adopted: true, ..create_record(1, 10) };

@@ -91,6 +91,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the current effects count as those of round 3")]
+    fn backup_from_before_the_first_upload_has_no_effects_for_it() {
+        // The restored directory has no `UPLOADED_EFFECTS_FILE`.
+        let directory = tempfile::tempdir().unwrap();
+        let effect = find_effect(directory.path(), Some(3), "task");
+        assert_eq!(effect, None, "the current effects count as those of round 3");
+    }
+
+    #[test]
     fn entry_covers_only_its_own_rounds_and_task() {
         let directory = tempfile::tempdir().unwrap();
         record_uploaded_effects(directory.path(), [1, 3], "first", vec![1.0]).unwrap();
