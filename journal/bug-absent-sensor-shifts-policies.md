@@ -1,4 +1,4 @@
-# While the only plant with an optional sensor was offline, every round was refused
+# While the only plant with an optional sensor was offline, every round was refused (partly open)
 
 Case `absent-sensor-site-refuses-every-round`. **Found by** a tester of the core. 0.2.0 has the cause, but its check passed the result.
 
@@ -59,3 +59,19 @@ in such a round, the error is that of the second failed attempt above, 0.11.
 
 **Limits.** If no plant reads the trained range any more, a kept input does not keep the policy there: two rounds later, -18% of its effect remained.
 A reference command that still scores only that range can refuse those rounds, and should then be updated.
+
+## A night of one round keeps a stuck sensor's input (open)
+
+Case `one-round-night-keeps-stuck-sensor-input`. **Found by** the tester of the last fix, as its regression.
+
+**How it showed.** One plant's optional sensor was stuck at 0, and a plant joined whose sensor read 42 to 48. After two nights with `--rounds 1`, the released shared policy cost
+0.12 to 0.29 at the new plant's readings on four of four seeds. The optimum is 0.020, and was reached before that fix, or with two rounds in the first night.
+A further night of 10 rounds repaired only one of the four. Site policies were not scored.
+
+**Cause.** In a run of one round, `select_input_reset` keeps an input whose trained range any site reads, and the stuck site does. Once that round has published the new
+normalization, no later round resets the input.
+
+**Fix.** None was attempted. Always resetting in such a run would bring back the refusal of every round above, which is worse.
+An untried rule is to ignore a site whose readings are constant relative to the task's range.
+
+**Expected failure.** `shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round`.

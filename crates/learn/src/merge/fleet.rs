@@ -100,19 +100,10 @@ pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
     (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
 }
 
-/// Returns the [`TYPICAL_QUANTILE`] of the sites' `variations` of one action, but at most the limit of a wide site.
-/// Otherwise wide sites could reduce the others' votes, once an absence or a noisy log makes them over 30% of a round.
-fn find_typical_variation(variations: impl Iterator<Item = f32> + Clone) -> f32 {
-    let quantile = compute_quantile(variations.clone(), TYPICAL_QUANTILE);
-    // The median omits the sites that hardly vary the action even if `quantile` is a wide site's.
-    let min_variation = MIN_RELATIVE_VARIATION / MAX_VARIATION_RATIO * quantile;
-    quantile.min(MAX_VARIATION_RATIO * compute_median(variations.filter(|&variation| variation >= min_variation)))
-}
-
 /// Returns each action's standard deviation at a typical site, and at least a fraction of that over a whole log.
 pub fn pool_action_variations(sites: &[&LogStatistics]) -> Vec<f32> {
     let pool_variations = |action: usize| {
-        let variation = find_typical_variation(sites.iter().map(|site| site.action_variations[action]));
+        let variation = compute_quantile(sites.iter().map(|site| site.action_variations[action]), TYPICAL_QUANTILE);
         let scale = compute_quantile(sites.iter().map(|site| site.moments.action.scale[action]), TYPICAL_QUANTILE);
         variation.max(MIN_ABSOLUTE_VARIATION / MIN_RELATIVE_VARIATION * scale)
     };
@@ -281,17 +272,4 @@ fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Cover
     };
     let (lows, highs): (Vec<f32>, Vec<f32>) = (0..observation_count).map(pool_bounds).unzip();
     Coverage::from_values(&[lows, highs].concat())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// See `journal/bug-offline-quarter-beside-poor-explorers.md`.
-    #[test]
-    fn neither_wide_sites_nor_sites_without_variation_set_the_typical_variation() {
-        let other_variations: [&[f32]; 5] = [&[], &[3.0; 3], &[3.0; 5], &[0.1; 9], &[0.0, 0.0, 3.0, 3.0, 3.0, 3.0]];
-        let results = other_variations.map(|other| find_typical_variation([1.0; 6].iter().chain(other).copied()));
-        assert_eq!(results, [1.0, MAX_VARIATION_RATIO, MAX_VARIATION_RATIO, 1.0, MAX_VARIATION_RATIO]);
-    }
 }

@@ -5,6 +5,7 @@ use pessimist_nn::Matrix;
 use pessimist_task::{Log, LogBuilder, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
 
 use crate::fixture::{Fleet, compute_action, create_settings, create_task, generate_log, generate_logs, measure_cost};
 
@@ -176,4 +177,51 @@ fn a_small_constant_does_not_prevent_training() {
 fn an_optional_observation_far_from_zero_is_learned_with_and_without_its_sensor() {
     let speeds = learn_speeds(|index| (index < 3).then_some(20.0), 1.0);
     assert!((speeds[0] - 0.25).abs() < 0.1 && (speeds[1] - 0.75).abs() < 0.1, "speeds {speeds:?}");
+}
+
+/// Runs a night in which `dither_count` of `site_count` sites dither a speed that is 0.15 above the best. The others vary
+/// it `variation_ratio` times less, partly in reaction to a disturbance that is not logged and raises the reward.
+fn assert_dithering_sites_improve_policy(site_count: u64, dither_count: u64, variation_ratio: f32) {
+    let mut task = create_task();
+    task.discount = 0.5;
+    task.observations = vec![Variable { role: Some(Role::Disturbance), ..Variable::new("load", 0.0, 1.0) }];
+    task.actions = vec![Variable::new("speed", 0.0, 1.0)];
+    let compute_error = |speed: f32, load: f32| speed - 0.35 - 0.2 * load;
+    let generate_site_log = |index: u64| {
+        let (mut builder, mut rng) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(index));
+        builder.start_segment("pump", 0);
+        for _ in 0..2000 {
+            let load: f32 = rng.random();
+            let [disturbance, noise]: [f32; 2] = std::array::from_fn(|_| rng.sample(StandardNormal));
+            let deviation = if index < dither_count { noise } else { 0.7 * (disturbance + noise) / variation_ratio };
+            let speed = (0.5 + 0.2 * load + 0.1 * deviation).clamp(0.0, 1.0);
+            builder.push_row(&[load], &[speed], 0.02 * disturbance - compute_error(speed, load).powi(2), false);
+        }
+        builder.build_log()
+    };
+    let logs: Vec<Log> = (0..site_count).map(generate_site_log).collect();
+    let candidate = Fleet::new(&task, &logs, create_settings()).run_night(6, |_, _| ());
+    let error = compute_error(compute_action(&candidate.model.get_policy(), &[0.5]), 0.5);
+    let flagged_count = candidate.evidence.iter().filter(|site| site.flagged).count();
+    assert!(
+        error.abs() < 0.1 && flagged_count == 0,
+        "the dithering sites are outvoted, {dither_count} of {site_count}: error {error}, flagged_count {flagged_count}"
+    );
+}
+
+/// See `journal/bug-narrow-majority-outvotes-dithering-sites.md`.
+#[test]
+fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation() {
+    assert_dithering_sites_improve_policy(12, 5, 4.0);
+}
+
+#[test]
+fn three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_their_variation() {
+    assert_dithering_sites_improve_policy(9, 3, 4.0);
+}
+
+#[test]
+#[should_panic(expected = "the dithering sites are outvoted")]
+fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation() {
+    assert_dithering_sites_improve_policy(12, 5, 3.0);
 }

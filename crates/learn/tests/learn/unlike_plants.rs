@@ -45,6 +45,13 @@ fn generate_pump_log(task: &Task, seed: u64, size: f32, has_sensor: bool) -> Log
     Log { is_observation_absent: vec![false, !has_sensor], ..builder.build_log() }
 }
 
+/// The best speed is the load, whether the wind sensor reads within `sensor_range` or is absent.
+fn generate_sensor_log(task: &Task, seed: u64, sensor_range: Option<[f32; 2]>) -> Log {
+    let (mut log, [min, max]) = (generate_pump_log(task, seed, 1.0, true), sensor_range.unwrap_or_default());
+    log.observations.iter_mut().skip(1).step_by(2).for_each(|wind| *wind = min + *wind * (max - min));
+    Log { is_observation_absent: vec![false, sensor_range.is_none()], ..log }
+}
+
 #[test]
 fn model_keeps_its_policies_in_a_task_with_added_reordered_or_newly_required_observations() {
     let task = create_pump_task("");
@@ -544,12 +551,7 @@ fn first_policy_imitates_the_plants_that_lack_an_optional_sensor() {
 fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
     let mut task = create_pump_task("");
     task.observations[1].max = 100.0;
-    // At every plant, the best speed is the load.
-    let generate_log = |seed, sensor_range: Option<[f32; 2]>| {
-        let (mut log, [min, max]) = (generate_pump_log(&task, seed, 1.0, true), sensor_range.unwrap_or_default());
-        log.observations.iter_mut().skip(1).step_by(2).for_each(|wind| *wind = min + *wind * (max - min));
-        Log { is_observation_absent: vec![false, sensor_range.is_none()], ..log }
-    };
+    let generate_log = |seed, sensor_range| generate_sensor_log(&task, seed, sensor_range);
     let generate_fleet_logs = |[first, second]: [_; 2]| {
         [generate_log(0, first), generate_log(1, second), generate_log(2, None), generate_log(3, None)]
     };
@@ -572,6 +574,28 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
                 assert!((speed - load).abs() < 0.1, "{ranges:?}, case {index}: speed {speed}, expected {load}");
             }
         }
+    }
+}
+
+/// See `journal/bug-absent-sensor-shifts-policies.md`.
+#[test]
+#[should_panic(expected = "the shared policy extrapolates the stuck sensor's input")]
+fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round() {
+    let mut task = create_pump_task("");
+    task.observations[1].max = 100.0;
+    let mut logs = [0, 1, 2, 3].map(|seed| generate_sensor_log(&task, seed, (seed == 0).then_some([0.0, 0.01])));
+    let mut fleet = Fleet::new(&task, &logs, create_settings());
+    fleet.run_night(8, |_, _| ());
+    logs[1] = generate_sensor_log(&task, 1, Some([42.0, 48.0]));
+    fleet.replace_logs(&task, &logs);
+    fleet.run_night(1, |_, _| ());
+    let policy = fleet.run_night(2, |_, _| ()).model.get_policy();
+    for load in [0.2, 0.5, 0.8] {
+        let speed = compute_action(&policy, &[load, 45.0]);
+        assert!(
+            (speed - load).abs() < 0.1,
+            "the shared policy extrapolates the stuck sensor's input: speed {speed}, expected {load}"
+        );
     }
 }
 
